@@ -1,13 +1,16 @@
 """A gRPC client on a bare socket, for what a library would never do, such as not reading."""
 
 import contextlib
+import io
 import socket
 import struct
+from collections import defaultdict
 from select import select
 
 import numpy as np
 from h2.connection import H2Connection
-from h2.events import ResponseReceived, StreamEnded, TrailersReceived
+from h2.events import DataReceived, ResponseReceived, StreamEnded, TrailersReceived
+from h2.settings import SettingCodes
 from tritonclient.grpc import service_pb2
 
 from clients import connect
@@ -34,11 +37,12 @@ def infer_message(batch: np.ndarray, request_id="", **parameters) -> bytes:
 
 
 class BareGrpc:
-    """It never widens its window, so it takes no more than 64 KiB of responses."""
+    """Until it `widen`s its windows, it takes no more than 64 KiB of responses."""
 
     def __init__(self, address: str):
         self.socket, self.h2 = connect(address), H2Connection()
         self.heads, self.endings, self.ended = {}, {}, set()
+        self.bodies = defaultdict(bytearray)
         self.h2.initiate_connection()
         self.flush()
 
@@ -60,15 +64,30 @@ class BareGrpc:
         self.flush()
         return number
 
-    def fill(self, number: int, data: bytes):
-        """Sends it again and again, until the call's window stays too short for it."""
+    def fill(self, number: int, data: bytes) -> int:
+        """Sends it until the call's window stays too short for it, and returns how often."""
+        count = 0
         while True:
             while self.h2.local_flow_control_window(number) >= len(data):
                 self.h2.send_data(number, data)
+                count += 1
             self.flush()
             if not select([self.socket], [], [], 0.2)[0]:
-                return
+                return count
             self._read()
+
+    def widen(self):
+        self.h2.update_settings({SettingCodes.INITIAL_WINDOW_SIZE: 1 << 30})
+        self.h2.increment_flow_control_window(1 << 30)
+        self.flush()
+
+    def messages(self, number: int) -> list[bytes]:
+        """All of a call's responses, once it has ended."""
+        self.ending(number)
+        body, messages = io.BytesIO(self.bodies.pop(number, b"")), []
+        while prefix := body.read(5):
+            messages.append(body.read(int.from_bytes(prefix[1:], "big")))
+        return messages
 
     def head(self, number: int) -> dict:
         """That of a refusal has its `reason`."""
@@ -88,6 +107,8 @@ class BareGrpc:
             if isinstance(event, ResponseReceived | TrailersReceived):
                 kept = self.heads if isinstance(event, ResponseReceived) else self.endings
                 kept[event.stream_id] = {key.decode(): it.decode() for key, it in event.headers}
+            elif isinstance(event, DataReceived):
+                self.bodies[event.stream_id] += event.data
             elif isinstance(event, StreamEnded):
                 self.ended.add(event.stream_id)
         self.flush()

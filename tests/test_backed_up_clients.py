@@ -15,6 +15,7 @@ from fleets import DEMO_BUNDLE, frozen, wait_until
 from nodes import ANY_PORT
 from proxies import running_proxy
 from test_damaged_frames import Flipper, Link
+from test_overload import memory_kb
 from test_triton_api import stream
 
 PATIENT = 60_000_000
@@ -128,7 +129,6 @@ def backed_up(door, streams: int, images):
         yield
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they take all of its window")
 def test_streams_that_are_backed_up_hold_up_no_other_call_on_their_connection(start_fleet, images):
     fleet = start_fleet(policy="plain")
     with (
@@ -142,11 +142,6 @@ def test_streams_that_are_backed_up_hold_up_no_other_call_on_their_connection(st
     assert refusal.value.message().startswith(("deadline", "unavailable", "overloaded"))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="such streams take all of their connection's window",
-)
 def test_a_crowd_of_backed_up_streams_leaves_their_connection_some_window(start_fleet, images):
     fleet, message = start_fleet(policy="plain"), infer_message(images[:1], "a", timeout=PATIENT)
     framed = b"\0" + len(message).to_bytes(4, "big") + message
@@ -161,39 +156,46 @@ def test_a_crowd_of_backed_up_streams_leaves_their_connection_some_window(start_
         assert client.h2.outbound_flow_control_window >= len(framed)
 
 
-@pytest.mark.parametrize(
-    "connections, streams",
-    [
-        (24, 16),
-        pytest.param(
-            400,
-            1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="their windows outgrow the room"
-            ),
-        ),
-    ],
-)
-def test_bulk_clients_keep_their_connections(nodes, images, connections, streams):
+@pytest.fixture(params=["frontend", "proxy"])
+def patient_door(request, nodes):
+    """Gives a door's gRPC address, its process's id, and that of the only server behind it."""
     nodes.run("deploy", DEMO_BUNDLE)
     (server := nodes.server()).ready()
-    ports = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}"]
-    frontend = nodes.start("frontend", "--policy=plain", *ports)
-    address = frontend.ready()["grpc"]
+    ports, patience = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}"], "--read-timeout-ms=600000"
+    frontend = nodes.start("frontend", "--policy=plain", patience, *ports)
+    addresses = frontend.ready()
+    if request.param == "frontend":
+        yield addresses["grpc"], frontend.process.pid, server.process.pid
+    else:
+        with running_proxy([addresses["http"]], patience) as proxy:
+            yield proxy.grpc, proxy.process.pid, server.process.pid
+
+
+@pytest.mark.parametrize("connections, streams", [(24, 16), (400, 1)])
+def test_bulk_clients_keep_their_connections(patient_door, images, connections, streams):
+    address, door_pid, server_pid = patient_door
     message = infer_message(images[:1], "a", timeout=PATIENT)
     framed = (b"\0" + len(message).to_bytes(4, "big") + message) * 16
-    with frozen(server.process.pid), ThreadPoolExecutor(64) as pool, ExitStack() as stack:
-        path = f"{INFERENCE}/ModelStreamInfer"
-        clients = [stack.enter_context(BareGrpc(address)) for _ in range(connections)]
-        calls = [[it.call(path, message, is_last=False) for _ in range(streams)] for it in clients]
+    with ThreadPoolExecutor(64) as pool, ExitStack() as stack:
+        with frozen(server_pid):
+            path = f"{INFERENCE}/ModelStreamInfer"
+            clients = [stack.enter_context(BareGrpc(address)) for _ in range(connections)]
+            sent = [
+                {it.call(path, message, is_last=False): 1 for _ in range(streams)} for it in clients
+            ]
 
-        def back_up(client: BareGrpc, its_calls: list):
-            # A connection that is closed fails in any of several ways.
-            with suppress(Exception):
-                for call in its_calls:
-                    client.fill(call, framed)
+            def back_up(client: BareGrpc, counts: dict):
+                for call in counts:
+                    counts[call] += 16 * client.fill(call, framed)
 
-        # A frontend that waits for a core looks like one that has stopped reading.
-        for _ in range(3):
-            list(pool.map(back_up, clients, calls))
-        assert "some are closed" not in frontend.log.read_text()
+            # A door that waits for a core looks like one that has stopped reading.
+            for _ in range(3):
+                list(pool.map(back_up, clients, sent))
+        for client, counts in zip(clients, sent, strict=True):
+            for call in counts:
+                client.h2.end_stream(call)
+            client.widen()
+        for client, counts in zip(clients, sent, strict=True):
+            assert {call: len(client.messages(call)) for call in counts} == counts
+            assert {client.ending(call)["grpc-status"] for call in counts} == {"0"}
+    assert memory_kb(door_pid) < 512 << 10

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 from PIL import Image
 
-from bare_grpc import WATCH, BareGrpc
+from bare_grpc import INFERENCE, WATCH, BareGrpc, infer_message
 from clients import INFER, connect, json_request, post_head, read_response, request
 from crowds import (
     CONTINUATION,
@@ -180,7 +180,6 @@ def test_one_tenants_crowd_does_not_close_anothers_few_idle_connections(two_tena
         assert count_closed(few) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both come out of one limit")
 def test_one_tenants_large_uploads_do_not_close_anothers_thousands_of_connections(two_tenants):
     with ExitStack() as stack:
         crowd = idle_connections(stack, two_tenants, ANN, 6500)
@@ -193,6 +192,29 @@ def test_one_tenants_large_uploads_do_not_close_anothers_thousands_of_connection
             time.sleep(0.1)
             request(two_tenants, "/classify", b"?", {"authorization": f"Bearer {BO}"})
             assert count_closed(crowd) == 0
+
+
+def test_a_tenant_is_served_beside_anothers_crowd_that_has_filled_the_memory_and_then_grown(
+    two_tenants, images
+):
+    photo, message = saved("PNG", Image.new("RGB", (3900, 3900))), infer_message(images[:1])
+    unfinished = frame(HEADERS, LONG_HEAD, 3) + frame(CONTINUATION, bytes(16_000), 3)[:-1]
+
+    def classify(token: str) -> int:
+        shown = {"authorization": f"Bearer {token}"}
+        return request(two_tenants, "/classify?timeout=2000000", photo, shown)[0]
+
+    with ExitStack() as stack, ThreadPoolExecutor(4) as pool:
+        crowd = idle_connections(stack, two_tenants, BO, 8000)
+        for sent in [b"", unfinished]:
+            for connection in crowd:
+                with suppress(OSError):
+                    connection.sendall(sent)
+            assert set(pool.map(classify, [ANN] * 4)) <= {200, 429, 504}
+            with BareGrpc(two_tenants.grpc) as client:
+                call = client.call(f"{INFERENCE}/ModelInfer", message, token=ANN)
+                assert client.ending(call)["grpc-status"] == "0"
+    assert memory_kb(*two_tenants.pids("frontends")) < 512 << 10
 
 
 def test_a_flood_of_gzip_bombs_takes_few_of_a_proxys_threads_and_little_memory(start_fleet):

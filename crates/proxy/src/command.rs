@@ -142,7 +142,7 @@ async fn serve(args: Args) -> Result<()> {
             _ = tokio::io::copy(&mut stdin, &mut nowhere), if args.until_stdin_ends => {}
         }
     };
-    let memory = Memory::new(limits.max_buffered_bytes());
+    let memory = Memory::of_process(&limits);
     let (tokens, refusals) = (Tokens::new(client.clone()), Arc::default());
     let proxy = Arc::new(Proxy { limits, memory, gate: gate.clone(), client, tokens, refusals });
     Door::serve(ports, proxy, gate, limits, shutdown).await;

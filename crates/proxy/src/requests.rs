@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream;
 use http_body_util::Limited;
-use hyper::body::{Body, Frame, Incoming};
+use hyper::body::{Frame, Incoming};
 use hyper::header::{AUTHORIZATION, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, Request, Version};
@@ -17,8 +17,8 @@ use tailcut_observe::{metrics, web};
 use tailcut_transport::body;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
-use tailcut_transport::grpc::Peeked;
 use tailcut_transport::grpc::stream::{Reader, Received};
+use tailcut_transport::grpc::{CallBody, Peeked, RequestBody};
 use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::RequestHead;
 use tailcut_transport::{Due, Limits, Origin, Protocol, Service, grpc, http};
@@ -90,7 +90,7 @@ impl Service for Proxy {
         )
     }
 
-    async fn grpc(self: Arc<Self>, request: Request<Incoming>, origin: Origin) -> grpc::Response {
+    async fn grpc(self: Arc<Self>, request: grpc::Request, origin: Origin) -> grpc::Response {
         let (head, body) = request.into_parts();
         let outcome = match head.uri.path().rsplit('/').next().unwrap_or_default() {
             "Watch" => Err(Error::new(
@@ -114,8 +114,8 @@ impl Service for Proxy {
         headers.contains_key(AUTHORIZATION)
     }
 
-    fn bytes_held(&self) -> usize {
-        self.memory.held()
+    fn memory(&self) -> Option<Arc<Memory>> {
+        Some(self.memory.clone())
     }
 
     fn usual_timeout(&self, model: &str) -> Option<Duration> {
@@ -131,7 +131,7 @@ impl Proxy {
     async fn read(
         &self,
         head: &Parts,
-        body: Incoming,
+        body: impl RequestBody,
         origin: &mut Origin,
     ) -> Result<Bytes, Error> {
         let (limits, lease) = (&self.limits, self.memory.lease());
@@ -152,7 +152,7 @@ impl Proxy {
     async fn unary(
         &self,
         head: Parts,
-        body: Incoming,
+        body: CallBody,
         mut origin: Origin,
     ) -> Result<grpc::Response, Error> {
         let body = self.read(&head, body, &mut origin).await?;
@@ -172,7 +172,7 @@ impl Proxy {
     async fn stream(
         self: Arc<Self>,
         mut head: Parts,
-        body: Incoming,
+        body: CallBody,
         origin: Origin,
     ) -> Result<grpc::Response, Error> {
         let revoked = self.tokens.check(&head.headers).await?;

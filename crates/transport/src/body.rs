@@ -18,6 +18,10 @@ use crate::{Limits, Origin};
 
 /// Room for a message's model, id and parameters.
 const START_BYTES: usize = 2 << 10;
+/// What a request holds at least while it is under way, apart from its body.
+const REQUEST_BYTES: usize = 16 << 10;
+/// Bounds a request's head, and how much of a body is read in one turn.
+pub(crate) const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// Its time counts from now, since the time that it waited for us is no stall of the client's.
 pub async fn read(
@@ -26,12 +30,16 @@ pub async fn read(
     lease: Lease,
     origin: &mut Origin,
 ) -> Result<Bytes, Error> {
-    if let (Some(line), false) = (&origin.line, body.is_end_stream()) {
-        line.spare.room.admit()?;
+    if !body.is_end_stream() {
+        let length = body.size_hint().exact().map_or(usize::MAX, |it| it as usize);
+        origin.reserve(REQUEST_BYTES + length.min(READ_BUFFER_BYTES))?;
     }
     // While we read nothing the client can send nothing, so a fresh last byte proves little.
     let mut longest_wait = origin.arrived.elapsed();
-    let reading = collect(body, limits.max_body_bytes(), lease, || {
+    // A fast uploader must not keep the thread from other queries. But a gRPC connection takes turns
+    // already, and has reserved only what one turn brings.
+    let must_yield = !origin.is_reserved;
+    let reading = collect(body, limits.max_body_bytes(), lease, must_yield, || {
         let now = Instant::now();
         longest_wait = longest_wait.max(now - origin.last_read());
         origin.uploaded = now - longest_wait;
@@ -54,6 +62,7 @@ async fn collect(
     body: impl Body<Data = Bytes>,
     limit: usize,
     mut lease: Lease,
+    must_yield: bool,
     mut on_chunk: impl FnMut(),
 ) -> Result<Bytes, Error> {
     if body.size_hint().lower() > limit as u64 {
@@ -85,8 +94,7 @@ async fn collect(
             whole.reserve_exact(room - whole.len());
         }
         whole.extend_from_slice(&chunk);
-        if whole.len() > SMALL_BYTES {
-            // A fast uploader must not keep the thread from other queries.
+        if must_yield && whole.len() > SMALL_BYTES {
             tokio::task::yield_now().await;
         }
     }

@@ -1,8 +1,11 @@
 //! Accepts clients' connections, and ends each one without losing a response.
 
+use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::Context;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -10,18 +13,19 @@ use hyper::body::Incoming;
 use hyper::{HeaderMap, Request};
 use tailcut_secure::{EdgeTls, Framing};
 use tailcut_wire::vital;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::budget::{Budget, NO_TOKEN};
 use crate::error::{Error, Reason};
 use crate::gate::Gate;
 use crate::glance::{self, Glanced};
 use crate::hangup::{SharedSocket, Wanted};
 use crate::http1::Conversation;
 use crate::line::{Activity, Line, Spare, no_room_for_head};
+use crate::memory::Memory;
 use crate::patience::nap;
-use crate::room::Room;
 use crate::socket::{BACKLOG, Listener, Socket};
 use crate::strangers::Strangers;
 use crate::triage::{Triage, in_turn, pace, wait_turn};
@@ -63,7 +67,7 @@ pub trait Service: Send + Sync + 'static {
 
     fn grpc(
         self: Arc<Self>,
-        request: Request<Incoming>,
+        request: grpc::Request,
         origin: Origin,
     ) -> impl Future<Output = grpc::Response> + Send;
 
@@ -88,9 +92,9 @@ pub trait Service: Send + Sync + 'static {
         false
     }
 
-    /// The memory that requests hold under other limits, which leaves connections that much less.
-    fn bytes_held(&self) -> usize {
-        0
+    /// Where it keeps bodies, if it does. They and the connections have a limit in common.
+    fn memory(&self) -> Option<Arc<Memory>> {
+        None
     }
 
     /// Whether clients should move elsewhere, though they are still served.
@@ -125,6 +129,7 @@ pub struct Door<S> {
     few_places: usize,
     turning_away: Arc<Semaphore>,
     spare: Arc<Spare>,
+    budget: Arc<Budget>,
     strangers: Strangers,
     /// Each connection holds a receiver.
     stop: watch::Sender<bool>,
@@ -146,7 +151,7 @@ impl<S: Service> Door<S> {
         shutdown: impl Future<Output = ()>,
     ) {
         let connections = limits.reserve_descriptors();
-        let holder = service.clone();
+        let memory = service.memory().unwrap_or_else(|| Memory::of_process(&limits));
         let door = Arc::new(Self {
             service,
             gate,
@@ -154,7 +159,8 @@ impl<S: Service> Door<S> {
             places: Arc::new(Semaphore::new(connections)),
             few_places: connections / 16,
             turning_away: Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE)),
-            spare: Spare::new(Room::new(limits.room_bytes(), move || holder.bytes_held())),
+            spare: Spare::new(),
+            budget: Budget::new(limits.connection_bytes(), memory),
             strangers: Strangers::default(),
             stop: watch::Sender::new(false),
         });
@@ -198,9 +204,10 @@ impl<S: Service> Door<S> {
 
     fn admit(self: &Arc<Self>, socket: Socket, port: &Port) {
         Triage::shared().notice(socket.unseen_since());
-        self.strangers.make_room(self.places.available_permits() == 0);
+        self.strangers
+            .make_room(self.places.available_permits() == 0 || self.budget.has_many_strangers());
         let Ok(place) = self.places.clone().try_acquire_owned() else {
-            return self.turn_away(socket, port);
+            return self.turn_away(socket, port.protocol, port.tls.is_some(), "--max-connections");
         };
         let (door, protocol, tls) = (self.clone(), port.protocol, port.tls.clone());
         let awaited_by_drain = self.stop.subscribe();
@@ -218,37 +225,42 @@ impl<S: Service> Door<S> {
         tls: Option<EdgeTls>,
         place: OwnedSemaphorePermit,
     ) {
-        let line =
-            Arc::new(Line::new(socket.intake.clone(), self.gate.clone(), self.spare.clone()));
-        line.introduce(&HeaderMap::new(), &*self.service);
-        let stay = self.spare.room.enter(line.clone()).run(async move || {
+        let is_welcome = self.service.is_welcome(&HeaderMap::new());
+        let Some(charge) = self.budget.open(protocol, is_welcome.then_some(NO_TOKEN)) else {
+            return self.turn_away(socket, protocol, tls.is_some(), "--max-buffered-mb");
+        };
+        let line = Line::new(socket.intake.clone(), self.gate.clone(), self.spare.clone(), charge);
+        let line = &Arc::new(line);
+        if is_welcome {
+            line.welcome();
+        }
+        let connection = async move || {
             let mut conversation = pin!(async {
                 match tls {
-                    None => self.converse(socket, &line, protocol).await,
-                    Some(it) => Box::pin(self.converse_in_tls(socket, &line, protocol, it)).await,
+                    None => self.converse(socket, line, protocol).await,
+                    Some(it) => Box::pin(self.converse_in_tls(socket, line, protocol, it)).await,
                 }
             });
             let place = if line.is_known() {
                 Some(place)
             } else {
-                Box::pin(self.strangers.watch(conversation.as_mut(), &line, protocol, place)).await
+                Box::pin(self.strangers.watch(conversation.as_mut(), line, protocol, place)).await
             };
             if place.is_some() {
                 conversation.await;
             }
-        });
-        stay.await;
+        };
+        line.charge.run(connection, || line.has_work()).await;
     }
 
     /// A gRPC or TLS client is only hung up on. gRPC reports that as `UNAVAILABLE`.
-    fn turn_away(&self, mut socket: Socket, port: &Port) {
-        let error = Error::overloaded(
-            "there is no room for another connection; reuse connections, or raise \
-             `--max-connections`",
-        );
+    fn turn_away(&self, mut socket: Socket, protocol: Protocol, has_tls: bool, flag: &str) {
+        let error = Error::overloaded(format!(
+            "there is no room for another connection; reuse connections, or raise `{flag}`"
+        ));
         self.service.turned_away(&error);
         let turn = self.turning_away.clone().try_acquire_owned();
-        let (Protocol::Http, None, Ok(turn)) = (port.protocol, &port.tls, turn) else { return };
+        let (Protocol::Http, false, Ok(turn)) = (protocol, has_tls, turn) else { return };
         tokio::spawn(async move {
             send_error(&mut socket, &error).await;
             let _ = timeout(LINGER, linger(socket)).await;
@@ -433,8 +445,12 @@ async fn send_error(socket: &mut impl Io, error: &Error) {
 /// and the client would never learn that, say, its body was too large.
 async fn linger(mut socket: impl Io) {
     let _ = socket.shutdown().await;
-    let mut discarded = vec![0; 16 << 10];
-    while let Ok(Ok(1..)) = timeout(LINGER, socket.read(&mut discarded)).await {
+    let mut discard = |cx: &mut Context| {
+        let mut bytes = [MaybeUninit::uninit(); 16 << 10];
+        let mut buffer = ReadBuf::uninit(&mut bytes);
+        Pin::new(&mut socket).poll_read(cx, &mut buffer).map_ok(|()| buffer.filled().len())
+    };
+    while let Ok(Ok(1..)) = timeout(LINGER, poll_fn(&mut discard)).await {
         tokio::task::yield_now().await;
     }
 }

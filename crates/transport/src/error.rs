@@ -121,6 +121,14 @@ impl Error {
         ))
     }
 
+    /// For a gRPC call that its client has no window to send.
+    pub(crate) fn no_window() -> Self {
+        Self::overloaded(
+            "this connection's streams are backed up, and there is no memory for it to send more; \
+             retry later or on another connection, or raise `--max-buffered-mb`",
+        )
+    }
+
     /// The body of an HTTP error response.
     pub fn to_json(&self) -> String {
         let (error, reason, cause) = (self.to_string(), self.reason.word(), self.cause.name());

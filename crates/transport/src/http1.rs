@@ -20,6 +20,7 @@ use tailcut_core::frontend::Cause;
 use tokio::io::AsyncWriteExt;
 
 use crate::arrival::Arrival;
+use crate::body::READ_BUFFER_BYTES;
 use crate::error::Error;
 use crate::gate::Turn;
 use crate::hangup::{SharedSocket, Wanted};
@@ -27,9 +28,6 @@ use crate::line::Line;
 use crate::patience::within;
 use crate::sketch::Sketch;
 use crate::{Due, Io, Limits, Origin, Service, http};
-
-/// Bounds a request's head, and how much of a body is read in one turn.
-const READ_BUFFER_BYTES: usize = 64 << 10;
 
 pub(crate) struct Conversation<'a, S, T> {
     service: &'a S,

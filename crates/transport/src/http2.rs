@@ -1,43 +1,42 @@
 //! A gRPC connection. Each call is worked on by a task of its own, but its response is handed to
-//! hyper by the connection's task, so that nothing comes between the last look at the clock and the write.
+//! `h2` by the connection's task, so that nothing comes between the last look at the clock and the write.
 
-use std::convert::Infallible;
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
-use std::sync::atomic::AtomicUsize;
+use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::task::Poll;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hyper::body::{Body, Frame, Incoming};
-use hyper::server::conn::http2;
-use hyper::service::service_fn;
+use h2::server::{Builder, Connection, SendResponse};
+use h2::{RecvStream, SendStream};
+use http_body_util::BodyExt;
+use hyper::body::Body;
 use hyper::{Request, Response};
-use hyper_util::rt::TokioIo;
 use tailcut_core::frontend::Refusal;
 
+use crate::budget::{Reservation, no_room};
 use crate::error::{Error, Reason};
-use crate::line::{Line, OpenCall, STRANGERS_CALLS, Standing, Unsent};
+use crate::line::{Busy, Line, OpenCall, STRANGERS_CALLS, Unsent};
 use crate::memory::Lease;
 use crate::runtime::Owned;
 use crate::triage::in_turn;
-use crate::{Io, Origin, Service, charged, grpc};
+use crate::window::{WIDE_BYTES, Window};
+use crate::{Due, Io, Origin, Service, charged, grpc};
 
 /// One gRPC connection may carry all of a frontend's traffic.
 const STREAMS: u32 = 4096;
-/// How much may wait unread: of one call, and of a connection. A wider one for the connection would
-/// invite more than there is room for, and it would be closed with its requests unanswered.
-const WINDOW_BYTES: (u32, u32) = (1 << 20, 1 << 20);
+const HEAD_BYTES: u32 = 16 << 10;
+/// What very short frames may cost while they wait unread. It allows for some 2,000.
+const SHORT_FRAMES_BYTES: usize = 512 << 10;
 /// A client that has been told to go has this long to hear of it. Later calls are refused.
 const LAST_CALLS: Duration = Duration::from_secs(1);
 /// How much is read in one turn: from a stranger, and from anyone else.
 const TURN_BYTES: (usize, usize) = (8 << 10, 64 << 10);
-/// Hyper keeps about this much for each call that a connection has had at once, even a refused one.
+/// `h2` keeps about this much for each call that a connection has had at once, even a refused one.
 const CALL_BYTES: usize = 2 << 10;
 /// So many calls may be turned away in one turn, beyond those that are open, before that is counted.
 const FEW_REFUSALS: usize = 4;
@@ -45,40 +44,57 @@ const FEW_REFUSALS: usize = 4;
 const PSEUDO_HEADERS: usize = 4;
 
 pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io, line: &Arc<Line>) {
-    let (begun, mut writers) = (Begun::default(), FuturesUnordered::new());
-    let (turned_away, mut for_refusals) = (AtomicUsize::new(0), line.spare.refusals.second_lease());
-    let connection = http2::Builder::new(begun.clone())
-        .auto_date_header(false)
-        .max_concurrent_streams(STREAMS)
-        .initial_stream_window_size(WINDOW_BYTES.0)
-        .initial_connection_window_size(WINDOW_BYTES.1)
-        // After a pause of ours, many calls may have been cancelled before we saw them. By
-        // default twenty would close the connection, and take its live calls along.
-        .max_pending_accept_reset_streams(STREAMS as usize)
-        .serve_connection(
-            TokioIo::new(socket),
-            service_fn(|request| call(service.clone(), request, line.clone(), &turned_away)),
-        );
-    let (mut connection, mut closing) = (pin!(connection), pin!(line.closing().fuse()));
+    let mut window = Window::new(line.spare.wide_starts.clone().try_acquire_owned().ok());
+    let handshake = Box::pin(
+        Builder::new()
+            .max_concurrent_streams(STREAMS)
+            .max_header_list_size(HEAD_BYTES)
+            .initial_window_size(WIDE_BYTES as u32)
+            .initial_connection_window_size(window.bytes())
+            .data_frame_budget(SHORT_FRAMES_BYTES)
+            // After a pause of ours, many calls may have been cancelled before we saw them. By
+            // default twenty would close the connection, and take its live calls along.
+            .max_pending_accept_reset_streams(STREAMS as usize)
+            .handshake(socket),
+    );
+    let Ok(mut connection) = handshake.await.map(Box::new) else { return };
+    let mut writers = FuturesUnordered::new();
+    let mut for_refusals = line.spare.refusals.second_lease();
+    let mut closing = pin!(line.closing().fuse());
     let turns = poll_fn(|cx| {
         if closing.as_mut().poll(cx).is_ready() {
-            connection.as_mut().graceful_shutdown();
+            connection.graceful_shutdown();
         }
-        while let Poll::Ready(Some(())) = writers.poll_next_unpin(cx) {}
+        while let Poll::Ready(Some(_)) = writers.poll_next_unpin(cx) {}
+        grant(&mut window, &mut connection, line);
         let bytes = if line.is_known() { TURN_BYTES.1 } else { TURN_BYTES.0 };
         line.intake.begin_turn(bytes);
-        let ended = connection.as_mut().poll(cx);
-        let new = std::mem::take(&mut *begun.0.lock().unwrap());
-        if !has_room(line, turned_away.swap(0, Relaxed), &mut for_refusals) {
+        let (writers_before, mut refusals) = (writers.len(), 0);
+        while let Poll::Ready(accepted) = connection.poll_accept(cx) {
+            let Some(Ok((request, client))) = accepted else { return Poll::Ready(()) };
+            let call = Call::start(service, request, line, &mut window);
+            refusals += usize::from(call.is_err());
+            writers.push(respond(call, client, line).boxed());
+        }
+        if !has_room(line, refusals, &mut for_refusals) {
             return Poll::Ready(());
-        } else if !new.is_empty() {
-            writers.extend(new);
+        } else if writers.len() > writers_before {
             cx.waker().wake_by_ref();
         }
-        ended.map(drop)
+        if line.is_known() {
+            window.note_read(bytes - line.intake.left_in_turn().unwrap_or(bytes));
+        }
+        grant(&mut window, &mut connection, line);
+        Poll::Pending
     });
     // Tokio's budget could put off the write. Short turns leave other tasks their share.
     tokio::task::unconstrained(turns).await;
+}
+
+fn grant(window: &mut Window, connection: &mut Connection<impl Io, Piece>, line: &Line) {
+    let reserved = window.reserve(&line.charge);
+    connection.set_target_window_size(window.bytes());
+    line.is_window_shut.store(reserved.is_shut(), Relaxed);
 }
 
 /// Whether there is room for the `refusals` of one turn. If not, the client is hung up on.
@@ -88,100 +104,136 @@ fn has_room(line: &Line, refusals: usize, lease: &mut Lease) -> bool {
     }
     let bytes = refusals.saturating_sub(line.open_calls() + FEW_REFUSALS) * CALL_BYTES;
     // Others' old bursts must not break the requests that this one has under way.
-    lease.grow_to(bytes).is_ok() || line.standing(Instant::now()) == Standing::Working
+    lease.grow_to(bytes).is_ok() || line.has_work()
 }
 
-/// Starts the work at once, while the last turn is still the one that brought the call.
-fn call<S: Service>(
-    service: Arc<S>,
-    request: Request<Incoming>,
-    line: Arc<Line>,
-    turned_away: &AtomicUsize,
-) -> impl Future<Output = Result<Response<Outgoing>, Infallible>> + use<S> {
-    let unavailable = |advice| Error::new(Reason::Refused(Refusal::Unavailable), advice);
-    let (head, body) = request.into_parts();
-    line.introduce(&head.headers, &*service);
-    let plain_headers = head.headers.keys().filter(|&name| name != "grpc-timeout").count();
-    line.plain_headers.store(PSEUDO_HEADERS + plain_headers, Relaxed);
-    let open = match line.closing_since() {
-        Some(since) if line.intake.last().earliest > since + LAST_CALLS => {
-            Err(unavailable("this connection is closing; open another"))
-        }
-        _ => line.open_call_with(&head),
-    };
-    turned_away.fetch_add(open.is_err().into(), Relaxed);
-    if let (true, Err(error)) = (line.is_known(), &open) {
-        service.turned_away(error);
-    }
-    let started = open.map(|open| {
-        let origin = Origin::new(Some(&line), line.intake.last());
-        let (due, busy) = (origin.due.clone(), line.busy());
+fn unavailable(advice: &str) -> Error {
+    Error::new(Reason::Refused(Refusal::Unavailable), advice)
+}
+
+/// A call that has been accepted.
+struct Call {
+    work: Owned<grpc::Response>,
+    due: Due,
+    held: Arc<Held>,
+    _busy: Busy,
+}
+
+/// What a call keeps until the last of its response has been written.
+struct Held {
+    _open: OpenCall,
+    _reservation: Option<Reservation>,
+}
+
+impl Call {
+    /// Starts the work at once, while the last turn is still the one that brought the call.
+    fn start<S: Service>(
+        service: &Arc<S>,
+        request: Request<RecvStream>,
+        line: &Arc<Line>,
+        window: &mut Window,
+    ) -> Result<Self, Error> {
+        let (head, body) = request.into_parts();
+        line.introduce(&head.headers, &**service);
+        let plain_headers = head.headers.keys().filter(|&name| name != "grpc-timeout").count();
+        line.plain_headers.store(PSEUDO_HEADERS + plain_headers, Relaxed);
+        let is_stream = head.uri.path().ends_with(grpc::stream::METHOD);
+        // Probes must get through, however little room there is.
+        let infers = is_stream || head.uri.path().ends_with("/ModelInfer");
+        let accept = || {
+            if line.closing_since().is_some_and(|it| line.intake.last().earliest > it + LAST_CALLS)
+            {
+                return Err(unavailable("this connection is closing; open another"));
+            } else if infers && line.is_window_shut.load(Relaxed) {
+                return Err(Error::no_window());
+            } else if is_stream
+                && window.is_wide_and_unreserved()
+                && !line.charge.has_room_to_spare()
+            {
+                return Err(no_room());
+            }
+            let _open = line.open_call_with(&head)?;
+            // A stream's bytes are reserved with the window.
+            let reserve = || line.charge.reserve(if is_stream { 0 } else { TURN_BYTES.1 });
+            Ok(Arc::new(Held { _open, _reservation: infers.then(reserve).transpose()? }))
+        };
+        let held = accept().inspect_err(|error| {
+            if line.is_known() {
+                service.turned_away(error);
+            }
+        })?;
+        let mut origin = Origin::new(Some(line), line.intake.last());
+        origin.is_reserved = infers;
+        let request = Request::from_parts(head, window.body_of(body, is_stream));
+        let (due, _busy, service) = (origin.due.clone(), line.busy(), service.clone());
         let work = async move {
             let due = origin.due.clone();
-            let work = pin!(service.grpc(Request::from_parts(head, body), origin));
+            let work = pin!(service.grpc(request, origin));
             in_turn(work, |_, paused| due.left_at(paused).unwrap_or_default()).await
         };
-        (Owned(tokio::spawn(charged(work))), due, open, busy)
-    });
-    async move {
-        let (response, open) = match started {
-            Err(error) => (Err(error), None),
-            Ok((work, due, open, _busy)) => {
-                let response = work.await.map_err(|_| unavailable("the call has failed; retry"));
-                // A failure is a head and nothing else.
-                let in_time = |it: grpc::Response| match it.body().is_end_stream() {
-                    true => Ok(it),
-                    false => due.last_look().map(|()| it),
-                };
-                (response.and_then(in_time), Some(Arc::new(open)))
-            }
+        Ok(Self { work: Owned(tokio::spawn(charged(work))), due, held, _busy })
+    }
+
+    async fn response(self) -> (grpc::Response, Arc<Held>) {
+        let response = self.work.await.map_err(|_| unavailable("the call has failed; retry"));
+        // A failure is a head and nothing else.
+        let in_time = |it: grpc::Response| match it.body().is_end_stream() {
+            true => Ok(it),
+            false => self.due.last_look().map(|()| it),
         };
-        let response = response.unwrap_or_else(|error| grpc::describe(&error));
-        Ok(response.map(|body| Outgoing { body, line, open }))
+        (response.and_then(in_time).unwrap_or_else(|error| grpc::describe(&error)), self.held)
     }
 }
 
-/// Hyper's futures for new calls, each of which waits for a response and passes it on. Each also
-/// holds this, so any that were left here would never be freed.
-#[derive(Clone, Default)]
-struct Begun(Arc<Mutex<Vec<BoxFuture<'static, ()>>>>);
-
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Begun {
-    fn execute(&self, writer: F) {
-        self.0.lock().unwrap().push(writer.boxed());
+/// Writes a call's response. It gives up if the client resets the call, which cancels the work.
+async fn respond(
+    call: Result<Call, Error>,
+    mut client: SendResponse<Piece>,
+    line: &Arc<Line>,
+) -> Option<()> {
+    let (response, held) = match call {
+        Err(refusal) => (grpc::describe(&refusal), None),
+        Ok(call) => tokio::select! {
+            biased;
+            (response, held) = call.response() => (response, Some(held)),
+            _ = poll_fn(|cx| client.poll_reset(cx)) => return None,
+        },
+    };
+    let (head, mut body) = response.into_parts();
+    let is_whole = body.is_end_stream();
+    let mut client = client.send_response(Response::from_parts(head, ()), is_whole).ok()?;
+    if is_whole {
+        return Some(());
+    }
+    loop {
+        let frame = tokio::select! {
+            biased;
+            _ = poll_fn(|cx| client.poll_reset(cx)) => return None,
+            frame = body.frame() => frame,
+        };
+        let piece = |bytes| Piece { bytes, unsent: line.unsent(), _held: held.clone() };
+        match frame.transpose().ok()?.map(|frame| frame.into_data()) {
+            Some(Ok(bytes)) => send(&mut client, piece(bytes)).await?,
+            Some(Err(last)) => return client.send_trailers(last.into_trailers().ok()?).ok(),
+            None => return client.send_data(piece(Bytes::new()), true).ok(),
+        }
     }
 }
 
-/// A response's body. Its call counts as open until the last of it has been written.
-struct Outgoing {
-    body: tonic::body::Body,
-    line: Arc<Line>,
-    open: Option<Arc<OpenCall>>,
+/// Waits until the client takes more, or `h2` would keep any number of responses for it.
+async fn send(client: &mut SendStream<Piece>, piece: Piece) -> Option<()> {
+    client.reserve_capacity(1);
+    while client.capacity() == 0 {
+        poll_fn(|cx| client.poll_capacity(cx)).await?.ok()?;
+    }
+    client.send_data(piece, false).ok()
 }
 
-/// A piece of that, which tells its connection whether the client is reading.
+/// A piece of a response, which tells its connection whether the client is reading.
 struct Piece {
     bytes: Bytes,
     unsent: Unsent,
-    _open: Option<Arc<OpenCall>>,
-}
-
-impl Body for Outgoing {
-    type Data = Piece;
-    type Error = tonic::Status;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Piece>, Self::Error>>> {
-        let Self { body, line, open } = &mut *self;
-        let piece = |bytes| Piece { bytes, unsent: line.unsent(), _open: open.clone() };
-        Pin::new(body).poll_frame(cx).map_ok(|frame| frame.map_data(piece))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
-    }
+    _held: Option<Arc<Held>>,
 }
 
 impl Buf for Piece {

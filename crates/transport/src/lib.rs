@@ -6,8 +6,8 @@
 //! 1. Its time counts from the `arrival` of its bytes at the `socket`.
 //! 2. Its `connection` speaks `http1` or `http2`, and is closed if its client outlasts our [`patience`]. Until it shows a
 //!    token, it is among the `strangers`, who have a `rota`. When the client goes, the request's future is dropped, which
-//!    cancels its work. Hyper does that for gRPC, and `hangup` for HTTP. All connections share a
-//!    `room` in memory, and each has an `account` of what it holds.
+//!    cancels its work. `http2` does that for gRPC, and `hangup` for HTTP. A connection, its requests and its
+//!    `window` are reserved in a `budget` of memory, and each connection has an `account` of what it holds.
 //! 3. It takes a turn at the [`gate`], which matters only while the process is short of CPU. After a
 //!    freeze there is [`triage`] instead, by a `glance` at its bytes.
 //! 4. Its [`body`] is read, within bounds of size, time and [`memory`].
@@ -19,6 +19,7 @@
 mod account;
 mod arrival;
 pub mod body;
+mod budget;
 mod connection;
 mod due;
 mod effort;
@@ -39,21 +40,21 @@ mod origin;
 pub mod patience;
 mod records;
 pub mod relay;
-mod room;
 mod rota;
 pub mod runtime;
 mod sketch;
 mod socket;
 mod strangers;
 pub mod triage;
+mod window;
 
 pub use account::Charging;
+pub use budget::charged;
 pub use connection::{Door, Io, Port, Service};
 pub use due::Due;
 pub use limits::{Limits, MAX_TIMEOUT};
 pub use line::{Line, STRANGERS_CALLS};
 pub use origin::Origin;
-pub use room::charged;
 pub use socket::{Listener, Reserved};
 
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

@@ -20,7 +20,7 @@ pub struct Limits {
     max_body_mb: u32,
 
     /// Memory in MiB for the bodies of all requests under way; beyond it, requests are refused.
-    /// With connections and photos they may hold 256, or 3.2 times this if that is more
+    /// Connections may hold 256, or 3.2 times this if that is more
     /// [default: 80, or five times `--max-body-mb` if that is more]
     #[arg(long, env = "TAILCUT_MAX_BUFFERED_MB")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
@@ -64,9 +64,14 @@ impl Limits {
         self.max_buffered_mb.unwrap_or((5 * self.max_body_mb).max(80)) as usize * MIB
     }
 
-    /// For connections and all that their requests hold. The allocator may take half as much again.
-    pub(crate) fn room_bytes(&self) -> usize {
+    /// For connections and their requests, apart from bodies.
+    pub(crate) fn connection_bytes(&self) -> usize {
         self.max_buffered_bytes().max(80 * MIB) / 5 * 16
+    }
+
+    /// For connections, bodies and photos together. The allocator may take half as much again.
+    pub(crate) fn process_bytes(&self) -> usize {
+        self.connection_bytes() / 4 * 5
     }
 }
 

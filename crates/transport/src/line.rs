@@ -13,11 +13,11 @@ use tailcut_secure::token_in;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::Service;
+use crate::budget::{Charge, NO_TOKEN};
 use crate::due::{Deadline, Due};
 use crate::error::{Error, Reason};
 use crate::gate::Gate;
 use crate::memory::{Lease, Memory};
-use crate::room::Room;
 use crate::socket::Intake;
 
 /// The calls that a connection may have open before it has shown a token.
@@ -27,9 +27,11 @@ const USUAL_CALL_HEAD_BYTES: usize = 4 << 10;
 const HEADER_BYTES: usize = 100;
 /// Open calls on all gRPC connections and relays together, besides the first of each.
 const SPARE_CALLS: usize = 8192;
+/// So many gRPC connections may have a wide [window](crate::window) before they have needed it.
+const WIDE_STARTS: usize = 64;
 /// For long heads, and again for crowds of refusals, on all connections together.
 const SPARE_BYTES: usize = 32 << 20;
-/// A connection keeps its [`Standing`] for this long after it was opened, or last had work.
+/// A connection counts as having work for this long after it, while its responses are written.
 const MOMENT: Duration = Duration::from_secs(1);
 /// A connection whose token is revoked has this long to show another, and to hear why it is refused.
 const NOTICE: Duration = Duration::from_secs(5);
@@ -37,6 +39,9 @@ const NOTICE: Duration = Duration::from_secs(5);
 pub struct Line {
     pub(crate) intake: Arc<Intake>,
     pub(crate) gate: Arc<Gate>,
+    pub(crate) charge: Arc<Charge>,
+    /// For HTTP/2: backed-up streams have filled its window, and there is no room for a wider one.
+    pub(crate) is_window_shut: AtomicBool,
     /// For HTTP/1: the current request's body has been read to its end.
     pub(crate) body_was_read: AtomicBool,
     /// For HTTP/2: how many headers its last call had, besides any `grpc-timeout`.
@@ -51,7 +56,6 @@ pub struct Line {
     /// How many hold an [`Unsent`], and when the client last took any of that.
     unsent: Mutex<(usize, Instant)>,
     open_calls: AtomicUsize,
-    opened: Instant,
     /// How many hold a [`Work`], and when the last of them ended.
     work: Mutex<(usize, Option<Instant>)>,
     pub(crate) spare: Arc<Spare>,
@@ -67,8 +71,6 @@ pub struct Line {
 #[derive(Default)]
 struct Pass {
     token: Option<HeaderValue>,
-    /// A hash of the token, however it is spelt, if one is needed.
-    owner: u64,
     revoked: Option<Instant>,
 }
 
@@ -103,29 +105,20 @@ pub struct Work {
     is_proven: bool,
 }
 
-/// When memory runs out, connections are closed in this order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Standing {
-    Stranger,
-    /// Or stalled: within a request, or by not reading its response.
-    Idle,
-    New,
-    Working,
-}
-
 /// What all connections share.
 pub(crate) struct Spare {
     calls: Arc<Semaphore>,
     heads: Arc<Memory>,
     /// Apart from the heads' memory, since a connection keeps its part of this for life.
     pub refusals: Arc<Memory>,
-    pub room: Arc<Room>,
+    pub wide_starts: Arc<Semaphore>,
 }
 
 impl Spare {
-    pub fn new(room: Arc<Room>) -> Arc<Self> {
+    pub fn new() -> Arc<Self> {
         let [heads, refusals] = [SPARE_BYTES; 2].map(Memory::new);
-        Arc::new(Self { calls: Arc::new(Semaphore::new(SPARE_CALLS)), heads, refusals, room })
+        let [calls, wide_starts] = [SPARE_CALLS, WIDE_STARTS].map(Semaphore::new).map(Arc::new);
+        Arc::new(Self { calls, heads, refusals, wide_starts })
     }
 }
 
@@ -134,10 +127,17 @@ pub(crate) fn no_room_for_head() -> Error {
 }
 
 impl Line {
-    pub(crate) fn new(intake: Arc<Intake>, gate: Arc<Gate>, spare: Arc<Spare>) -> Self {
+    pub(crate) fn new(
+        intake: Arc<Intake>,
+        gate: Arc<Gate>,
+        spare: Arc<Spare>,
+        charge: Arc<Charge>,
+    ) -> Self {
         Self {
             intake,
             gate,
+            charge,
+            is_window_shut: AtomicBool::new(false),
             body_was_read: AtomicBool::new(false),
             plain_headers: AtomicUsize::new(0),
             is_known: AtomicBool::new(false),
@@ -146,7 +146,6 @@ impl Line {
             activity: Mutex::new((Activity::Idle, Instant::now())),
             unsent: Mutex::new((0, Instant::now())),
             open_calls: AtomicUsize::new(0),
-            opened: Instant::now(),
             work: Mutex::default(),
             spare,
             deadline: Mutex::default(),
@@ -176,14 +175,14 @@ impl Line {
             let needed = shown.filter(|_| !service.is_welcome(&HeaderMap::new()));
             let bare = needed.and_then(|it| token_in(it.as_bytes()));
             let hasher = BuildHasherDefault::<DefaultHasher>::new();
-            let owner = bare.map_or(0, |it| hasher.hash_one(it));
-            *pass = Pass { token, owner, revoked: None };
+            self.charge.assign(bare.map_or(NO_TOKEN, |it| hasher.hash_one(it)));
+            *pass = Pass { token, revoked: None };
         }
     }
 
-    /// The same for all connections with one token, and for all with none.
-    pub(crate) fn owner(&self) -> u64 {
-        self.pass.lock().unwrap().owner
+    /// For a connection that needs no token.
+    pub(crate) fn welcome(&self) {
+        self.is_known.store(true, Relaxed);
     }
 
     /// Whether the last good token that it showed is revoked, and it has had time to show another.
@@ -226,8 +225,8 @@ impl Line {
         Ok(call)
     }
 
-    /// A stranger's head is never refused, as it may yet show a token. The [`Room`] closes older
-    /// strangers instead.
+    /// A stranger's head is never refused, as it may yet show a token. Older
+    /// [strangers](crate::strangers) give way instead.
     pub(crate) fn count_head(&self, lease: &mut Option<Lease>, bytes: usize) -> Result<(), Error> {
         if !self.is_known() {
             return Ok(());
@@ -248,22 +247,20 @@ impl Line {
         Work { line: self.clone(), is_proven: false }
     }
 
-    pub(crate) fn standing(&self, now: Instant) -> Standing {
+    pub(crate) fn has_work(&self) -> bool {
         let (count, ended) = *self.work.lock().unwrap();
-        let is_working = count > 0 || ended.is_some_and(|it| now - it < MOMENT);
-        match (self.is_known(), is_working) {
-            (true, true) => Standing::Working,
-            // A request that waits at the gate may yet show a token.
-            _ if count > 0 || now - self.opened < MOMENT => Standing::New,
-            (true, false) => Standing::Idle,
-            (false, _) => Standing::Stranger,
-        }
+        count > 0 || ended.is_some_and(|it| it.elapsed() < MOMENT)
     }
 
     /// Anyone can make up a token, so half are kept for those whose token has been taken.
     pub(crate) fn spare_call(&self) -> Option<OwnedSemaphorePermit> {
         let has_room = self.is_known() || self.spare.calls.available_permits() > SPARE_CALLS / 2;
         has_room.then(|| self.spare.calls.clone().try_acquire_owned().ok())?
+    }
+
+    /// For one more request of a stream, which can wait for an earlier one to end if there is no room.
+    pub(crate) fn spare_call_for_stream(&self) -> Option<OwnedSemaphorePermit> {
+        self.charge.has_room_to_spare().then(|| self.spare_call())?
     }
 
     pub(crate) fn open_calls(&self) -> usize {

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
+use crate::Limits;
 use crate::account::Account;
 use crate::error::{Error, Reason};
 
@@ -18,7 +19,14 @@ pub struct Memory {
     limit: usize,
     /// For a tenant's share, all of the memory, which counts the same bytes.
     whole: Option<Arc<Memory>>,
+    /// Held under other limits: by connections, and by photos that are being decoded.
+    pub(crate) others: AtomicUsize,
+    /// Nothing large is taken on that would bring all of those and the bodies to more than this.
+    process_limit: usize,
 }
+
+/// Bytes that have a limit of their own, and count towards the process's until this is dropped.
+pub struct OtherLease(Arc<Memory>, usize);
 
 /// A part of the [`Memory`], given back when dropped.
 pub struct Lease {
@@ -36,11 +44,35 @@ struct Leased {
 
 impl Memory {
     pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { held: AtomicUsize::new(0), limit, whole: None })
+        Self::within(limit, None, usize::MAX)
+    }
+
+    pub fn of_process(limits: &Limits) -> Arc<Self> {
+        Self::within(limits.max_buffered_bytes(), None, limits.process_bytes())
     }
 
     pub fn part(self: &Arc<Self>, limit: usize) -> Arc<Self> {
-        Arc::new(Self { held: AtomicUsize::new(0), limit, whole: Some(self.clone()) })
+        Self::within(limit, Some(self.clone()), usize::MAX)
+    }
+
+    fn within(limit: usize, whole: Option<Arc<Self>>, process_limit: usize) -> Arc<Self> {
+        let (held, others) = Default::default();
+        Arc::new(Self { held, limit, whole, others, process_limit })
+    }
+
+    pub fn lease_other(self: &Arc<Self>, bytes: usize) -> Option<OtherLease> {
+        (bytes <= self.left_in_process()).then(|| {
+            self.others.fetch_add(bytes, Relaxed);
+            OtherLease(self.clone(), bytes)
+        })
+    }
+
+    pub(crate) fn is_process_full(&self) -> bool {
+        self.left_in_process() == 0
+    }
+
+    fn left_in_process(&self) -> usize {
+        self.process_limit.saturating_sub(self.held.load(Relaxed) + self.others.load(Relaxed))
     }
 
     pub fn lease(self: &Arc<Self>) -> Lease {
@@ -73,7 +105,11 @@ impl Memory {
     }
 
     fn take(&self, bytes: usize, is_small: bool) -> Result<(), Error> {
-        let limit = if is_small { self.limit } else { self.for_large() };
+        let limit = if is_small {
+            self.limit
+        } else {
+            self.for_large().min(self.held().saturating_add(self.left_in_process()))
+        };
         let grown = |held| Some(held + bytes).filter(|&held| held <= limit);
         if self.held.fetch_update(Relaxed, Relaxed, grown).is_err() {
             let (whose, flag) = match self.whole {
@@ -137,6 +173,12 @@ impl Drop for Lease {
             memory.held.fetch_sub(self.bytes, Relaxed);
         }
         self.account.inspect(|it| _ = it.leased.fetch_sub(self.bytes, Relaxed));
+    }
+}
+
+impl Drop for OtherLease {
+    fn drop(&mut self) {
+        self.0.others.fetch_sub(self.1, Relaxed);
     }
 }
 

@@ -10,6 +10,7 @@ use hyper::HeaderMap;
 use tailcut_core::frontend::Refusal;
 
 use crate::arrival::Arrival;
+use crate::budget::Reservation;
 use crate::error::{Error, Reason};
 use crate::gate::Turn;
 use crate::line::{Busy, Line, Work};
@@ -28,6 +29,9 @@ pub struct Origin {
     pub line: Option<Arc<Line>>,
     _busy: Option<Busy>,
     work: Option<Work>,
+    /// Its connection holds a reservation for it.
+    pub(crate) is_reserved: bool,
+    reservation: Option<Reservation>,
 }
 
 impl Origin {
@@ -35,7 +39,8 @@ impl Origin {
         let (arrived, due) = (arrival.earliest, Due::new(arrival.doubt()));
         line.inspect(|line| line.follow(&due));
         let (line, _busy) = (line.cloned(), line.map(Line::busy));
-        Self { arrived, uploaded: arrived, turn: Turn::default(), due, line, _busy, work: None }
+        let (turn, work, is_reserved, reservation) = Default::default();
+        Self { arrived, uploaded: arrived, turn, due, line, _busy, work, is_reserved, reservation }
     }
 
     pub fn relayed(arrived: Instant) -> Self {
@@ -47,10 +52,25 @@ impl Origin {
         self.line.as_ref().map_or(self.arrived, |line| line.intake.last().of_last().earliest)
     }
 
+    /// Accepts the request, if there is room for the buffers that it will be read through.
+    pub(crate) fn reserve(&mut self, buffer_bytes: usize) -> Result<(), Error> {
+        if let (Some(line), false) = (&self.line, self.is_reserved) {
+            self.reservation = Some(line.charge.reserve(buffer_bytes)?);
+        }
+        Ok(())
+    }
+
+    /// Whether it is we who keep its client from sending.
+    pub(crate) fn is_held_up(&self) -> bool {
+        self.line.as_ref().is_some_and(|line| line.is_window_shut.load(Relaxed))
+    }
+
     /// For a request that stopped arriving. A proxy relays only what it has whole, so there the fault
     /// is the proxy's or the link's, and the caller may try again.
     pub(crate) fn stalled(&self, advice: impl Into<String>) -> Error {
-        if self.line.is_some() {
+        if self.is_held_up() {
+            return Error::no_window();
+        } else if self.line.is_some() {
             return Error::new(Reason::Stalled, advice);
         }
         let advice = "the request was held up between the proxy and its frontend; retry";

@@ -199,7 +199,7 @@ impl Intake {
         self.records.lock().unwrap().as_mut().map(work)
     }
 
-    fn left_in_turn(&self) -> Option<usize> {
+    pub fn left_in_turn(&self) -> Option<usize> {
         self.reads.lock().unwrap().turn.map(|(left, _)| left)
     }
 

@@ -1,5 +1,5 @@
 //! Connections that have shown no token, where one is needed. Every connection begins as one, and
-//! probes stay so. Together they get a small share of the places and of the thread's time.
+//! probes stay so. Together they get a small share of the places, of the memory and of the thread's time.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -23,6 +23,9 @@ const MOST: usize = 1024;
 const GRACE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(250));
 /// Each may use this much CPU before it is slowed down, which is far more than a first request takes.
 const OWN_TIME: Duration = Duration::from_millis(2);
+/// What each needs to show a token, and what all of them share beyond that.
+const OWN_BYTES: usize = 48 << 10;
+const SHARED_BYTES: usize = 16 << 20;
 /// They may run this far ahead of their share.
 const BURST: Duration = Duration::from_millis(20);
 
@@ -48,6 +51,9 @@ struct State {
     /// Oldest first.
     all: BTreeMap<u64, Stranger>,
     seen: u64,
+    /// What some hold beyond their own bytes, and the sum of that.
+    excesses: BTreeMap<u64, usize>,
+    excess: usize,
 }
 
 struct Stranger {
@@ -108,6 +114,7 @@ impl Strangers {
                 self.all_time.refund(used);
                 return Poll::Ready(if is_over { Step::Ended } else { Step::Known });
             }
+            listed.holds(line.charge.allocated());
             let took = cpu_time().saturating_sub(before);
             used += took;
             self.all_time.charge(took);
@@ -193,9 +200,31 @@ enum Step {
     Queue,
 }
 
+impl State {
+    fn remove(&mut self, number: u64) -> Option<Stranger> {
+        self.excess -= self.excesses.remove(&number).unwrap_or(0);
+        self.all.remove(&number)
+    }
+}
+
 impl Listed<'_> {
+    /// A token may come at the end of a long head, so the oldest give way if there is no room.
+    fn holds(&self, bytes: usize) {
+        let state = &mut *self.0.state.lock().unwrap();
+        state.excess -= state.excesses.remove(&self.1).unwrap_or(0);
+        if let excess @ 1.. = bytes.saturating_sub(OWN_BYTES) {
+            state.excesses.insert(self.1, excess);
+            state.excess += excess;
+        }
+        while state.excess > SHARED_BYTES {
+            let can_go = |it: &&u64| state.all.get(it).is_none_or(|it| !it.line.awaits_verdict());
+            let Some(&oldest) = state.excesses.keys().find(can_go) else { break };
+            state.remove(oldest);
+        }
+    }
+
     fn remove(&self) -> Option<Stranger> {
-        self.0.state.lock().unwrap().all.remove(&self.1)
+        self.0.state.lock().unwrap().remove(self.1)
     }
 }
 

@@ -31,7 +31,7 @@ impl Service for Unlucky {
         http::json_response(StatusCode::OK, Vec::new())
     }
 
-    async fn grpc(self: Arc<Self>, _: Request<Incoming>, _: Origin) -> grpc::Response {
+    async fn grpc(self: Arc<Self>, _: grpc::Request, _: Origin) -> grpc::Response {
         pending().await
     }
 

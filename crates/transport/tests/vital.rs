@@ -29,7 +29,7 @@ impl Service for Broken {
         pending().await
     }
 
-    async fn grpc(self: Arc<Self>, _: Request<Incoming>, _: Origin) -> grpc::Response {
+    async fn grpc(self: Arc<Self>, _: grpc::Request, _: Origin) -> grpc::Response {
         pending().await
     }
 

@@ -178,7 +178,7 @@ impl Service for Edge {
 
     async fn grpc(
         self: Arc<Self>,
-        request: Request<Incoming>,
+        request: tailcut_transport::grpc::Request,
         origin: Origin,
     ) -> tailcut_transport::grpc::Response {
         grpc::handle(&self, request, origin, None).await
@@ -199,8 +199,8 @@ impl Service for Edge {
         self.access.tenant(headers).is_ok()
     }
 
-    fn bytes_held(&self) -> usize {
-        self.memory.held() + self.pixels.bytes_held()
+    fn memory(&self) -> Option<Arc<Memory>> {
+        Some(self.memory.clone())
     }
 
     fn is_draining(&self) -> bool {
@@ -239,7 +239,7 @@ pub async fn serve(
     });
     dispatcher.set_shares(&access.shares);
     dispatcher.meter.set_decode_threads(settings.decode_threads.into());
-    let memory = Memory::new(settings.limits.max_buffered_bytes());
+    let memory = Memory::of_process(&settings.limits);
     let part = |&(tenant, share): &(Tenant, f32)| {
         (tenant, memory.part(settings.buffered_bytes_for(share)))
     };
@@ -253,8 +253,8 @@ pub async fn serve(
         watched: Notify::new(),
         overloaded_at: Mutex::default(),
         memory_parts: access.shares.iter().map(part).collect(),
+        pixels: pixels::Pixels::new(settings.pixels_mib(), memory.clone()),
         memory,
-        pixels: pixels::Pixels::new(settings.pixels_mib()),
         second_chances: Default::default(),
         workers: Workers::new(settings.decode_threads.into()),
         settings,

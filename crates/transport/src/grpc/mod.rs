@@ -24,7 +24,9 @@ use self::proto::ModelInferRequest;
 use crate::body::Encoding;
 use crate::error::Error;
 use crate::limits::{MAX_TIMEOUT, timeout_of};
+pub use crate::window::CallBody;
 
+pub type Request = hyper::Request<CallBody>;
 pub type Response = hyper::Response<tonic::body::Body>;
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
 

@@ -1,7 +1,7 @@
 //! The messages of a stream, and when each of them came.
 
 use std::future::{pending, poll_fn};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
@@ -46,7 +46,7 @@ pub struct Reader<B> {
     has_ended: bool,
 }
 
-/// Hyper wakes us as it puts bytes in the body, while the connection's last read is still theirs.
+/// `h2` wakes us as it puts bytes in the body, while the connection's last read is still theirs.
 /// By the time that we take them, there may have been many more.
 struct Doorbell {
     /// `None` if the stream came by a relay.
@@ -113,9 +113,19 @@ impl<B: RequestBody> Reader<B> {
             return Err(closed());
         }
         let mut origin = Origin::new(line.as_ref(), self.arrival);
-        let (id, framed) = within(self.patience(), self.message()).await.ok_or_else(|| {
-            origin.stalled("a message stopped arriving; send each without pausing")
-        })??;
+        let (id, framed) = {
+            let (patience, mut message) = (self.patience(), pin!(self.message()));
+            loop {
+                match within(patience, &mut message).await {
+                    Some(message) => break message?,
+                    None if origin.is_held_up() => {}
+                    None => {
+                        let advice = "a message stopped arriving; send each without pausing";
+                        return Err(origin.stalled(advice));
+                    }
+                }
+            }
+        };
         origin.take_turn(|| timeout_in(framed.as_ref().ok()?).flatten()).await;
         Ok(Some((Received { id, framed, origin }, self)))
     }
@@ -133,7 +143,7 @@ impl<B: RequestBody> Reader<B> {
     /// The next message and its `id`. One that finds no room is skipped, and costs the others nothing.
     async fn message(&mut self) -> Result<(String, Result<Bytes, Error>), Error> {
         let limit = self.limits.max_body_bytes();
-        let message = loop {
+        loop {
             let length = self.next_length();
             if length > limit {
                 return Err(too_large("a message is", limit));
@@ -145,21 +155,18 @@ impl<B: RequestBody> Reader<B> {
                     self.buffer = BytesMut::from(&self.buffer[..]);
                 }
                 self.lease = self.memory.lease();
-                break (self.id_of(&message), self.memory.hold(message));
+                // What follows it still counts in the connection's window.
+                return Ok((self.id_of(&message), self.memory.hold(message)));
             } else if let Err(no_room) = self.count_buffer() {
                 let start = std::mem::take(&mut self.buffer).freeze();
                 let (id, left) = (self.id_of(&start), length - start.len());
                 drop(start);
                 self.lease = self.memory.lease();
                 self.skip(left).await?;
-                break (id, Err(no_room));
+                return Ok((id, Err(no_room)));
             }
             self.fill_within_message().await?;
-        };
-        // What follows is no more than the stream's window, and its connection's account has it.
-        // If there is no room for that, each of its messages is refused in its turn.
-        _ = self.count_buffer();
-        Ok(message)
+        }
     }
 
     fn count_buffer(&mut self) -> Result<(), Error> {
@@ -189,11 +196,17 @@ impl<B: RequestBody> Reader<B> {
         let (before, doorbell) = (self.buffer.len(), Waker::from(self.doorbell.clone()));
         poll_fn(|cx| {
             self.doorbell.task.register(cx.waker());
+            let mut was_pending = false;
             while !self.has_ended {
-                match self.body.as_mut().poll_frame(&mut Context::from_waker(&doorbell)) {
+                let frame = self.body.as_mut().poll_frame(&mut Context::from_waker(&doorbell));
+                let has_asked_again = std::mem::replace(&mut was_pending, frame.is_pending());
+                match frame {
                     Poll::Ready(Some(Ok(it))) => self.buffer.extend(it.into_data()),
                     Poll::Ready(Some(Err(_))) => return Poll::Ready(Err(Error::gone())),
                     Poll::Ready(None) => self.has_ended = true,
+                    // Asking again opens the window for the rest of the message.
+                    Poll::Pending if !has_asked_again && self.buffer.len() < self.next_length() => {
+                    }
                     Poll::Pending if self.buffer.len() > before => break,
                     Poll::Pending => {
                         *self.doorbell.first_rung.lock().unwrap() = None;

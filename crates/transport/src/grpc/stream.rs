@@ -73,7 +73,7 @@ pub fn serve<F: Future<Output = Frame<Bytes>> + Send>(
     failed: impl FnOnce(&Error) + Send + 'static,
 ) -> Response {
     let (sender, mut responses) = mpsc::channel(FINISHED_AT_ONCE);
-    // On a task of its own, since hyper stops polling the body of a client that does not read.
+    // On a task of its own, since the body is not polled while its client does not read.
     let serving = async { run(reader, answer, forbidden, sender).await.inspect_err(failed) };
     let last = tokio::spawn(charged(serving)).map(|outcome| {
         let advice = "the stream has failed; open another";
@@ -117,7 +117,7 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
             message = messages.next(), if is_reading => {
                 match message {
                     Some(Ok(it)) => {
-                        let call = it.origin.line.as_ref().and_then(|line| line.spare_call());
+                        let call = it.origin.line.as_ref().and_then(|line| line.spare_call_for_stream());
                         at_once = if call.is_some() { AT_ONCE } else { 1 };
                         if it.id.is_empty() {
                             nameless.push_back(answer(it, call));
