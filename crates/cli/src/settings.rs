@@ -1,9 +1,9 @@
 //! Where a setting comes from: its flag, else its `TAILCUT_*` variable, else the config file, else
 //! its default. The file's values are added to the command line, so clap checks all three alike.
 
+use std::env;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::parser::ValueSource;
@@ -97,7 +97,7 @@ fn config_path() -> Option<PathBuf> {
 }
 
 fn read(path: &Path, command: Command) -> Result<Command> {
-    apply(command, &fs::read_to_string(path)?.parse::<Table>()?)
+    apply(command, &tailcut_secure::read_text(path)?.parse::<Table>()?)
 }
 
 /// A plain key is for every command below that has such a flag, and a table is for one command.

@@ -34,7 +34,7 @@ impl Pems {
     fn read(dir: &Path) -> Result<Self> {
         // Only for its errors, which name the file at fault.
         member(dir)?;
-        let [certificate, key, authority] = files(dir).map(|file| read(&file));
+        let [certificate, key, authority] = files(dir).map(|file| read(&file).map(Vec::from));
         Ok(Self { certificate: certificate?, key: key?, authority: authority? })
     }
 }
@@ -62,7 +62,7 @@ fn files(dir: &Path) -> [PathBuf; 3] {
 /// Our own certificate chain, and the key that goes with it.
 pub fn identity(dir: &Path) -> Result<CertifiedKey> {
     let (chain, file) = (certificates(&dir.join(CERTIFICATE))?, dir.join(KEY));
-    let key = PrivateKeyDer::from_pem_slice(&read(&file)?).ok().with_context(|| {
+    let key = PrivateKeyDer::from_pem_slice(read(&file)?.as_bytes()).ok().with_context(|| {
         format!("`{}` holds no key\nhint: give a PEM key without a passphrase", file.display())
     })?;
     CertifiedKey::from_der(chain, key, &provider()).with_context(|| {
@@ -105,7 +105,8 @@ pub fn authorities_in(file: &Path) -> Result<Arc<RootCertStore>> {
 }
 
 fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let parsed: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&read(file)?).collect();
+    let parsed: Result<Vec<_>, _> =
+        CertificateDer::pem_slice_iter(read(file)?.as_bytes()).collect();
     parsed.ok().filter(|all| !all.is_empty()).with_context(|| {
         format!("`{}` holds no certificate\nhint: give it in PEM form", file.display())
     })

@@ -24,7 +24,7 @@ pub use certificates::Pems;
 pub use cluster::{Acceptor, Dialer};
 pub use edge::{EdgeTls, Framing};
 pub use exposure::Exposure;
-pub use reload::Reloading;
+pub use reload::{Reloading, read_text};
 pub use strangers::serve_strangers;
 pub use stream::Stream;
 pub use tokens::{Tokens, token_in};

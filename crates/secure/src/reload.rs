@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result};
 use arc_swap::{ArcSwap, Guard};
@@ -72,8 +72,13 @@ impl<T> Clone for Reloading<T> {
     }
 }
 
-pub fn read(file: &Path) -> Result<Vec<u8>> {
-    fs::read(file).with_context(|| {
+/// A text file's content without byte-order marks, of which files that were joined have several.
+pub fn read_text(file: &Path) -> io::Result<String> {
+    Ok(encoding_rs::UTF_8.decode(&fs::read(file)?).0.replace('\u{feff}', ""))
+}
+
+pub fn read(file: &Path) -> Result<String> {
+    read_text(file).with_context(|| {
         format!("cannot read `{}`\nhint: docs/security.md shows how to make it", file.display())
     })
 }

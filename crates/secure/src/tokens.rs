@@ -18,7 +18,7 @@ impl Tokens {
     pub fn new(file: &Path) -> Result<Self> {
         let file = file.to_owned();
         let table = Reloading::new(vec![file.clone()], move || {
-            Table::parse(&String::from_utf8_lossy(&read(&file)?))
+            Table::parse(&read(&file)?)
                 .with_context(|| format!("cannot use the tokens in `{}`", file.display()))
         });
         table.map(Self)
