@@ -62,7 +62,7 @@ impl Service for Proxy {
         mut origin: Origin,
         gone: impl Future<Output = ()> + Send,
     ) -> http::Response {
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
         match (&head.method, head.uri.path()) {
             (&Method::GET, "/v2/health/live") => {
                 return web::ok("application/json", r#"{"live":true}"#);
@@ -74,6 +74,7 @@ impl Service for Proxy {
         }
         let outcome = async {
             let body = self.read(&head, body, &mut origin).await?;
+            origin.add_trailers_to(&mut head.headers);
             tokio::select! {
                 biased;
                 outcome = self.call(Protocol::Http, &head, body, &origin) => outcome,

@@ -7,6 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use flate2::read::{MultiGzDecoder, ZlibDecoder};
 use http_body_util::BodyExt;
+use hyper::HeaderMap;
 use hyper::body::Body;
 use hyper::header::HeaderValue;
 use tailcut_core::frontend::Cause;
@@ -39,7 +40,8 @@ pub async fn read(
     // A fast uploader must not keep the thread from other queries. But a gRPC connection takes turns
     // already, and has reserved only what one turn brings.
     let must_yield = !origin.is_reserved;
-    let reading = collect(body, limits.max_body_bytes(), lease, must_yield, || {
+    let mut trailers = None;
+    let reading = collect(body, limits.max_body_bytes(), lease, must_yield, &mut trailers, || {
         let now = Instant::now();
         longest_wait = longest_wait.max(now - origin.last_read());
         origin.uploaded = now - longest_wait;
@@ -52,6 +54,7 @@ pub async fn read(
         );
         Err(origin.stalled(advice))
     })?;
+    origin.trailers = trailers;
     origin.body_was_read();
     Ok(body)
 }
@@ -63,6 +66,7 @@ async fn collect(
     limit: usize,
     mut lease: Lease,
     must_yield: bool,
+    trailers: &mut Option<Box<HeaderMap>>,
     mut on_chunk: impl FnMut(),
 ) -> Result<Bytes, Error> {
     if body.size_hint().lower() > limit as u64 {
@@ -75,7 +79,13 @@ async fn collect(
             Error::bad_input("the body was cut short; send as many bytes as you declared")
                 .because(Cause::Client)
         })?;
-        let Ok(chunk) = frame.into_data() else { continue };
+        let chunk = match frame.into_data() {
+            Ok(chunk) => chunk,
+            Err(last) => {
+                *trailers = last.into_trailers().ok().map(Box::new);
+                continue;
+            }
+        };
         on_chunk();
         if whole.len() + chunk.len() > limit {
             return Err(too_large("the body is", limit));

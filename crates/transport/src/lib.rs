@@ -10,7 +10,7 @@
 //!    `window` are reserved in a `budget` of memory, and each connection has an `account` of what it holds.
 //! 3. It takes a turn at the [`gate`], which matters only while the process is short of CPU. After a
 //!    freeze there is [`triage`] instead, by a `glance` at its bytes.
-//! 4. Its [`body`] is read, within bounds of size, time and [`memory`].
+//! 4. Its [`body`] is read, within bounds of size, time and [`memory`]. It may come with a [`digest`].
 //! 5. If it fails, [`http`] or [`grpc`] describes the [`error`].
 //! 6. Its answer is written only if that is before it is [`Due`].
 //!
@@ -21,6 +21,7 @@ mod arrival;
 pub mod body;
 mod budget;
 mod connection;
+pub mod digest;
 mod due;
 mod effort;
 pub mod error;

@@ -11,6 +11,7 @@ use tailcut_core::frontend::Refusal;
 
 use crate::arrival::Arrival;
 use crate::budget::Reservation;
+use crate::digest::CONTENT_DIGEST;
 use crate::error::{Error, Reason};
 use crate::gate::Turn;
 use crate::line::{Busy, Line, Work};
@@ -32,6 +33,8 @@ pub struct Origin {
     /// Its connection holds a reservation for it.
     pub(crate) is_reserved: bool,
     reservation: Option<Reservation>,
+    /// The fields that followed its body.
+    pub(crate) trailers: Option<Box<HeaderMap>>,
 }
 
 impl Origin {
@@ -39,12 +42,31 @@ impl Origin {
         let (arrived, due) = (arrival.earliest, Due::new(arrival.doubt()));
         line.inspect(|line| line.follow(&due));
         let (line, _busy) = (line.cloned(), line.map(Line::busy));
-        let (turn, work, is_reserved, reservation) = Default::default();
-        Self { arrived, uploaded: arrived, turn, due, line, _busy, work, is_reserved, reservation }
+        let (turn, work, is_reserved, reservation, trailers) = Default::default();
+        Self {
+            arrived,
+            uploaded: arrived,
+            turn,
+            due,
+            line,
+            _busy,
+            work,
+            is_reserved,
+            reservation,
+            trailers,
+        }
     }
 
     pub fn relayed(arrived: Instant) -> Self {
         Self::new(None, Arrival::at(arrived))
+    }
+
+    /// A client that hashes its body while it sends it puts `Content-Digest` after it. No other
+    /// trailer is heeded.
+    pub fn add_trailers_to(&mut self, headers: &mut HeaderMap) {
+        for value in self.trailers.take().iter().flat_map(|it| it.get_all(&CONTENT_DIGEST)) {
+            headers.append(&CONTENT_DIGEST, value.clone());
+        }
     }
 
     /// When the last bytes came that have been read from its connection.

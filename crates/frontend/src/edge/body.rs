@@ -1,4 +1,4 @@
-//! Reads and decompresses request bodies, within their tenant's memory.
+//! Reads, checks and decompresses request bodies, within their tenant's memory.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,13 +8,16 @@ use hyper::body::Body;
 use tailcut_core::frontend::Tenant;
 use tailcut_transport::Origin;
 use tailcut_transport::body::{Encoding, read, too_large};
+use tailcut_transport::digest::ContentDigest;
 use tailcut_transport::error::Error;
 use tailcut_transport::memory::Memory;
 
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
 
-/// Decompressing this much takes a few milliseconds.
+/// Hashing this much takes tens of microseconds, and stays on the runtime's thread.
+const LIGHT_HASHED_BYTES: usize = 16 << 10;
+/// Decompressing or hashing this much takes a few milliseconds.
 const SMALL_INFLATED_BYTES: usize = 1 << 20;
 
 /// What the start of a compressed body says of its time.
@@ -38,6 +41,42 @@ impl Edge {
         read(body, &self.settings.limits, self.memory_of(tenant).lease(), origin).await
     }
 
+    pub(super) async fn check_digest(
+        &self,
+        digest: ContentDigest,
+        body: Bytes,
+        caller: &Caller,
+        peek: impl FnOnce() -> Allowed,
+    ) -> Result<(), Error> {
+        let work = match body.len() {
+            ..LIGHT_HASHED_BYTES => return digest.check(&body),
+            LIGHT_HASHED_BYTES..=SMALL_INFLATED_BYTES => Work::Tensor,
+            _ => Work::LargeTensor,
+        };
+        let (start_by, end_by) = self.time_for(caller, peek())?;
+        let job = move || digest.check(&body);
+        self.workers.run_between(start_by, end_by, work, caller.tenant, job).await
+    }
+
+    /// By when work on a body that has not been parsed must start, and end.
+    fn time_for(&self, caller: &Caller, allowed: Allowed) -> Result<(Instant, Instant), Error> {
+        // It may be a photo, whose deadline is the later one.
+        let since = caller.uploaded;
+        Ok(match allowed {
+            Allowed::Known(timeout) => {
+                caller.due.set(since + timeout);
+                if since + timeout <= Instant::now() {
+                    return Err(caller.too_late("decoded", since + timeout));
+                }
+                (since + timeout - TIMER_SLACK, since + timeout - TIMER_SLACK)
+            }
+            // A refusal for waiting must be in time even if it is not a patient request.
+            Allowed::Usually(timeout) => {
+                (since + timeout * 3 / 4, since + timeout.max(self.settings.limits.read_timeout()))
+            }
+        })
+    }
+
     /// A body's size says little of what it holds. So each gets one try as small work, and one that
     /// turns out to be large, as a bomb does, starts again behind the other large ones.
     pub(super) async fn decompress(
@@ -50,21 +89,8 @@ impl Edge {
         if encoding == Encoding::Identity {
             return Ok(body);
         }
-        // It may be a photo, whose deadline is the later one.
-        let (tenant, since) = (caller.tenant, caller.uploaded);
-        let (start_by, end_by) = match peek(&encoding.start_of(&body)) {
-            Allowed::Known(timeout) => {
-                caller.due.set(since + timeout);
-                if since + timeout <= Instant::now() {
-                    return Err(caller.too_late("decoded", since + timeout));
-                }
-                (since + timeout - TIMER_SLACK, since + timeout - TIMER_SLACK)
-            }
-            // A refusal for waiting must be in time even if it is not a patient request.
-            Allowed::Usually(timeout) => {
-                (since + timeout * 3 / 4, since + timeout.max(self.settings.limits.read_timeout()))
-            }
-        };
+        let (start_by, end_by) = self.time_for(caller, peek(&encoding.start_of(&body)))?;
+        let tenant = caller.tenant;
         let attempt = |work, limit| {
             let (body, lease) = (body.clone(), self.memory_of(tenant).lease());
             let job = move || encoding.decode(&body, limit, lease);

@@ -18,10 +18,11 @@ use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{Cause, Refusal, Tenant};
 use tailcut_observe::metrics::{self, Snapshot};
 use tailcut_observe::web;
-use tailcut_transport::Origin;
 use tailcut_transport::body::Encoding;
+use tailcut_transport::digest::ContentDigest;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::http::{JSON_LENGTH, Response, describe, json_response, peek_timeout};
+use tailcut_transport::{Origin, Service};
 
 use super::body::Allowed;
 use super::options::{check_headers, check_misplaced};
@@ -99,7 +100,7 @@ pub async fn handle(
     proxy_call: Option<Arc<ProxyCall>>,
     gone: impl Future<Output = ()>,
 ) -> Response {
-    let (head, body) = request.into_parts();
+    let (mut head, body) = request.into_parts();
     // A stranger's request is no query, or anyone could fill the operator's view with misses.
     let tenant = edge.access.tenant(&head.headers);
     let entry = edge.entry(&origin, tenant.is_ok() && route(&head).is_ok_and(|it| it.infers()));
@@ -121,6 +122,7 @@ pub async fn handle(
         Ok(body) => body,
         Err(error) => return fail(error),
     };
+    origin.add_trailers_to(&mut head.headers);
     let caller = Caller::new(tenant, &head.headers, &origin, &entry, proxy_call);
     tokio::select! {
         biased;
@@ -143,6 +145,10 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
         None => catalog.intake_of(&catalog.oldest().ok()?),
     };
     let encoding = || Encoding::from_header(head.headers.get(CONTENT_ENCODING));
+    if let Some(digest) = ContentDigest::from_headers(&head.headers)? {
+        let peek = || allowed(edge, head, &body, action, model);
+        Box::pin(edge.check_digest(digest, body.clone(), &caller, peek)).await?;
+    }
     match action {
         Action::Live => Ok(ok(&json!({ "live": true }))),
         Action::Ready if model.is_none() => Ok(readiness(edge.is_ready().await)),
@@ -177,6 +183,25 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
             drop(body);
             Box::pin(photo::classify(edge, bundle, ballot, head, file, caller)).await
         }
+    }
+}
+
+/// What a quick look at a body, as it was sent, shows of its time.
+fn allowed(
+    edge: &Edge,
+    head: &Parts,
+    body: &Bytes,
+    action: Action,
+    model: Option<&str>,
+) -> Allowed {
+    let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING));
+    let encoding = encoding.unwrap_or(Encoding::Identity);
+    let usual = edge.usual_timeout(model.unwrap_or_default()).unwrap_or(edge.settings.deadline());
+    match peek_timeout(head, &encoding.start_of(body)) {
+        None if action == Action::Infer && encoding != Encoding::Identity => {
+            Allowed::Usually(usual)
+        }
+        timeout => Allowed::Known(timeout.unwrap_or(usual)),
     }
 }
 
