@@ -67,6 +67,7 @@ impl Edge {
         request.ballot.iter_mut().for_each(|ballot| ballot.is_hopeless = is_hopeless);
         caller.entry.is_for(&request.bundle, request.rows.len());
         request.hold(self.memory_of(caller.tenant), body)?;
+        self.draw_for_mirror(&mut request);
         let answering = async {
             if request.is_photos {
                 let (bundle, files) = (&request.bundle, std::mem::take(&mut request.rows));

@@ -10,7 +10,7 @@
 //! 4. The [`request`], with its [`options`] and [`selection`], is checked against the model. Bad input
 //!    gets no further, so it can never spoil the reconstructions of a group.
 //! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`] of [`tensors`].
-//!    During a rollout, [`trial`] compares the two versions on them, and a canary's miss gets a [`retrial`].
+//!    During a rollout, [`trial`] compares the two versions on them, by a [`mirror`] or a canary. A canary's miss gets a [`retrial`].
 //!
 //! When a client goes, its request's future is dropped, which cancels its work wherever it has got
 //! to.
@@ -21,6 +21,7 @@ mod grpc;
 mod http;
 mod infer;
 mod metadata;
+mod mirror;
 mod options;
 mod photo;
 mod pixels;
@@ -37,9 +38,9 @@ mod unsupported;
 mod workers;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 pub use access::{Access, AccessArgs};
@@ -73,8 +74,7 @@ struct Edge {
     readiness: watch::Sender<bool>,
     /// Somebody has begun to. Until then an idle frontend has no reason to wake.
     watched: Notify,
-    /// When a query of a mirrored model was last refused for want of room.
-    overloaded_at: Mutex<Option<Instant>>,
+    mirror: Arc<mirror::Mirror>,
     retrials: retrial::Retrials,
     memory: Arc<Memory>,
     /// Of the tenants that have a share.
@@ -245,13 +245,13 @@ pub async fn serve(
     };
     let edge = Arc::new(Edge {
         catalog,
+        mirror: mirror::Mirror::new(dispatcher.clone(), settings.clone(), memory.clone()),
         retrials: retrial::Retrials::new(dispatcher.clone()),
         dispatcher,
         gate: Arc::new(Gate::new(settings.deadline())),
         draining: AtomicBool::new(false),
         readiness: watch::Sender::new(false),
         watched: Notify::new(),
-        overloaded_at: Mutex::default(),
         memory_parts: access.shares.iter().map(part).collect(),
         pixels: pixels::Pixels::new(settings.pixels_mib(), memory.clone()),
         memory,

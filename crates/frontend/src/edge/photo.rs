@@ -16,7 +16,7 @@ use tailcut_transport::error::{Error, Reason};
 use tokio::time::timeout_at;
 
 use super::workers::{TIMER_SLACK, Work, busy};
-use super::{Caller, Edge};
+use super::{Caller, Edge, Settings};
 
 /// Photos that take longer than these have queues of their own. The first is above a 1080p
 /// JPEG's time, and the second above a phone camera's.
@@ -79,7 +79,7 @@ impl Edge {
             ..=FEW_HEADERS => read_headers()?,
             _ => self.workers.run(Work::Tensor, caller.tenant, deadline, read_headers).await?,
         };
-        let rooms = memories.into_iter().map(|bytes| self.room_for(bytes));
+        let rooms = memories.into_iter().map(|bytes| room_for(&self.settings, bytes));
         let rooms = rooms.collect::<Result<Vec<_>, _>>()?;
         // Any more at once would only lengthen the queue for this tenant's other requests.
         let at_once = usize::from(self.settings.decode_threads).min(count);
@@ -139,20 +139,20 @@ impl Edge {
         let files = stream::iter(files.into_iter().enumerate());
         files.map(decode).buffered(at_once).try_collect().await
     }
+}
 
-    /// How much of [`Edge::pixels`] a photo needs that takes this many bytes to decode.
-    fn room_for(&self, bytes: usize) -> Result<u32, Error> {
-        let (mib, most) = (bytes.div_ceil(1 << 20), self.settings.pixels_mib() + OWN_MIB);
-        if mib <= most {
-            return Ok(mib.saturating_sub(OWN_MIB) as u32);
-        }
-        let advice = format!(
-            "the photo would take {mib} MiB to decode, and there is room for {most}; shrink it, \
-             send a JPEG that is not progressive, or raise `--max-buffered-mb` to {}",
-            mib.div_ceil(3) * 4
-        );
-        Err(Error::new(Reason::TooLarge, advice))
+/// How much of [`Edge::pixels`] a photo needs that takes this many bytes to decode.
+pub(super) fn room_for(settings: &Settings, bytes: usize) -> Result<u32, Error> {
+    let (mib, most) = (bytes.div_ceil(1 << 20), settings.pixels_mib() + OWN_MIB);
+    if mib <= most {
+        return Ok(mib.saturating_sub(OWN_MIB) as u32);
     }
+    let advice = format!(
+        "the photo would take {mib} MiB to decode, and there is room for {most}; shrink it, \
+             send a JPEG that is not progressive, or raise `--max-buffered-mb` to {}",
+        mib.div_ceil(3) * 4
+    );
+    Err(Error::new(Reason::TooLarge, advice))
 }
 
 fn describe(error: PhotoError) -> Error {

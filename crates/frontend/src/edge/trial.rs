@@ -1,22 +1,19 @@
-//! Compares two versions on real traffic: counts what a canary misses, and mirrors queries.
+//! Compares two versions on real traffic: counts what a canary misses, and draws requests for the mirror.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, Manifest};
-use tailcut_core::Output;
 use tailcut_core::frontend::{Cause, Miss, Refusal, Tenant};
 use tailcut_fleet::Served;
 use tailcut_fleet::rollout::Trial;
 
 use super::Edge;
+use super::mirror::Sample;
 use super::request::Request;
 use super::retrial::{Case, Retrials};
 use crate::catalog::Catalog;
-use crate::dispatch::{self, Prediction};
-
-/// Nothing is mirrored for this long after a query was refused as overloaded.
-const MIRROR_PAUSE: Duration = Duration::from_secs(1);
+use crate::dispatch::Prediction;
 
 type Row = Result<Prediction, Miss>;
 
@@ -31,6 +28,7 @@ pub struct Ballot {
     new: Arc<Bundle>,
     is_canary: bool,
     mirror_share: f64,
+    sample: Option<Box<Sample>>,
     /// Its rows have become queries.
     is_sent: bool,
     /// Only a canary's request has one, unless a miss would count whatever the old version did.
@@ -68,6 +66,7 @@ impl Ballot {
             new,
             is_canary,
             mirror_share,
+            sample: None,
             is_sent,
             retry,
             outcome,
@@ -118,6 +117,16 @@ fn take_the_same_requests(old: &Manifest, new: &Manifest) -> bool {
 }
 
 impl Edge {
+    /// Decides whether to mirror a request, while it still has its client's photos.
+    pub(super) fn draw_for_mirror(&self, request: &mut Request) {
+        let Some(mut ballot) = request.ballot.take() else { return };
+        if rand::random_bool(ballot.mirror_share) {
+            let sample = self.mirror.sample(request, ballot.new.clone(), ballot.trial.clone());
+            ballot.sample = sample.map(Box::new);
+        }
+        request.ballot = Some(ballot);
+    }
+
     /// Takes note of a batch whose rows are about to become queries.
     pub(super) fn note_sent(
         &self,
@@ -164,68 +173,11 @@ impl Edge {
         if rows.iter().any(|row| row.as_ref().is_err_and(may_be_harmful)) {
             ballot.retry.iter_mut().for_each(|retry| retry.case.disarm());
         }
-        let Ballot { new, trial, mirror_share, .. } = &*ballot;
-        if *mirror_share > 0.0 && self.has_room_to_mirror(rows) && rand::random_bool(*mirror_share)
-        {
-            self.mirror(batch, rows, new, trial, Instant::now() + allowed);
+        if ballot.mirror_share > 0.0 {
+            self.mirror.note(rows);
+        }
+        if let Some(sample) = ballot.sample.take() {
+            self.mirror.compare(*sample, &batch.rows, rows, allowed);
         }
     }
-
-    fn has_room_to_mirror(&self, rows: &[Row]) -> bool {
-        let mut overloaded_at = self.overloaded_at.lock().unwrap();
-        if rows.iter().any(|row| matches!(row, Err(Miss { refusal: Refusal::Overloaded, .. }))) {
-            *overloaded_at = Some(Instant::now());
-        }
-        overloaded_at.is_none_or(|then| then.elapsed() >= MIRROR_PAUSE)
-    }
-
-    /// The copies leave only now that the client has its answer, so they never delay it. They are
-    /// exact on both sides, or the decoder's mistakes would pass for the new version's.
-    fn mirror(
-        &self,
-        batch: &Request,
-        rows: &[Row],
-        new: &Arc<Bundle>,
-        trial: &Arc<Trial>,
-        by: Instant,
-    ) {
-        for (input, row) in batch.inputs().zip(rows) {
-            let Ok(Prediction { scores: served, reconstructed: None }) = row else { continue };
-            let copy = self.dispatcher.submit(dispatch::Request {
-                bundle: new.clone(),
-                tenant: Tenant::default(),
-                deadline: by,
-                delay: None,
-                exact_only: true,
-                min_confidence: 0.0,
-                most_rebuilt: 0.0,
-                trace_parent: None,
-                tracking: None,
-                opens_batch: (input.row == 0).then_some(rows.len()),
-                input,
-            });
-            let (old, served) = (batch.bundle.clone(), served.clone());
-            let (new, trial) = (new.clone(), trial.clone());
-            tokio::spawn(async move {
-                let copy = copy.await.map_err(|miss| miss.refusal);
-                trial.count_mirrored(copy.map(|copy| agree((&old, &served), (&new, &copy.scores))));
-            });
-        }
-    }
-}
-
-/// The same label or set of tags. Without scores, as for an embedding, only the same output will do.
-fn agree((old, first): (&Bundle, &Output), (new, second): (&Bundle, &Output)) -> bool {
-    let (old, new) = (&old.manifest().output, &new.manifest().output);
-    if old.is_absent() || new.is_absent() {
-        return first == second;
-    }
-    // Some clients go by a class's place, and some by its name.
-    let classes = old.answer(first);
-    let keeps_its_name = |&class: &usize| {
-        old.labels
-            .as_ref()
-            .is_none_or(|was| new.labels.as_ref().is_some_and(|is| is[class] == was[class]))
-    };
-    classes == new.answer(second) && classes.iter().all(keeps_its_name)
 }

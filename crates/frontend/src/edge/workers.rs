@@ -34,6 +34,7 @@ pub enum Work {
     Photo,
     LargePhoto,
     HugePhoto,
+    Mirror,
 }
 
 impl Work {
@@ -41,7 +42,7 @@ impl Work {
     fn niceness(self) -> i32 {
         match self {
             Self::Tensor | Self::Photo => 5,
-            Self::LargeTensor | Self::LargePhoto | Self::HugePhoto => 14,
+            Self::LargeTensor | Self::LargePhoto | Self::HugePhoto | Self::Mirror => 14,
         }
     }
 }

@@ -1,0 +1,208 @@
+//! `--mirror`: gives a new version what clients sent to the old one, and compares the answers.
+//!
+//! A row is a client's input as one version has prepared it. So if the versions' inputs differ in
+//! any way, the new one prepares its own rows from the client's photos or tensors.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tailcut_bundle::{Bundle, Input};
+use tailcut_core::Output;
+use tailcut_core::frontend::{Miss, Refusal, Tenant};
+use tailcut_fleet::rollout::Trial;
+use tailcut_transport::MAX_TIMEOUT;
+use tailcut_transport::error::Error;
+use tailcut_transport::memory::Memory;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::Settings;
+use super::options::Options;
+use super::photo::room_for;
+use super::request::{Images, Request};
+use super::selection::Selection;
+use super::workers::{Work, Workers, busy};
+use crate::dispatch::{self, Dispatcher, Prediction};
+
+/// Nothing is mirrored for this long after a query was refused as overloaded.
+const PAUSE: Duration = Duration::from_secs(1);
+/// Inputs that wait to be prepared may hold one in so many parts of `--max-buffered-mb`.
+const MEMORY_PARTS: usize = 8;
+/// That is divided into so many places, and a request takes at least one.
+const PLACES: usize = 128;
+
+pub struct Mirror {
+    dispatcher: Dispatcher,
+    settings: Settings,
+    memory: Arc<Memory>,
+    /// One thread of its own, so that no client's photo waits behind a copy.
+    workers: Workers,
+    places: Arc<Semaphore>,
+    /// When a query of a mirrored model was last refused for want of room.
+    overloaded_at: Mutex<Option<Instant>>,
+}
+
+/// A request that has been drawn for mirroring.
+pub struct Sample {
+    old: Arc<Bundle>,
+    new: Arc<Bundle>,
+    trial: Arc<Trial>,
+    id: Option<Arc<str>>,
+    /// `None` if both versions take the same rows.
+    originals: Option<Originals>,
+}
+
+/// A request's rows, before any photo among them was decoded.
+struct Originals {
+    rows: Vec<Bytes>,
+    is_photos: bool,
+    _places: OwnedSemaphorePermit,
+}
+
+impl Mirror {
+    pub fn new(dispatcher: Dispatcher, settings: Settings, memory: Arc<Memory>) -> Arc<Self> {
+        let (workers, places) = (Workers::new(1), Arc::new(Semaphore::new(PLACES)));
+        let overloaded_at = Mutex::default();
+        Arc::new(Self { dispatcher, settings, memory, workers, places, overloaded_at })
+    }
+
+    /// Call it before photos are decoded. There is none while too many wait to be prepared.
+    pub fn sample(&self, request: &Request, new: Arc<Bundle>, trial: Arc<Trial>) -> Option<Sample> {
+        let mut originals = None;
+        if request.bundle.manifest().input != new.manifest().input {
+            let place_bytes = self.settings.limits.max_buffered_bytes() / MEMORY_PARTS / PLACES;
+            let places = request.rows.iter().map(Bytes::len).sum::<usize>().div_ceil(place_bytes);
+            let places = places.clamp(1, PLACES) as u32;
+            let _places = self.places.clone().try_acquire_many_owned(places).ok()?;
+            let (rows, is_photos) = (request.rows.clone(), request.is_photos);
+            originals = Some(Originals { rows, is_photos, _places });
+        }
+        Some(Sample { old: request.bundle.clone(), new, trial, id: request.id.clone(), originals })
+    }
+
+    /// Takes note of how any request of a mirrored model has ended.
+    pub fn note(&self, outcomes: &[Result<Prediction, Miss>]) {
+        if outcomes.iter().any(|it| matches!(it, Err(Miss { refusal: Refusal::Overloaded, .. }))) {
+            *self.overloaded_at.lock().unwrap() = Some(Instant::now());
+        }
+    }
+
+    fn is_paused(&self) -> bool {
+        self.overloaded_at.lock().unwrap().is_some_and(|then| then.elapsed() < PAUSE)
+    }
+
+    /// The copies leave only now that the client has its answer, so they never delay it. They are
+    /// exact on both sides, or the decoder's mistakes would pass for the new version's.
+    pub fn compare(
+        self: &Arc<Self>,
+        sample: Sample,
+        rows: &[Bytes],
+        outcomes: &[Result<Prediction, Miss>],
+        allowed: Duration,
+    ) {
+        let rows = sample.originals.as_ref().map_or(rows, |it| &it.rows);
+        let mut exact = Vec::new();
+        for ((row, outcome), number) in rows.iter().zip(outcomes).zip(0..) {
+            if let Ok(Prediction { scores, reconstructed: None }) = outcome {
+                exact.push((number, row.clone(), scores.clone()));
+            }
+        }
+        tokio::spawn(self.clone().run(sample, exact, allowed));
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        mut sample: Sample,
+        rows: Vec<(u32, Bytes, Output)>,
+        allowed: Duration,
+    ) {
+        let mut inputs = Vec::new();
+        for (number, row, served) in rows {
+            if self.is_paused() {
+                return;
+            }
+            match self.prepare(&sample, row).await {
+                Ok(Some(row)) => inputs.push((Input::new(row, sample.id.clone(), number), served)),
+                Ok(None) => sample.trial.count_mirrored(Ok(false)),
+                // Our own want of room says nothing of the new version.
+                Err(_) => {}
+            }
+        }
+        sample.originals = None;
+        let Sample { old, new, trial, .. } = sample;
+        let (deadline, count) = (Instant::now() + allowed, inputs.len());
+        let submit = |(index, (input, served))| {
+            let copy = self.dispatcher.submit(dispatch::Request {
+                bundle: new.clone(),
+                tenant: Tenant::default(),
+                deadline,
+                delay: None,
+                exact_only: true,
+                min_confidence: 0.0,
+                most_rebuilt: 0.0,
+                trace_parent: None,
+                tracking: None,
+                opens_batch: (index == 0).then_some(count),
+                input,
+            });
+            (copy, served)
+        };
+        for (copy, served) in Vec::from_iter(inputs.into_iter().enumerate().map(submit)) {
+            let copy = copy.await.map_err(|miss| miss.refusal);
+            trial.count_mirrored(copy.map(|copy| agree((&old, &served), (&new, &copy.scores))));
+        }
+    }
+
+    /// The new version's row, or `None` if it would have turned the client's input away.
+    async fn prepare(
+        self: &Arc<Self>,
+        sample: &Sample,
+        row: Bytes,
+    ) -> Result<Option<Bytes>, Error> {
+        let Some(Originals { is_photos, .. }) = sample.originals else { return Ok(Some(row)) };
+        let (this, old, new) = (self.clone(), sample.old.clone(), sample.new.clone());
+        let job = move || match is_photos {
+            true => this.row_from_photo(&new, &row),
+            false => Ok(row_from_tensor(&old, new, &row)),
+        };
+        let deadline = Instant::now() + MAX_TIMEOUT;
+        let row = self.workers.run(Work::Mirror, Tenant::default(), deadline, job).await?;
+        row.map(|row| self.memory.hold(row)).transpose()
+    }
+
+    /// It never waits for memory, and takes none of what tenants' photos wait for.
+    fn row_from_photo(&self, new: &Bundle, file: &[u8]) -> Result<Option<Bytes>, Error> {
+        let bytes = new.photo(file).ok().map(|photo| photo.decoding_memory());
+        let Some(mib) = bytes.and_then(|it| room_for(&self.settings, it).ok()) else {
+            return Ok(None);
+        };
+        let _lease = self.memory.lease_other((mib as usize) << 20).ok_or_else(busy)?;
+        Ok(new.input_from_photo(file).ok())
+    }
+}
+
+/// A row of floats is packed by its version's mean and deviation, so it is unpacked first.
+fn row_from_tensor(old: &Bundle, new: Arc<Bundle>, row: &[u8]) -> Option<Bytes> {
+    let (was, is) = (&old.manifest().input, &new.manifest().input);
+    if (&was.name, was.datatype, was.shape) != (&is.name, is.datatype, is.shape) {
+        return None;
+    }
+    let tensor = Images::Tensor(1, was.tensor(row).into_owned().into());
+    Request::new(new, None, Options::default(), Selection::nothing(), tensor).ok()?.rows.pop()
+}
+
+/// The same label or set of tags. Without scores, as for an embedding, only the same output will do.
+fn agree((old, first): (&Bundle, &Output), (new, second): (&Bundle, &Output)) -> bool {
+    let (old, new) = (&old.manifest().output, &new.manifest().output);
+    if old.is_absent() || new.is_absent() {
+        return first == second;
+    }
+    // Some clients go by a class's place, and some by its name.
+    let classes = old.answer(first);
+    let keeps_its_name = |&class: &usize| {
+        old.labels
+            .as_ref()
+            .is_none_or(|was| new.labels.as_ref().is_some_and(|is| is[class] == was[class]))
+    };
+    classes == new.answer(second) && classes.iter().all(keeps_its_name)
+}
