@@ -12,7 +12,6 @@ mod shapes;
 mod tensors;
 mod turnstiles;
 
-use std::fs;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -88,7 +87,7 @@ fn triton_config(args: &BackendArgs) -> Result<Value> {
     );
     let mut config = Map::new();
     if let Some(path) = &args.backend_config {
-        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+        let read = || anyhow::Ok(serde_json::from_str(&tailcut_secure::read_text(path)?)?);
         config = read().with_context(|| {
             format!("cannot use `{}`; `--backend-config` takes a JSON object", path.display())
         })?;
