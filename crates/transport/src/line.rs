@@ -28,7 +28,7 @@ const HEADER_BYTES: usize = 100;
 /// Open calls on all gRPC connections and relays together, besides the first of each.
 const SPARE_CALLS: usize = 8192;
 /// So many gRPC connections may have a wide [window](crate::window) before they have needed it.
-const WIDE_STARTS: usize = 64;
+const WIDE_STARTS: usize = 32;
 /// For long heads, and again for crowds of refusals, on all connections together.
 const SPARE_BYTES: usize = 32 << 20;
 /// A connection counts as having work for this long after it, while its responses are written.

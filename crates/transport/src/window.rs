@@ -18,14 +18,15 @@ use crate::budget::{Charge, WindowBytes};
 
 /// The protocol gives every connection this much, unasked.
 const NARROW_BYTES: usize = 65_535;
-/// What one call may leave unread, and what a busy connection may have on its way.
-pub(crate) const WIDE_BYTES: usize = 1 << 20;
+/// What one call may leave unread, and what a busy connection may have on its way. `h2` may put off
+/// granting a third of it again, which leaves 1 MiB for each round trip.
+pub(crate) const WIDE_BYTES: usize = 3 << 19;
 /// A connection is busy once it has sent this much within this time. On a long link that is before
 /// TCP's slow start has used up the narrow window.
 const BUSY_BYTES: usize = 8 << 10;
 const BUSY_WITHIN: Duration = Duration::from_millis(100);
 /// No connection is given more than one in so many parts of the room that is left.
-const SHARES: usize = 64;
+const SHARES: usize = 32;
 /// With less than this open, a request could not count on getting through.
 const SHUT_BYTES: usize = 16 << 10;
 
