@@ -184,7 +184,8 @@ impl<B: RequestBody> Reader<B> {
     }
 
     async fn fill_within_message(&mut self) -> Result<(), Error> {
-        if self.buffer.len() > SMALL_BYTES {
+        // A gRPC connection takes turns by itself, and a relay does not.
+        if self.doorbell.line.is_none() && self.buffer.len() > SMALL_BYTES {
             tokio::task::yield_now().await;
         }
         let cut_short = || Error::bad_input("the stream ends within a message; send all of it");
