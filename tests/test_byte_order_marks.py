@@ -37,3 +37,9 @@ def test_a_mark_spoils_no_certificate_or_key(tmp_path, images, oracle):
         frontend, token = secured.start_frontend("--policy=plain"), secured.tokens["photos"]
         result = secured.infer("grpc", images[:1], token, frontend)
         oracle.check_exact(images[:1], result.as_numpy("scores"))
+
+
+def test_settings_in_another_encoding_are_refused_and_not_misread(nodes, tmp_path):
+    (tmp_path / "settings.toml").write_text(f'cache = "{tmp_path}/café"\n', "latin-1")
+    result = nodes.run("status", f"--config={tmp_path}/settings.toml", check=False)
+    assert result.returncode and "not UTF-8" in result.stderr and "settings.toml" in result.stderr

@@ -72,13 +72,25 @@ impl<T> Clone for Reloading<T> {
     }
 }
 
-/// A text file's content without byte-order marks, of which files that were joined have several.
-pub fn read_text(file: &Path) -> io::Result<String> {
-    Ok(encoding_rs::UTF_8.decode(&fs::read(file)?).0.replace('\u{feff}', ""))
+/// A text file's content without byte-order marks, of which files that were joined have several,
+/// and whether any bytes were malformed.
+fn decode(file: &Path) -> io::Result<(String, bool)> {
+    let bytes = fs::read(file)?;
+    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+    Ok((text.replace('\u{feff}', ""), is_malformed))
 }
 
+/// For settings, where a replaced character would name another file.
+pub fn read_text(file: &Path) -> io::Result<String> {
+    match decode(file)? {
+        (text, false) => Ok(text),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not UTF-8; save it as that")),
+    }
+}
+
+/// For tokens and keys, which are ASCII whatever the comments around them are in.
 pub fn read(file: &Path) -> Result<String> {
-    read_text(file).with_context(|| {
+    decode(file).map(|(text, _)| text).with_context(|| {
         format!("cannot read `{}`\nhint: docs/security.md shows how to make it", file.display())
     })
 }
