@@ -5,8 +5,10 @@ import gzip
 import hashlib
 import json
 
+import grpc
 import pytest
 
+from bare_grpc import INFERENCE, infer_message
 from clients import INFER, connect, json_request, read_response, request
 from fleets import ROOT, wait_until
 from proxies import running_proxy
@@ -89,3 +91,25 @@ def test_a_digest_may_follow_a_body_in_chunks(door):
 
     assert send(PHOTO)[0] == 200
     assert_refused(send(PHOTO[1:]), "does not match")
+
+
+@pytest.mark.parametrize("rows", [1, 40])
+def test_a_grpc_call_takes_only_the_message_that_was_hashed(door, images, rows):
+    def send(hashed: bytes):
+        digest = digest_of(b"\0" + len(hashed).to_bytes(4, "big") + hashed)
+        infer = channel.unary_unary(f"{INFERENCE}/ModelInfer")
+        return infer(message, metadata=[("content-digest", digest)])
+
+    message = infer_message(images[:rows])
+    with grpc.insecure_channel(door.grpc) as channel:
+        assert b"exact" in send(message)
+        with pytest.raises(grpc.RpcError, match=r"bad_input: .*does not match"):
+            send(infer_message(images[1 : rows + 1]))
+
+
+def test_a_stream_says_that_it_cannot_be_checked(door, images):
+    with grpc.insecure_channel(door.grpc) as channel:
+        infer = channel.stream_stream(f"{INFERENCE}/ModelStreamInfer")
+        sent, metadata = [infer_message(images[:1])], [("content-digest", digest_of(b""))]
+        with pytest.raises(grpc.RpcError, match=r"bad_input: .*cannot be checked"):
+            next(infer(iter(sent), metadata=metadata))

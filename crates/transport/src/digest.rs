@@ -52,7 +52,8 @@ impl ContentDigest {
         }
         Err(Error::bad_input(
             "the body does not match its `Content-Digest`, so it may have been damaged on its way; \
-             send it again, and hash the bytes that are sent, after any compression",
+             send it again, and hash the bytes that are sent, after any compression, with the \
+             five-byte prefix of a gRPC message",
         ))
     }
 }

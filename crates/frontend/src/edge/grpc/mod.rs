@@ -15,6 +15,7 @@ use hyper::header::HeaderValue;
 use prost::Message;
 use tailcut_core::frontend::Tenant;
 use tailcut_transport::Origin;
+use tailcut_transport::digest::ContentDigest;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::grpc::stream::{self, Reader, Received};
 use tailcut_transport::grpc::{
@@ -69,7 +70,12 @@ async fn respond(
     }
     let tenant = tenant?;
     check_headers(request.headers())?;
+    let digest = ContentDigest::from_headers(request.headers())?;
     match (service, method) {
+        (SERVICE, stream::METHOD) if digest.is_some() => Err(Error::bad_input(
+            "a stream is answered before its end, so its `Content-Digest` cannot be checked; call \
+             ModelInfer, or leave the header out",
+        )),
         (SERVICE, stream::METHOD) => {
             let ((head, body), memory) = (request.into_parts(), edge.memory_of(tenant).clone());
             let reader = Reader::new(&head.headers, body, origin, edge.settings.limits, memory);
@@ -88,7 +94,7 @@ async fn respond(
             origin.take_turn_for(&head.headers, &body).await;
             let mut caller = Caller::new(tenant, &head.headers, &origin, entry, proxy_call);
             caller.timeout = call_timeout(&head.headers)?;
-            let message = unpack(edge, &head.headers, body, &caller).await?;
+            let message = unpack(edge, &head.headers, body, digest, &caller).await?;
             match method {
                 "ModelInfer" => {
                     let write = |reply| succeed(infer::response(reply, |it| framed(&it)));
@@ -118,7 +124,7 @@ async fn answer_message(
         let tenant = edge.access.tenant(&headers)?;
         // The call's own deadline is for the whole stream, so it is no request's `timeout`.
         let caller = Caller::new(tenant, &headers, &origin, &entry, proxy_call);
-        let message = unpack(&edge, &headers, framed?, &caller).await?;
+        let message = unpack(&edge, &headers, framed?, None, &caller).await?;
         let peeked = peek(&message);
         id = peeked.id;
         // In overload most messages end here, and what is left of the CPU goes to answers.
@@ -181,8 +187,10 @@ async fn unpack(
     edge: &Edge,
     headers: &HeaderMap,
     framed: Bytes,
+    digest: Option<ContentDigest>,
     caller: &Caller,
 ) -> Result<Bytes, Error> {
+    let to_check = digest.map(|digest| (digest, framed.clone()));
     let (message, encoding) = unframe(headers, framed)?;
     let peek = |start: &Bytes| {
         let Peeked { model, timeout, .. } = peek(start);
@@ -193,6 +201,10 @@ async fn unpack(
             .min()
             .map_or(Allowed::Usually(usual), Allowed::Known)
     };
+    if let Some((digest, framed)) = to_check {
+        let peek = || peek(&encoding.start_of(&message));
+        Box::pin(edge.check_digest(digest, framed, caller, peek)).await?;
+    }
     edge.decompress(message, encoding, caller, peek).await
 }
 
