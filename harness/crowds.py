@@ -5,7 +5,7 @@ import time
 
 from bare_grpc import INFERENCE
 from clients import INFER
-from proxies import counted, varint
+from proxies import UPGRADE, counted, relay_frame, varint
 
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 DATA, HEADERS, SETTINGS, CONTINUATION = 0, 1, 4, 9
@@ -42,5 +42,4 @@ def relay_call(headers: bytes) -> bytes:
     """Plays a proxy, and makes one call with no body."""
     call = b"\0\1" + 2 * varint(time.monotonic_ns()) + b"\0\0"
     call += counted(b"POST", INFER.encode(), headers)
-    upgrade = b"GET / HTTP/1.1\r\nupgrade: tailcut-relay/2\r\n\r\n"
-    return upgrade + struct.pack("<II", len(call), 0) + call
+    return UPGRADE + relay_frame(call)

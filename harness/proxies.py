@@ -5,6 +5,7 @@ import socket
 import struct
 import subprocess
 import time
+import zlib
 from contextlib import contextmanager
 from dataclasses import dataclass
 from urllib.request import urlopen
@@ -12,6 +13,8 @@ from urllib.request import urlopen
 import numpy as np
 
 from fleets import PATIENCE_S, TAILCUT
+
+UPGRADE = b"GET / HTTP/1.1\r\nupgrade: tailcut-relay/2\r\ntailcut-checksums: yes\r\n\r\n"
 
 
 @dataclass
@@ -57,13 +60,18 @@ def split_varint(data: bytes) -> tuple[int, bytes]:
     return sum((byte & 127) << 7 * at for at, byte in enumerate(data[:length])), data[length:]
 
 
+def relay_frame(head: bytes, body=b"") -> bytes:
+    start = struct.pack("<III", len(head), len(body), zlib.crc32(body))
+    return start + struct.pack("<I", zlib.crc32(start + head)) + head + body
+
+
 class Relay:
     """A proxy's connection to one frontend. See `crates/transport/src/relay.rs`."""
 
     def __init__(self, address: str):
         host, port = address.split(":")
         self.socket = socket.create_connection((host, int(port)), PATIENCE_S)
-        self.socket.sendall(b"GET / HTTP/1.1\r\nupgrade: tailcut-relay/2\r\n\r\n")
+        self.socket.sendall(UPGRADE)
         self.stream = self.socket.makefile("rb")
         assert b" 101 " in self.stream.readline()
         while self.stream.readline().strip():
@@ -80,7 +88,7 @@ class Relay:
         self.socket.close()
 
     def send(self, head: bytes, body=b""):
-        self.socket.sendall(struct.pack("<II", len(head), len(body)) + head + body)
+        self.socket.sendall(relay_frame(head, body))
 
     def receive(self) -> tuple[bytes, bytes]:
         """The next frame that says more than that the frontend is alive."""
@@ -89,7 +97,7 @@ class Relay:
         return frame
 
     def frame(self) -> tuple[bytes, bytes]:
-        head, body = struct.unpack("<II", self.stream.read(8))
+        head, body = struct.unpack("<II8x", self.stream.read(16))
         return self.stream.read(head), self.stream.read(body)
 
     def call(self, batch, *, receipt=None, token=None, path="/v2/models/fashion/infer", **more):

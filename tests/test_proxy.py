@@ -44,7 +44,7 @@ from fleets import (
     wait_until,
 )
 from operators import Operator
-from proxies import Relay, addresses, counter, running_proxy
+from proxies import Relay, addresses, counter, relay_frame, running_proxy
 from secured import Secured
 from test_triton_api import stream
 
@@ -409,7 +409,7 @@ def test_a_frontend_that_wakes_runs_nothing_that_has_expired_or_been_cancelled(s
 
 
 def test_garbage_on_a_proxys_connection_harms_nobody_else(fleet, images, oracle):
-    for garbage in [b"\xff" * 64, b"\5\0\0\0\0\0\0\0hello"]:
+    for garbage in [b"\xff" * 64, relay_frame(b"hello")]:
         with Relay(fleet.http) as relay:
             relay.socket.sendall(garbage)
             assert relay.stream.read() == b""

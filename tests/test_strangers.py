@@ -15,7 +15,7 @@ from bare_grpc import INFERENCE, UNKNOWN_FRAME, WATCH, BareGrpc, infer_message, 
 from clients import INFER, connect, json_request, post_head, read_response, request
 from crowds import PREFACE, calls, head
 from fleets import PATIENCE_S, frozen, wait_until
-from proxies import Relay, counted, counter, running_proxy, varint
+from proxies import Relay, counted, counter, relay_frame, running_proxy, varint
 from test_gone_clients import door_to  # noqa: F401
 from test_overload import memory_kb
 
@@ -165,7 +165,7 @@ def test_frames_that_are_no_requests_get_little_of_the_thread(start_fleet, token
     fleet = start_fleet(tokens=tokens)
     [pid] = fleet.pids("frontends")
     stranger = Relay(fleet.http) if port == "http" else BareGrpc(fleet.grpc)
-    cancel = struct.pack("<II", 2, 0) + b"\1\0"
+    cancel = relay_frame(b"\1\0")
     frame = cancel if port == "http" else UNKNOWN_FRAME
 
     with stranger:
@@ -319,7 +319,8 @@ def test_a_probe_from_another_address_does_not_wait_for_a_flood(start_fleet, tok
 
 def test_the_body_of_an_upgrade_is_not_taken_for_a_proxys_frames(fleet):
     with connect(fleet.http) as connection:
-        connection.sendall(post_head(10, "upgrade: tailcut-relay/2") + bytes(10))
+        upgrade = post_head(10, "upgrade: tailcut-relay/2", "tailcut-checksums: yes")
+        connection.sendall(upgrade + bytes(10))
         assert connection.recv(12) == b"HTTP/1.1 400"
 
 

@@ -205,9 +205,8 @@ impl Driver {
             self.gate.set_deadline(usual_timeout);
             let mut state = self.state.lock().unwrap();
             // One that is not ready may have yet to hear of any model.
-            if ready && let Ok((deadlines, rest)) = postcard::take_from_bytes(&body) {
-                let stocks = postcard::from_bytes(rest).unwrap_or_default();
-                state.deadlines.hear(link, address, (deadlines, stocks));
+            if ready && let Ok(models) = postcard::from_bytes(&body) {
+                state.deadlines.hear(link, address, models);
             }
             if state.troubles.remove(address).is_some() {
                 tracing::info!("frontend {address} is in reach");

@@ -12,8 +12,7 @@ use tailcut_core::frontend::Refusal;
 use tailcut_secure::CallerTls;
 use tailcut_transport::Io;
 use tailcut_transport::relay::{
-    self, CHECKSUMS, Framing, FromProxy, NEEDS_TOKENS, PROTOCOL, Reader, ResponseHead, ToProxy,
-    malformed,
+    self, CHECKSUMS, FromProxy, NEEDS_TOKENS, PROTOCOL, Reader, ResponseHead, ToProxy, malformed,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -65,10 +64,9 @@ pub async fn run(
     }
     let agreement = upgrade(&mut socket, address).await?;
     dialing.heard_of_tokens.fetch_or(agreement.contains(NEEDS_TOKENS), Relaxed);
-    let framing = Framing::agreed(agreement.contains(CHECKSUMS));
     let (reader, writer) = tokio::io::split(socket);
     let reading = async {
-        let mut reader = Reader::new(reader, framing);
+        let mut reader = Reader::new(reader);
         loop {
             hear(reader.head().await?, reader.body().await?)?;
         }
@@ -76,7 +74,7 @@ pub async fn run(
     tokio::select! {
         biased;
         read = reading => read,
-        written = relay::write_all(writer, framing, outgoing, encode) => written,
+        written = relay::write_all(writer, outgoing, encode) => written,
     }
 }
 
@@ -106,21 +104,24 @@ async fn upgrade(socket: &mut impl Io, host: &str) -> io::Result<String> {
     while response.len() < MOST_GREETING_BYTES && socket.read_buf(&mut response).await? > 0 {
         match response.get(.."HTTP/1.1 101".len()) {
             Some(b"HTTP/1.1 101") if response.ends_with(b"\r\n\r\n") => {
-                return Ok(String::from_utf8_lossy(&response).into());
+                let response = String::from_utf8_lossy(&response);
+                return response
+                    .contains(CHECKSUMS)
+                    .then(|| response.into())
+                    .ok_or_else(no_frontend);
             }
             Some(b"HTTP/1.1 101") | None => {}
-            Some(b"HTTP/1.1 200") => {
-                return Err(malformed("it is older than release 0.2; upgrade it"));
-            }
-            Some(_) => {
-                return Err(malformed(
-                    "it does not answer as a frontend does; name the HTTP ports, with `https://` \
-                     if the frontends have `--tls`",
-                ));
-            }
+            Some(_) => return Err(no_frontend()),
         }
     }
     Err(io::ErrorKind::UnexpectedEof.into())
+}
+
+fn no_frontend() -> io::Error {
+    malformed(
+        "it does not answer as a frontend does; name the HTTP ports, with `https://` if the \
+         frontends have `--tls`",
+    )
 }
 
 fn encode(message: FromClient<Relayed>) -> Option<(FromProxy, Bytes)> {

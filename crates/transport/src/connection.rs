@@ -71,11 +71,10 @@ pub trait Service: Send + Sync + 'static {
         origin: Origin,
     ) -> impl Future<Output = grpc::Response> + Send;
 
-    /// Takes over a connection whose response switched protocols with those headers, until `_stop`.
+    /// Takes over a connection whose response switched protocols, until `_stop`.
     fn upgraded(
         self: &Arc<Self>,
         _socket: impl Io,
-        _agreement: &HeaderMap,
         _line: &Arc<Line>,
         _stop: impl Future<Output = ()> + Send,
     ) -> impl Future<Output = ()> + Send {
@@ -318,9 +317,9 @@ impl<S: Service> Door<S> {
             (&SharedSocket::new(socket, line.clone()), self.limits.read_timeout());
         let conversation = Conversation::new(&*self.service, socket, line, &self.limits);
         let ending = self.supervise(pin!(conversation.run()), line, patience).await;
-        if let Some(agreement) = conversation.agreement() {
+        if conversation.is_upgraded() {
             socket.want(Wanted::Everything);
-            Box::pin(self.converse_upgraded(socket, agreement, line)).await;
+            Box::pin(self.converse_upgraded(socket, line)).await;
         } else if socket.head_found_no_room() {
             let error = no_room_for_head();
             if line.is_known() {
@@ -337,7 +336,7 @@ impl<S: Service> Door<S> {
         }
     }
 
-    async fn converse_upgraded(&self, socket: impl Io, agreement: &HeaderMap, line: &Arc<Line>) {
+    async fn converse_upgraded(&self, socket: impl Io, line: &Arc<Line>) {
         let patience = self.limits.read_timeout();
         let unread = async {
             let mut paused = Duration::ZERO;
@@ -352,7 +351,7 @@ impl<S: Service> Door<S> {
         };
         tokio::select! {
             biased;
-            () = self.service.upgraded(socket, agreement, line, stop) => {}
+            () = self.service.upgraded(socket, line, stop) => {}
             () = unread => {}
         }
     }

@@ -4,9 +4,9 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use futures::FutureExt;
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{HeaderMap, Request, StatusCode};
+use hyper::{Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use tailcut_core::frontend::Cause;
 use tokio::io::AsyncWriteExt;
@@ -36,7 +36,7 @@ pub(crate) struct Conversation<'a, S, T> {
     limits: &'a Limits,
     has_responded: AtomicBool,
     is_last: AtomicBool,
-    agreement: OnceLock<HeaderMap>,
+    is_upgraded: AtomicBool,
 }
 
 impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
@@ -46,13 +46,13 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
         line: &'a Arc<Line>,
         limits: &'a Limits,
     ) -> Self {
-        let (has_responded, is_last, agreement) = Default::default();
-        Self { service, socket, line, limits, has_responded, is_last, agreement }
+        let (has_responded, is_last, is_upgraded) = Default::default();
+        Self { service, socket, line, limits, has_responded, is_last, is_upgraded }
     }
 
-    /// The headers of the response that switched protocols, if one has.
-    pub fn agreement(&self) -> Option<&HeaderMap> {
-        self.agreement.get()
+    /// Whether a response has switched protocols.
+    pub fn is_upgraded(&self) -> bool {
+        self.is_upgraded.load(Relaxed)
     }
 
     pub async fn run(&self) {
@@ -187,9 +187,7 @@ impl<'a, S: Service, T: Io> Conversation<'a, S, T> {
             None => next.is_none() && self.service.is_draining(),
         };
         let is_last = is_upgraded || is_leaving || !is_fit;
-        if is_upgraded {
-            _ = self.agreement.set(response.headers().clone());
-        }
+        self.is_upgraded.store(is_upgraded, Relaxed);
         self.is_last.store(is_last, Relaxed);
         self.has_responded.store(true, Relaxed);
         if let (true, Err(late)) = (response.status().is_success(), due.last_look()) {

@@ -4,7 +4,7 @@
 //! From then on each frame is two lengths of four little-endian bytes, a head in postcard's
 //! encoding, and a body: that of the request or the response that the head describes.
 //!
-//! Where both ends know of [`CHECKSUMS`], two CRC-32s follow the lengths: the body's, and that of all
+//! Two CRC-32s follow the lengths: the body's, and that of all
 //! else. TCP's own checksum is weak, and a damaged tensor would be a wrong answer marked exact.
 
 use std::collections::BTreeMap;
@@ -27,40 +27,32 @@ use crate::Protocol;
 pub const PROTOCOL: &str = "tailcut-relay/2";
 /// A header of the response that agrees to it, from a frontend that has `--tokens`.
 pub const NEEDS_TOKENS: &str = "tailcut-needs-tokens";
-/// A header of the request, and of the response from a frontend that knows it.
+/// A header that the request and the response must both have.
 pub const CHECKSUMS: &str = "tailcut-checksums";
 
 /// Room for a request's head and the receipt of a large batch.
 const MOST_HEAD_BYTES: usize = 256 << 10;
 /// More than either HTTP lets a caller send. Each costs far more memory and time than its bytes.
 const MOST_HEADERS: usize = 512;
+const PREFIX_BYTES: usize = 16;
 const READ_BYTES: usize = 16 << 10;
 /// A body is read in pieces of up to this, and is copied into a shared write if it is no larger.
 const CHUNK_BYTES: usize = 64 << 10;
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Framing {
-    Checked,
-    /// One end is of an older release.
-    Unchecked,
+/// What comes before a frame's head.
+pub fn prefix(head: &[u8], body: &[u8]) -> [u8; PREFIX_BYTES] {
+    let start = [head.len() as u32, body.len() as u32, crc32fast::hash(body)].map(u32::to_le_bytes);
+    let (start, mut prefix) = (start.as_flattened(), [0; PREFIX_BYTES]);
+    prefix[..12].copy_from_slice(start);
+    prefix[12..].copy_from_slice(&head_checksum(start, head).to_le_bytes());
+    prefix
 }
 
-impl Framing {
-    pub fn agreed(has_checksums: bool) -> Self {
-        if has_checksums { Self::Checked } else { Self::Unchecked }
-    }
-
-    /// What comes before a frame's head.
-    fn prefix_bytes(self) -> usize {
-        if self == Self::Checked { 16 } else { 8 }
-    }
-}
-
-/// Of a checked frame's lengths, its body's checksum and its head.
-fn head_checksum(frame: &[u8]) -> u32 {
+/// Of the `start` of a frame, which is its lengths and its body's checksum, and of its head.
+fn head_checksum(start: &[u8], head: &[u8]) -> u32 {
     let mut hasher = Hasher::new();
-    hasher.update(&frame[..12]);
-    hasher.update(&frame[16..]);
+    hasher.update(start);
+    hasher.update(head);
     hasher.finalize()
 }
 
@@ -77,10 +69,10 @@ pub enum FromProxy {
 }
 
 /// The body of an `Alive`: each model's deadline for a request that names none. The model that
-/// answers at `/classify` is also there with an empty name. Release 0.2 sends no body.
+/// answers at `/classify` is also there with an empty name.
 pub type Deadlines = BTreeMap<String, Duration>;
 
-/// Follows the [`Deadlines`], where older proxies do not look and older frontends send nothing.
+/// Follows the [`Deadlines`].
 pub type Stocks = BTreeMap<String, Stock>;
 
 /// What a frontend has of one model.
@@ -174,14 +166,13 @@ pub struct Reader<R> {
     buffer: BytesMut,
     /// Of the current frame's body.
     unread: usize,
-    framing: Framing,
     /// The checksum of that body so far, and what it must come to.
-    checksum: Option<(Hasher, u32)>,
+    checksum: (Hasher, u32),
 }
 
 impl<R: AsyncRead + Unpin> Reader<R> {
-    pub fn new(socket: R, framing: Framing) -> Self {
-        Self { socket, buffer: BytesMut::new(), unread: 0, framing, checksum: None }
+    pub fn new(socket: R) -> Self {
+        Self { socket, buffer: BytesMut::new(), unread: 0, checksum: Default::default() }
     }
 
     /// Ends once the next frame has begun. Whatever is left of the last one's body is skipped.
@@ -197,24 +188,21 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     /// The next frame's head.
     pub async fn head<H: DeserializeOwned>(&mut self) -> io::Result<H> {
         self.next_frame().await?;
-        let prefix = self.framing.prefix_bytes();
-        self.fill(prefix).await?;
+        self.fill(PREFIX_BYTES).await?;
         let length = (&self.buffer[..]).get_u32_le() as usize;
         if length > MOST_HEAD_BYTES {
             return Err(malformed("a frame's head is too long"));
         }
-        self.fill(prefix + length).await?;
-        let frame = &self.buffer[..prefix + length];
-        let number = |place: usize| (&frame[4 * place..]).get_u32_le();
-        if self.framing == Framing::Checked {
-            if number(3) != head_checksum(frame) {
-                return Err(damaged());
-            }
-            self.checksum = Some((Hasher::new(), number(2)));
+        self.fill(PREFIX_BYTES + length).await?;
+        let (prefix, head) = self.buffer[..PREFIX_BYTES + length].split_at(PREFIX_BYTES);
+        let number = |place: usize| (&prefix[4 * place..]).get_u32_le();
+        if number(3) != head_checksum(&prefix[..12], head) {
+            return Err(damaged());
         }
-        let head = postcard::from_bytes(&frame[prefix..]).map_err(malformed)?;
+        self.checksum = (Hasher::new(), number(2));
+        let head = postcard::from_bytes(head).map_err(malformed)?;
         self.unread = number(1) as usize;
-        self.buffer.advance(prefix + length);
+        self.buffer.advance(PREFIX_BYTES + length);
         Ok(head)
     }
 
@@ -231,11 +219,10 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         self.fill(1).await?;
         let length = self.unread.min(self.buffer.len());
         self.unread -= length;
-        if let Some((hasher, right)) = &mut self.checksum {
-            hasher.update(&self.buffer[..length]);
-            if self.unread == 0 && hasher.clone().finalize() != *right {
-                return Err(damaged());
-            }
+        let (hasher, right) = &mut self.checksum;
+        hasher.update(&self.buffer[..length]);
+        if self.unread == 0 && hasher.clone().finalize() != *right {
+            return Err(damaged());
         }
         if length >= READ_BYTES {
             return Ok(Some(self.buffer.split_to(length).freeze()));
@@ -271,7 +258,6 @@ impl<R: AsyncRead + Unpin> Reader<R> {
 /// Writes the frame of each message that has one, until there are no senders. Those that wait share a write.
 pub async fn write_all<M, H: Serialize>(
     mut socket: impl AsyncWrite + Unpin,
-    framing: Framing,
     mut messages: UnboundedReceiver<M>,
     frame: impl Fn(M) -> Option<(H, Bytes)>,
 ) -> io::Result<()> {
@@ -279,7 +265,7 @@ pub async fn write_all<M, H: Serialize>(
     while let Some(message) = messages.recv().await {
         let mut large = Bytes::new();
         if let Some((head, body)) = frame(message) {
-            put_head(&mut out, framing, &head, &body)?;
+            put_head(&mut out, &head, &body)?;
             if body.len() > CHUNK_BYTES { large = body } else { out.extend_from_slice(&body) }
         }
         if messages.is_empty() || out.len() + large.len() > CHUNK_BYTES {
@@ -291,25 +277,12 @@ pub async fn write_all<M, H: Serialize>(
     Ok(())
 }
 
-fn put_head(
-    out: &mut Vec<u8>,
-    framing: Framing,
-    head: &impl Serialize,
-    body: &[u8],
-) -> io::Result<()> {
-    let (start, prefix) = (out.len(), framing.prefix_bytes());
-    out.resize(start + prefix, 0);
+fn put_head(out: &mut Vec<u8>, head: &impl Serialize, body: &[u8]) -> io::Result<()> {
+    let start = out.len();
+    out.resize(start + PREFIX_BYTES, 0);
     postcard::to_io(head, &mut *out).map_err(malformed)?;
-    let frame = &mut out[start..];
-    let put = |frame: &mut [u8], place: usize, number: u32| {
-        frame[4 * place..][..4].copy_from_slice(&number.to_le_bytes());
-    };
-    put(frame, 0, (frame.len() - prefix) as u32);
-    put(frame, 1, body.len() as u32);
-    if framing == Framing::Checked {
-        put(frame, 2, crc32fast::hash(body));
-        put(frame, 3, head_checksum(frame));
-    }
+    let (blank, head) = out[start..].split_at_mut(PREFIX_BYTES);
+    blank.copy_from_slice(&prefix(head, body));
     Ok(())
 }
 
@@ -318,7 +291,7 @@ mod tests {
     use super::*;
 
     async fn read(frame: &[u8]) -> io::Result<(u64, Bytes)> {
-        let mut reader = Reader::new(frame, Framing::Checked);
+        let mut reader = Reader::new(frame);
         Ok((reader.head().await?, reader.body().await?))
     }
 
@@ -326,7 +299,7 @@ mod tests {
     async fn no_flipped_bit_of_a_frame_goes_unseen() {
         for body in [vec![], vec![7; 3], vec![7; READ_BYTES / 2]] {
             let mut frame = Vec::new();
-            put_head(&mut frame, Framing::Checked, &1234_u64, &body).unwrap();
+            put_head(&mut frame, &1234_u64, &body).unwrap();
             frame.extend(&body);
             assert_eq!(read(&frame).await.unwrap(), (1234, body.into()));
             for bit in 0..8 * frame.len() {

@@ -52,7 +52,6 @@ use tailcut_observe::trace::Parent;
 use tailcut_transport::error::Error;
 use tailcut_transport::gate::{Gate, Turn};
 use tailcut_transport::memory::Memory;
-use tailcut_transport::relay::{CHECKSUMS, Framing};
 use tailcut_transport::{Door, Due, Io, Line, Listener, Origin, Port, Protocol, Service};
 use tokio::sync::{Notify, watch};
 
@@ -187,12 +186,10 @@ impl Service for Edge {
     async fn upgraded(
         self: &Arc<Self>,
         socket: impl Io,
-        agreement: &HeaderMap,
         line: &Arc<Line>,
         stop: impl Future<Output = ()> + Send,
     ) {
-        let framing = Framing::agreed(agreement.contains_key(CHECKSUMS));
-        relay::serve(self, socket, framing, line, stop).await;
+        relay::serve(self, socket, line, stop).await;
     }
 
     fn is_welcome(&self, headers: &HeaderMap) -> bool {

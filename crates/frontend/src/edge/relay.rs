@@ -22,7 +22,7 @@ use tailcut_transport::error::Error;
 use tailcut_transport::grpc::stream;
 use tailcut_transport::http::describe;
 use tailcut_transport::relay::{
-    CHECKSUMS, Deadlines, Framing, FromProxy, Headers, NEEDS_TOKENS, PROTOCOL, Reader, RequestHead,
+    CHECKSUMS, Deadlines, FromProxy, Headers, NEEDS_TOKENS, PROTOCOL, Reader, RequestHead,
     ResponseHead, ToProxy, malformed, write_all,
 };
 use tailcut_transport::{
@@ -49,6 +49,7 @@ pub(super) fn upgrade<B: Body>(
     request: &hyper::Request<B>,
 ) -> Option<hyper::Response<Full<Bytes>>> {
     let protocol = request.headers().get(UPGRADE).filter(|asked| *asked == PROTOCOL)?;
+    let checksums = request.headers().get(CHECKSUMS)?;
     if !request.body().is_end_stream() {
         // Its body would be taken for frames.
         return None;
@@ -57,9 +58,7 @@ pub(super) fn upgrade<B: Body>(
     *response.status_mut() = StatusCode::SWITCHING_PROTOCOLS;
     response.headers_mut().insert(UPGRADE, protocol.clone());
     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("upgrade"));
-    if request.headers().contains_key(CHECKSUMS) {
-        response.headers_mut().insert(CHECKSUMS, HeaderValue::from_static("yes"));
-    }
+    response.headers_mut().insert(CHECKSUMS, checksums.clone());
     if edge.access.has_tenants() {
         response.headers_mut().insert(NEEDS_TOKENS, HeaderValue::from_static("yes"));
     }
@@ -70,7 +69,6 @@ pub(super) fn upgrade<B: Body>(
 pub(super) async fn serve(
     edge: &Arc<Edge>,
     socket: impl Io,
-    framing: Framing,
     line: &Arc<Line>,
     stop: impl Future<Output = ()>,
 ) {
@@ -89,10 +87,10 @@ pub(super) async fn serve(
         // Requests end by their deadlines, but a proxy that does not read could keep us for ever.
         _ = timeout(MAX_TIMEOUT, session.places.acquire_many(MOST_CALLS)).await;
     };
-    let mut writing = pin!(write_all(writer, framing, outgoing, frame));
+    let mut writing = pin!(write_all(writer, outgoing, frame));
     let ended = tokio::select! {
         biased;
-        read = session.read(Reader::new(reader, framing)) => read,
+        read = session.read(Reader::new(reader)) => read,
         never = session.answer_pings() => match never {},
         written = &mut writing => written,
         () = drained => Ok(()),
