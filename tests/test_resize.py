@@ -14,6 +14,7 @@ from nodes import ANY_PORT
 from tailcut.train.executable import read_photos
 from test_photos import SHAPE, mirror
 from test_pixels import PAD, exif, saved
+from test_recipes import saved_model, timm
 from test_upgrade import previous  # noqa: F401
 
 COLOUR = (124, 116, 10)
@@ -77,7 +78,12 @@ def test_a_photo_of_any_shape_is_brought_to_size(tmp_path, resize):
 
 @pytest.mark.parametrize(
     ("size", "is_progressive", "reduction"),
-    [((4624, 3472), False, 1), ((5712, 4284), False, 4), ((4032, 3024), True, 4)],
+    [
+        ((4624, 3472), False, 1),
+        ((5712, 4284), False, 4),
+        ((3000, 2000), True, 1),
+        ((3264, 2448), True, 4),
+    ],
 )
 def test_a_recipe_reduces_only_a_jpeg_that_would_not_fit_in_memory(
     tmp_path, size, is_progressive, reduction
@@ -90,6 +96,22 @@ def test_a_recipe_reduces_only_a_jpeg_that_would_not_fit_in_memory(
 
     reductions = {read(reduce_to=size[1] // times): times for times in (1, 4, 8)}
     assert reductions[read()] == reduction
+
+
+def test_a_frontend_has_memory_for_large_jpegs_under_a_recipe(nodes, tmp_path):
+    nodes.run("deploy", saved_model(tmp_path / "model", timm()))
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    for mode, size, options in [
+        ("RGB", (4096, 4096), {}),
+        ("RGB", (8160, 6120), {}),
+        ("RGB", (3072, 2048), {"progressive": True, "subsampling": 0}),
+        ("RGB", (4624, 3472), {"progressive": True}),
+        ("L", (4960, 7016), {}),  # An A4 page, scanned at 600 dpi.
+    ]:
+        photo = saved("JPEG", Image.linear_gradient("L").resize(size).convert(mode), **options)
+        status, answer = request(fleet, "/classify", photo)
+        assert status == 200, (mode, size, answer)
 
 
 def test_stored_bundles_keep_their_answers_and_digests(nodes, previous, tmp_path):  # noqa: F811

@@ -62,7 +62,7 @@ pub struct InputSpec {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recipe: Option<Recipe>,
     /// A large JPEG is decoded at a quarter or an eighth of its size: the smaller that still
-    /// leaves each side this many pixels. Without it, every photo is decoded in full.
+    /// leaves each side this many pixels. Without it, only a recipe reduces any, and only the largest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reduce_to: Option<u32>,
     /// Nobody said how the model scales pixels, so a photo cannot be turned into a row.

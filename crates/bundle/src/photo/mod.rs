@@ -33,9 +33,11 @@ const MAX_PIXELS: u64 = 64_000_000;
 const MAX_DECODED_BYTES: u64 = 3 * MAX_PIXELS;
 /// Resizing needs memory for each pixel of a side, however thin the image. JPEG stops here too.
 const MAX_SIDE: u32 = 65_535;
-/// Room for 16 megapixels, within what a frontend allows by default. It decides a bundle's pixels, so
-/// it does not follow the frontend's own limit.
-const MAX_UNREDUCED_BYTES: f32 = (48 << 20) as f32;
+/// Under a recipe, a JPEG of more pixels is decoded at a quarter of its size, so that it fits in a
+/// frontend's default memory. Stored bundles' answers depend on this, so it must never change.
+const MAX_UNREDUCED: u64 = 16 << 20;
+/// The same for one that has several scans, or other channels than the model, and so takes more.
+const MAX_UNREDUCED_COSTLY: u64 = 6 << 20;
 /// For a decoder's tables, and whatever else it needs for even the smallest photo.
 const SPARE_BYTES: usize = 2 << 20;
 
@@ -152,15 +154,12 @@ impl<'a> Photo<'a> {
         };
         match (encoding, self.spec.reduce_to, self.spec.recipe) {
             (Encoding::Jpeg | Encoding::ProgressiveJpeg, Some(least), _) => leaving(least),
-            // Reducing changes labels, so under a recipe it is only for what would be refused.
+            // Reducing changes labels, so under a recipe it is only for what might be refused.
             (Encoding::Jpeg | Encoding::ProgressiveJpeg, None, Some(recipe)) => {
-                let fits = |times: &u32| {
-                    let planes = if *times > 1 { 4.0 } else { 0.0 };
-                    let each = (f32::from(depth) + planes) / times.pow(2) as f32 + scratch;
-                    self.header.pixels() as f32 * each <= MAX_UNREDUCED_BYTES
-                };
-                let most = leaving(recipe.resize_to[0].max(recipe.resize_to[1]) as u32);
-                [1, 4].into_iter().find(fits).unwrap_or(8).min(most)
+                let is_costly = scratch > 0.0 || usize::from(depth) != self.spec.size().channels;
+                let most = if is_costly { MAX_UNREDUCED_COSTLY } else { MAX_UNREDUCED };
+                let least = recipe.resize_to[0].max(recipe.resize_to[1]) as u32;
+                if self.header.pixels() > most { leaving(least).min(4) } else { 1 }
             }
             _ => 1,
         }
