@@ -7,14 +7,22 @@ import subprocess
 import sys
 import time
 
-import numpy as np
 import pytest
 
-from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, ROOT, copy_of, wait_until
+from fleets import DEMO_BUNDLE, ROOT, TAILCUT, Fleet, copy_of, wait_until
 from needs import lacking
 from relays import Meddler
 from test_models import is_ready
+from wrong_servers import (
+    ask,
+    ask_until,
+    ask_until_it_serves,
+    fences,
+    kill,
+    start,
+    start_sound,
+    stop,
+)
 
 PREVIOUS = ROOT / ".venv/bin/tailcut-previous"
 
@@ -35,49 +43,48 @@ def test_a_rolling_upgrade_and_the_way_back_miss_nothing(previous):
     up, down = map(json.loads, printed.splitlines())
     for roll in [up, down]:
         assert roll["missed"] == 0 < roll["exact"]
-        assert list(roll["releases"].values()) == [6, 6] and "0.2.0" in roll["releases"]
+        assert list(roll["releases"].values()) == [6, 6] and "0.3.0" in roll["releases"]
 
 
-def test_a_dispute_costs_no_server_of_the_previous_release(nodes, previous, images):
-    nodes.run("deploy", ROOT / ".venv/previous/demo/bundles/1")
-    meddler = nodes.enter_context(Meddler(by=99))
-    meddler.server = (wrong := nodes.server(f"--advertise={meddler.address}")).ready()["address"]
-    old = [nodes.start("server", "--listen=127.0.0.1:0", program=previous) for _ in range(2)]
-    assert all(server.ready() for server in old)
-    fleet = nodes.frontend()
-
-    def is_out() -> bool:
-        for batch in np.split(images[:500], 5):
-            request(fleet, INFER, json_request(batch))
-        assert not any("ejected" in server.log.read_text() for server in old)
-        return "out of service" in wrong.log.read_text()
-
-    wait_until(is_out, "the wrong server to leave")
-    assert is_out()
+def old_frontend(nodes, previous) -> Fleet:
+    flags = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0", "--policy=plain", "--deadline-ms=20000"]
+    node = nodes.start("frontend", *flags, program=previous)
+    return Fleet(nodes.folder, {"frontends": [node.ready() | {"pid": node.process.pid}]})
 
 
-def test_no_frontend_uses_an_outvoted_server_of_the_previous_release(nodes, previous, images):
-    nodes.run("deploy", ROOT / ".venv/previous/demo/bundles/1")
-    meddler = nodes.enter_context(Meddler(by=99))
-    flags = ["--listen=127.0.0.1:0", f"--advertise={meddler.address}"]
-    meddler.server = nodes.start("server", *flags, program=previous).ready()["address"]
-    assert all(server.ready() for server in [nodes.server(), nodes.server()])
-    first, batch = nodes.frontend(), json_request(images[:100])
+def has_left(server) -> bool:
+    return "out of service" in server.log.read_text()
 
-    def has_wrong_rows(frontend) -> bool:
-        status, body = request(frontend, INFER, batch)
-        return status != 200 or max(body["outputs"][0]["data"]) > 50
 
-    def is_always_right(frontend, requests: int) -> bool:
-        return not any(has_wrong_rows(frontend) for _ in range(requests))
+def test_a_dispute_costs_no_server_of_the_previous_release(nodes, previous):
+    nodes.run("deploy", DEMO_BUNDLE)
+    wrong, old = start(nodes, "bad", Meddler(by=99)), start_sound(nodes, 4, program=previous)
+    frontend = nodes.frontend()
+    ask_until(lambda: fences(nodes) == {"bad": "fenced"} and has_left(wrong), "a fence", frontend)
+    assert all(set(ask_until_it_serves(server, frontend)) == {"right"} for server in old)
+    assert not any(map(has_left, old))
+    kill(frontend)
+    assert set(ask(old_frontend(nodes, previous), times=5)) == {"right"}
 
-    wait_until(lambda: has_wrong_rows(first), "a wrong answer")
-    wait_until(lambda: is_always_right(first, 30), "a spot check")
-    assert any("outvoted this one" in log.read_text() for log in nodes.folder.glob("*.log"))
-    # Three requests are too few for a spot check of its own.
-    second = nodes.frontend()
+
+@pytest.mark.parametrize("is_old", ["server", "accuser", "both"])
+def test_no_frontend_uses_a_wrong_server_whichever_is_of_the_previous_release(
+    nodes, previous, is_old
+):
+    nodes.run("deploy", DEMO_BUNDLE)
+    program, meddler = TAILCUT if is_old == "accuser" else previous, Meddler(by=99)
+    wrong, _ = start(nodes, "bad", meddler, program=program), start_sound(nodes, 2)
+    first = nodes.frontend() if is_old == "server" else old_frontend(nodes, previous)
+    others = [nodes.frontend(), old_frontend(nodes, previous)]
+    assert ask_until(lambda: has_left(wrong), "a spot check", first)["wrong"]
+    assert set(ask(*others) + ask(first, times=30)) == {"right"}
+
+    # A restarted server remembers nothing, so the others have only the first frontend's word.
+    stop(wrong)
+    start(nodes, "bad", meddler, program=program)
     time.sleep(2)
-    assert is_always_right(second, 3) and is_always_right(first, 30)
+    # Four requests are too few for a spot check of their own.
+    assert set(ask(*others, times=3) + ask(first, times=30)) == {"right"}
 
 
 def test_status_names_the_release_of_each_node(nodes, previous, tmp_path):
@@ -86,12 +93,12 @@ def test_status_names_the_release_of_each_node(nodes, previous, tmp_path):
     nodes.start("server", "--listen=127.0.0.1:0", "--name=stale", program=previous).ready()
 
     status = nodes.run("status").stdout
-    assert "release 0.2.0 on stale" in status and "on fresh" in status
+    assert "release 0.3.0 on stale" in status and "on fresh" in status
     listed = [line.split() for line in nodes.run("status", "--nodes").stdout.splitlines()]
-    assert {line[1]: line[-1] == "0.2.0" for line in listed} == {"fresh": False, "stale": True}
-    newer = copy_of(DEMO_BUNDLE, tmp_path / "newer", version="3", format=3)
+    assert {line[1]: line[-1] == "0.3.0" for line in listed} == {"fresh": False, "stale": True}
+    newer = copy_of(DEMO_BUNDLE, tmp_path / "newer", version="3", format=4)
     for said in [status, nodes.run("deploy", newer).stderr]:
-        assert "format 3 do not load on the older tailcut of stale" in said
+        assert "format 4 do not load on the older tailcut of stale" in said
     stopped = nodes.run("rollout", "start", "3", check=False)
     assert stopped.returncode and "stale could not load it" in stopped.stdout + stopped.stderr
 

@@ -36,6 +36,24 @@ groups:
         annotations:
           summary: "Servers give different outputs for one input, and {{ $labels.instance }} most often"
 
+      - alert: TailcutServerFenced
+        expr: max(tailcut_fenced_servers{state="fenced"}) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A machine is fenced for wrong outputs; `tailcut status` names it"
+
+      - alert: TailcutServerSuspended
+        expr: max(tailcut_fenced_servers{state="suspended"}) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A server is wrong, and the fleet has no room to fence it; `tailcut status` names it"
+
+      - alert: TailcutDisputeUnsettled
+        expr: sum(increase(tailcut_unsettled_disputes_total[1h])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Servers differ and still serve, so exact answers may be wrong; `tailcut status` names them"
+
       - alert: TailcutServerWithdrawn
         expr: tailcut_server_withdrawn > 0
         for: 2m

@@ -224,12 +224,21 @@ tests:
         values: 0x9 1x10
       - series: tailcut_server_withdrawn{instance="s"}
         values: 0x9 1x10
+      - series: tailcut_fenced_servers{state="fenced"}
+        values: 0x9 1x10
+      - series: tailcut_fenced_servers{state="suspended"}
+        values: 0x12 1x7
+      - series: tailcut_unsettled_disputes_total
+        values: 0x9 1x10
       - series: tailcut_quarantined_inputs
         values: 0x9 1x10
     alert_rule_test:
       - { alertname: TailcutServerWasWrong, eval_time: 9m }
       - { alertname: TailcutServersDisagree, eval_time: 9m }
       - { alertname: TailcutInputInQuarantine, eval_time: 9m }
+      - { alertname: TailcutServerFenced, eval_time: 9m }
+      - { alertname: TailcutServerSuspended, eval_time: 12m }
+      - { alertname: TailcutDisputeUnsettled, eval_time: 9m }
       - { alertname: TailcutServerWithdrawn, eval_time: 11m }
       - alertname: TailcutServerWasWrong
         eval_time: 11m
@@ -243,6 +252,24 @@ tests:
           - exp_labels: { severity: warning, instance: s }
             exp_annotations:
               summary: Servers give different outputs for one input, and s most often
+      - alertname: TailcutServerFenced
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: A machine is fenced for wrong outputs; `tailcut status` names it
+      - alertname: TailcutServerSuspended
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: A server is wrong, and the fleet has no room to fence it; `tailcut status` names it
+      - alertname: TailcutDisputeUnsettled
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Servers differ and still serve, so exact answers may be wrong; `tailcut status` names them
       - alertname: TailcutInputInQuarantine
         eval_time: 11m
         exp_alerts:

@@ -33,6 +33,8 @@ enum Command {
     Configure(commands::configure::Args),
     /// Removes a version, or a whole model, from the fleet.
     Undeploy(commands::undeploy::Args),
+    /// Lets a machine that was fenced for wrong outputs serve again.
+    Unfence(commands::unfence::Args),
     /// Serves a live web page of the fleet, and its nodes as targets for Prometheus.
     Watch(tailcut_observe::live::command::Args),
     /// Trains the parity model for your model, and writes a bundle.
@@ -59,6 +61,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Deploy(args) => commands::deploy::run(args),
         Command::RecordAnswers(args) => tailcut_bundle::answers::run_recorder(args),
         Command::Undeploy(args) => commands::undeploy::run(args),
+        Command::Unfence(args) => commands::unfence::run(args),
         Command::Configure(args) => commands::configure::run(args),
         Command::Rollout(args) => commands::rollout::run(args),
         Command::Status(args) => tailcut_observe::status::command::run(args),

@@ -4,7 +4,7 @@ use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Role, SizeId};
+use crate::{Digest, Output, Role, SizeId};
 
 /// As a [distance](Code::distance): what rounding, in any order and at half precision, stays within.
 pub const ROUNDING: f32 = 0.02;
@@ -75,13 +75,14 @@ pub trait Code {
         input.clone()
     }
 
-    /// For a server to keep as [evidence](crate::protocol::Evidence). With no bytes it keeps none.
+    /// For a [recheck](crate::protocol::Recheck), which only real servers make.
     fn to_bytes(&self, _input: &Self::Input) -> Arc<[u8]> {
         Arc::default()
     }
 
-    fn to_input(&self, _bytes: &[u8]) -> Option<Self::Input> {
-        None
+    /// Likewise.
+    fn to_output(&self, _output: &Self::Output) -> Output {
+        Output::default()
     }
 
     /// The parity query of as many members as `size` is for, in slot order.

@@ -10,6 +10,7 @@ mod clock;
 mod code;
 mod collector;
 pub mod frontend;
+mod numerics;
 mod point;
 pub mod protocol;
 pub mod server;

@@ -328,8 +328,6 @@ pub enum Update<O> {
     Appeals(Digest, Arc<[u8]>),
     /// The newest [list](ToServer::Epochs) that the server has.
     Epochs(Arc<[u8]>),
-    /// Says which such list it is acting on. Only the fleet's code reads it.
-    EpochAck(Arc<[u8]>),
     /// Nothing has finished, but the server is alive.
     Heartbeat,
 }

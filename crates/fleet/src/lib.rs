@@ -9,6 +9,7 @@ mod absent;
 mod backoff;
 mod bundles;
 pub mod commands;
+mod fences;
 mod files;
 mod interface;
 mod lasting;

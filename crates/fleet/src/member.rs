@@ -149,6 +149,9 @@ pub struct Findings {
     pub strays: BTreeSet<String>,
     /// Each `MODEL/VERSION` whose agreement is below a frontend's floor, for any tenant.
     pub withheld: BTreeSet<String>,
+    /// A frontend's recent dispute, after which a server that may be wrong stayed in service.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unsettled: Option<String>,
     /// A server to which no frontend is connected now. One of an older release never says so.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_no_frontend: bool,

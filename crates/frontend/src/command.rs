@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use tailcut_core::frontend::{Config, Policy, Ring, Suspect};
+use tailcut_core::frontend::{Config, FailedRecheck, Policy, Ring, Suspect};
 use tailcut_fleet::store::Address;
 use tailcut_fleet::{Findings, Host, Member, Node, NodeArgs, Served};
 use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
@@ -207,6 +207,10 @@ impl Host for View {
         self.dispatcher.suspects.clone()
     }
 
+    fn failed_rechecks(&self) -> watch::Receiver<Vec<FailedRecheck>> {
+        self.dispatcher.failed_rechecks.clone()
+    }
+
     fn set_suspects(&self, suspects: Vec<Suspect>) {
         self.dispatcher.set_suspects(suspects);
     }
@@ -216,10 +220,12 @@ impl View {
     async fn follow_agreement(&self) {
         loop {
             tokio::time::sleep(READ_AGREEMENT_EVERY).await;
-            let versions = self.dispatcher.snapshot().await.unwrap_or_default().agreement;
+            let FrontendSnapshot { agreement: versions, unsettled, .. } =
+                self.dispatcher.snapshot().await.unwrap_or_default();
             let withheld = versions.iter().filter(|version| version.withheld);
             let names = withheld.map(|it| format!("{}/{}", it.model, it.version));
-            self.findings.send_modify(|findings| findings.withheld = names.collect());
+            self.findings
+                .send_modify(|it| (it.withheld, it.unsettled) = (names.collect(), unsettled));
         }
     }
 

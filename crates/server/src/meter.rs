@@ -30,7 +30,6 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
             | Update::Rechecking(_)
             | Update::FailedRecheck(..)
             | Update::Epochs(_)
-            | Update::EpochAck(_)
             | Update::Heartbeat => {}
         },
     }

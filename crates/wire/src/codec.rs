@@ -59,7 +59,6 @@ const FAILED_RECHECK: u8 = 53;
 const FENCE: u8 = 54;
 const LIFT: u8 = 55;
 const EPOCHS: u8 = 60;
-const EPOCH_ACK: u8 = 61;
 /// A reserved byte.
 const UNUSED: u8 = 0;
 
@@ -229,8 +228,7 @@ impl Encode for ToFrontend<Output> {
             Update::Class(_)
             | Update::Rechecking(_)
             | Update::FailedRecheck(..)
-            | Update::Epochs(_)
-            | Update::EpochAck(_) => Version::V5,
+            | Update::Epochs(_) => Version::V5,
             _ => Version::V4,
         }
     }
@@ -304,10 +302,6 @@ impl Encode for ToFrontend<Output> {
                 out.put_u8(EPOCHS);
                 out.put_slice(list);
             }
-            Update::EpochAck(acknowledgement) => {
-                out.put_u8(EPOCH_ACK);
-                out.put_slice(acknowledgement);
-            }
             Update::Heartbeat => out.put_u8(HEARTBEAT),
         }
     }
@@ -363,7 +357,6 @@ impl Decode for ToFrontend<Output> {
                 Update::FailedRecheck(get_digest(rest)?, RecheckId(rest.try_get_u64_le()?))
             }
             EPOCHS => Update::Epochs(std::mem::take(rest).into()),
-            EPOCH_ACK => Update::EpochAck(std::mem::take(rest).into()),
             HEARTBEAT => Update::Heartbeat,
             _ => return Err(LinkError::Malformed),
         };

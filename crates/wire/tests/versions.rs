@@ -169,7 +169,6 @@ fn the_new_messages_keep_their_version_5_bytes() {
             ("LOAD  34 DIGEST", reply(Update::Rechecking(BUNDLE))),
             ("LOAD  35 DIGEST 0300000000000000", reply(Update::FailedRecheck(BUNDLE, id))),
             ("LOAD  3c 0809", reply(Update::Epochs([8, 9].into()))),
-            ("LOAD  3d 0809", reply(Update::EpochAck([8, 9].into()))),
         ],
     );
 }

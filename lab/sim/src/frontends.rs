@@ -96,7 +96,7 @@ impl World<'_> {
                     self.connections.push(Connection::new(index, link, server));
                     self.transmit(self.connections.len() - 1, Packet::Open);
                 }
-                Action::CrossedFloor(_) | Action::Differed { .. } | Action::Shunned { .. } => {}
+                Action::CrossedFloor(_) | Action::Found { .. } | Action::Fence(_) => {}
                 Action::Share(suspects) => {
                     self.frontends[index].suspects = suspects;
                     for other in (0..self.frontends.len()).filter(|&other| other != index) {

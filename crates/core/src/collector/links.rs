@@ -10,6 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::Time;
+use crate::numerics::Numerics;
 use crate::point::{MOST_CONNECTIONS, Point, ServerId};
 use crate::protocol::LinkId;
 
@@ -28,7 +29,7 @@ pub struct Link {
     pub id: LinkId,
     pub greeted: bool,
     pub server: ServerId,
-    pub tolerance: f32,
+    pub numerics: Numerics,
     close_at: Time,
 }
 
@@ -87,7 +88,8 @@ impl Links {
             self.last_link += 1;
             let id = LinkId(self.last_link);
             self.to_dial.push((id, address.clone()));
-            self.open.push(Link { id, greeted: false, server, tolerance: 0.0, close_at });
+            let numerics = Numerics::default();
+            self.open.push(Link { id, greeted: false, server, numerics, close_at });
             self.next_sweep = Some(self.next_sweep.map_or(close_at, |at| at.min(close_at)));
             self.open.len() - 1
         });

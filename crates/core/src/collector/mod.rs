@@ -14,8 +14,9 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::Time;
+use crate::numerics::Numerics;
 use crate::point::{Point, ServerId};
-use crate::protocol::{LinkId, Tag};
+use crate::protocol::{LinkId, Tag, Update};
 
 /// Enough to dial a server. Time that is shorter than this is of no use for running the query anew.
 const LEAST_PATIENCE: Duration = Duration::from_millis(15);
@@ -99,15 +100,15 @@ impl<Q> Collector<Q> {
         }
     }
 
-    pub fn tolerates(&mut self, id: LinkId, distance: f32) {
+    pub fn declares<O>(&mut self, id: LinkId, update: &Update<O>) {
         if let Some(link) = self.links.get_mut(id) {
-            link.tolerance = distance;
+            link.numerics.hear(update);
         }
     }
 
-    /// The server at the end of a link, and the distance that it tolerates.
-    pub fn server(&mut self, id: LinkId) -> Option<(ServerId, f32)> {
-        self.links.get_mut(id).map(|link| (link.server, link.tolerance))
+    /// The server at the end of a link, and what it has declared.
+    pub fn server(&mut self, id: LinkId) -> Option<(ServerId, Numerics)> {
+        self.links.get_mut(id).map(|link| (link.server, link.numerics))
     }
 
     /// The server has said its last word on this tag. Returns the query, if that answers it.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::servers::{Disconnect, Ring, ServerInfo};
 use super::status::VersionStatus;
-use super::trust::Suspect;
+use super::trust::{FailedRecheck, Suspect};
 use crate::collector::Claim;
 use crate::protocol::{LinkId, ToFrontend, ToServer};
 use crate::{Code, SizeId, Time};
@@ -77,16 +77,26 @@ pub enum Action<C: Code, T> {
     CrossedFloor(VersionStatus<C>),
     /// The inputs and servers that other frontends should beware of. It replaces the last list.
     Share(Vec<Suspect>),
-    /// Two servers gave different outputs for one input, and have been told to reload.
-    Differed {
+    /// The failed rechecks that the store should have a record of. It replaces the last list.
+    Fence(Vec<FailedRecheck>),
+    /// What a spot check has shown about these servers. Only the operator cares.
+    Found {
+        finding: Finding,
         servers: Vec<ServerInfo>,
         code: Arc<C>,
     },
-    /// A server has been outvoted, and gets no more queries for this version until it is borne out.
-    Shunned {
-        server: ServerInfo,
-        code: Arc<C>,
-    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// They gave different outputs for one input, and have been told to reload.
+    Differed,
+    /// Its class agrees on another output, so it is being rechecked.
+    Contradicted,
+    /// The same, but it stays in service, since half of its class is out already.
+    NoneToSpare,
+    /// They differ, and their class has too few others to show which is right.
+    NoMajority,
 }
 
 impl<C: Code, T> Action<C, T> {

@@ -24,13 +24,15 @@ mod versions;
 use std::time::Duration;
 
 pub use admission::{Admitted, Lag, Shares};
-pub use api::{Action, Answer, Cause, Event, Miss, Query, Reconstruction, Refusal, Tenant};
+pub use api::{
+    Action, Answer, Cause, Event, Finding, Miss, Query, Reconstruction, Refusal, Tenant,
+};
 pub use config::Config;
 pub use plan::{Policy, UnknownPolicy};
 pub use servers::{Disconnect, Health, Ring, Room, ServerInfo};
 pub use status::{JobStatus, LeastTimes, Stats, Status, VersionStatus};
 use tasks::Tasks;
-pub use trust::{Checks, Suspect};
+pub use trust::{Checks, FailedRecheck, FencedServer, Fences, Suspect};
 use trust::{Culprit, Witness};
 
 pub use crate::collector::Claim;
@@ -81,8 +83,8 @@ impl<C: Code, T> Frontend<C, T> {
                 tasks.follow(ring, now);
             }
             Event::Suspects(suspects) => {
-                tasks.probation.hear(suspects.iter().filter_map(Suspect::culprit).collect());
-                tasks.apply_probation(now);
+                tasks.rechecks.heard = suspects.iter().filter_map(Suspect::culprit).collect();
+                tasks.review_rechecks(now);
                 tasks.strikes.hear(suspects, now);
                 tasks.wake_all_copies(now);
             }
@@ -99,19 +101,21 @@ impl<C: Code, T> Frontend<C, T> {
     fn collect(&mut self, link: LinkId, update: Update<C::Output>, now: Time) {
         let (tag, found) = match update {
             Update::Collected { tag, found } => (tag, found),
-            Update::Tolerates(distance) => return self.collector.tolerates(link, distance),
+            Update::Class(_) | Update::Tolerates(_) => {
+                return self.collector.declares(link, &update);
+            }
             _ => return self.collector.hear(link),
         };
-        let Some((server, tolerance)) = self.collector.server(link) else { return };
-        let found =
-            found.filter(|&(bundle, _)| !self.tasks.probation.has(Culprit { server, bundle }));
+        let Some((server, numerics)) = self.collector.server(link) else { return };
+        let found = found
+            .filter(|&(bundle, _)| !self.tasks.servers.is_excluded(Culprit { server, bundle }));
         let answers = |Query { code, .. }: &Query<C, T>| {
             found
                 .as_ref()
                 .is_some_and(|it| it.0 == code.digest() && code.is_plausible(Role::Model, &it.1))
         };
         if let Some((query, (_, output))) = self.collector.settle(link, tag, answers).zip(found) {
-            let witness = Witness { link, server, tolerance, ran_our_job: false };
+            let witness = Witness { link, server, numerics };
             self.tasks.spot_check_collected(&query, witness, &output, now);
             self.tasks.stats.collected += u64::from(now <= query.deadline);
             let answer = Answer { output, reconstruction: None };

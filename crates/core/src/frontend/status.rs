@@ -29,6 +29,12 @@ pub struct Stats {
     /// Comparisons of servers' outputs.
     #[serde(default)]
     pub checks: Checks,
+    /// The fleet's servers that are fenced now.
+    #[serde(default)]
+    pub fenced: usize,
+    /// Those that failed a recheck when the fleet had no room for another fence.
+    #[serde(default)]
+    pub suspended: usize,
     /// Inputs that are in quarantine now.
     #[serde(default)]
     pub quarantined: usize,

@@ -1,11 +1,13 @@
 //! A frontend on a hand-turned clock, with the test playing every server.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::frontend::*;
-use tailcut_core::protocol::{DropReason, Job, JobId, Load, ToFrontend, ToServer, Update};
+use tailcut_core::protocol::{
+    Class, DropReason, Job, JobId, Load, RecheckId, ToFrontend, ToServer, Update,
+};
 use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId, Time};
 
 pub const DEADLINE_MS: u64 = 60;
@@ -81,14 +83,6 @@ impl Code for Multiply {
         Fingerprint::new((*input as u64) << 8 | u64::from(self.version))
     }
 
-    fn to_bytes(&self, input: &i64) -> Arc<[u8]> {
-        input.to_le_bytes().into()
-    }
-
-    fn to_input(&self, bytes: &[u8]) -> Option<i64> {
-        Some(i64::from_le_bytes(bytes.try_into().ok()?))
-    }
-
     fn encode(&self, _: SizeId, members: &[i64]) -> i64 {
         members.iter().sum()
     }
@@ -112,6 +106,15 @@ pub struct Sent {
     pub job: Job<i64>,
 }
 
+/// These servers, each on a rack of its own.
+pub fn ring_of(servers: &[usize]) -> Ring {
+    let info = |it: &usize| {
+        let name: Arc<str> = it.to_string().into();
+        ServerInfo { address: name.clone(), rack: name.clone(), name }
+    };
+    Ring::new(servers.iter().map(info).collect(), vec!["f".into()])
+}
+
 pub struct Harness {
     pub frontend: Frontend<Multiply, i64>,
     pub versions: [Arc<Multiply>; 2],
@@ -130,14 +133,16 @@ pub struct Harness {
     /// The servers that refuse every connection.
     pub dead: Vec<usize>,
     pub reloaded: Vec<usize>,
-    pub outvoted: Vec<usize>,
-    pub acquitted: Vec<usize>,
-    /// The inputs of the first version that servers keep, having been outvoted on them.
-    pub charges: Vec<(usize, i64)>,
-    /// Those that they have been acquitted on.
-    pub past_charges: Vec<(usize, i64)>,
-    /// Whether they add to those when they are outvoted again, as no older release does.
-    pub keeps_evidence: bool,
+    /// What each server declares. One that has none speaks version 4.
+    pub classes: Vec<Option<Class>>,
+    /// Each time that a server was told so.
+    pub contradicted: Vec<usize>,
+    /// Those that have withdrawn the first version, until [`end_reloads`](Self::end_reloads).
+    pub reloading: BTreeSet<usize>,
+    /// The version 4 servers that have not been acquitted.
+    pub outvoted: BTreeSet<usize>,
+    pub fenced: BTreeMap<usize, RecheckId>,
+    pub failed: Vec<FailedRecheck>,
     pub shared: Vec<Suspect>,
     pub causes: BTreeMap<i64, Cause>,
     /// By query, which is named by its input: the outcome, and its time in milliseconds.
@@ -179,11 +184,12 @@ impl Harness {
             shows_checks: false,
             dead: Vec::new(),
             reloaded: Vec::new(),
-            outvoted: Vec::new(),
-            acquitted: Vec::new(),
-            charges: Vec::new(),
-            past_charges: Vec::new(),
-            keeps_evidence: false,
+            classes: Vec::new(),
+            contradicted: Vec::new(),
+            reloading: BTreeSet::new(),
+            outvoted: BTreeSet::new(),
+            fenced: BTreeMap::new(),
+            failed: Vec::new(),
             shared: Vec::new(),
             causes: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -249,18 +255,74 @@ impl Harness {
         self.handle(Event::Message { link, message: ToFrontend { load: self.load, update } });
     }
 
-    /// The server offers both versions, and says if it was outvoted or is on parole.
+    /// The server offers both versions, unless it has been contradicted on the first.
     pub fn offer(&mut self, link: LinkId) {
-        let has = |charges: &[(usize, i64)]| charges.iter().any(|it| it.0 == self.servers[&link]);
-        let (is_out, has_past) = (has(&self.charges), has(&self.past_charges));
-        if is_out {
-            self.tell(link, Update::WasOutvoted(self.versions[0].digest()));
+        let (server, first) = (self.servers[&link], self.versions[0].digest());
+        let class = self.classes.get(server).copied().flatten();
+        let (is_reloading, fence) = (self.reloading.contains(&server), self.fenced.get(&server));
+        let offered = &self.versions[usize::from(is_reloading || fence.is_some())..];
+        let updates = [
+            class.map(Update::Class),
+            (is_reloading && class.is_some()).then_some(Update::Rechecking(first)),
+            fence.map(|&id| Update::FailedRecheck(first, id)),
+            self.outvoted.contains(&server).then_some(Update::WasOutvoted(first)),
+            Some(Update::Serving {
+                lanes: LANES,
+                bundles: offered.iter().map(|it| it.digest()).collect(),
+            }),
+        ];
+        updates.into_iter().flatten().for_each(|update| self.tell(link, update));
+    }
+
+    fn announce(&mut self, server: usize) {
+        self.links_to(server).into_iter().for_each(|link| self.offer(link));
+    }
+
+    fn links_to(&self, server: usize) -> Vec<LinkId> {
+        self.servers.iter().filter(|it| *it.1 == server).map(|it| *it.0).collect()
+    }
+
+    pub fn link_to(&self, server: usize) -> LinkId {
+        self.links_to(server).pop().unwrap()
+    }
+
+    pub fn end_reloads(&mut self) {
+        std::mem::take(&mut self.reloading).into_iter().for_each(|server| self.announce(server));
+    }
+
+    /// It forgets all that it was told.
+    pub fn restart(&mut self, server: usize) {
+        self.reloading.remove(&server);
+        self.outvoted.remove(&server);
+        self.fenced.remove(&server);
+        self.handle(Event::LinkDown(self.link_to(server)));
+    }
+
+    pub fn list(&mut self, servers: &[usize]) {
+        self.handle(Event::Fleet(Arc::new(ring_of(servers))));
+    }
+
+    /// Does what a server would with a message about its outputs.
+    fn heed(&mut self, server: usize, message: ToServer<i64>) {
+        match message {
+            ToServer::Disputed(it) if it.outvoted_on.is_none() => {
+                return self.reloaded.push(server);
+            }
+            ToServer::Disputed(_) | ToServer::Recheck(_) => {
+                self.contradicted.push(server);
+                self.reloading.insert(server);
+                self.outvoted.extend(matches!(message, ToServer::Disputed(_)).then_some(server));
+            }
+            ToServer::Acquitted(..) => _ = self.outvoted.remove(&server),
+            _ if self.classes.get(server).is_none_or(Option::is_none) => return,
+            ToServer::Fence(bundle, id) if bundle == self.versions[0].digest() => {
+                self.fenced.insert(server, id);
+            }
+            ToServer::Fence(..) => return,
+            ToServer::Lift(id) => self.fenced.retain(|&it, own| (it, *own) != (server, id)),
+            other => panic!("{other:?} is not sent from here"),
         }
-        let bundles = self.versions.iter().map(|code| code.digest()).collect();
-        self.tell(link, Update::Serving { lanes: LANES, bundles });
-        if has_past && !is_out {
-            self.tell(link, Update::Appeals(self.versions[0].digest(), Arc::default()));
-        }
+        self.announce(server);
     }
 
     /// Runs the clock to `ms`, with every server alive but those in `frozen`.
@@ -338,52 +400,10 @@ impl Harness {
                 Action::Send { link, message: ToServer::Collect(_) } => {
                     self.asked_to_collect.push(link)
                 }
-                Action::Send {
-                    message:
-                        ToServer::Recheck(_)
-                        | ToServer::Fence(..)
-                        | ToServer::Lift(_)
-                        | ToServer::Epochs(_),
-                    ..
-                } => {}
-                Action::Send { message: ToServer::Recall(_), .. } => {
-                    panic!("it is not sent from here")
-                }
-                Action::Send { link, message: ToServer::Disputed(dispute) } => {
-                    let server = self.servers[&link];
-                    let Some(evidence) = dispute.outvoted_on else {
-                        self.reloaded.push(server);
-                        continue;
-                    };
-                    self.outvoted.push(server);
-                    let charge = (server, self.versions[0].to_input(&evidence.input).unwrap());
-                    if self.keeps_evidence && !self.charges.contains(&charge) {
-                        self.past_charges.retain(|&it| it != charge);
-                        self.charges.push(charge);
-                    }
-                }
-                Action::Send { link, message: ToServer::Acquitted(_, name) } => {
-                    let (server, code) = (self.servers[&link], self.versions[0].clone());
-                    self.acquitted.push(server);
-                    let is_it =
-                        |it: &(usize, i64)| (it.0, code.fingerprint(&it.1)) == (server, name);
-                    if let Some(at) = self.charges.iter().position(is_it) {
-                        self.past_charges.push(self.charges.remove(at));
-                        self.offer(link);
-                    }
-                }
-                Action::Send { link, message: ToServer::Summons(bundle) } => {
-                    let server = self.servers[&link];
-                    let is_out = self.charges.iter().any(|it| it.0 == server);
-                    let kept = if is_out { &mut self.charges } else { &mut self.past_charges };
-                    if let Some(at) = kept.iter().position(|it| it.0 == server) {
-                        let input = self.versions[0].to_bytes(&kept[at].1);
-                        kept[at..].rotate_left(1);
-                        self.tell(link, Update::Appeals(bundle, input));
-                    }
-                }
+                Action::Send { link, message } => self.heed(self.servers[&link], message),
+                Action::Fence(failed) => self.failed = failed,
                 Action::Share(suspects) => self.shared = suspects,
-                Action::CrossedFloor(_) | Action::Differed { .. } | Action::Shunned { .. } => {}
+                Action::CrossedFloor(_) | Action::Found { .. } => {}
                 Action::Respond { client, outcome } => {
                     let outcome = match outcome {
                         Ok(Answer { output, reconstruction: None }) => Outcome::Exact(output),

@@ -8,14 +8,16 @@ use tailcut_core::frontend::Policy;
 
 use crate::harness::{Harness, Multiply};
 
-/// Answers each job with its true output times `factor(server)`. Returns how many jobs there were.
+/// Answers each job with its true output times `factor(server)`. Returns how many jobs there were,
+/// but for the further opinions on an input whose first two outputs differed.
 fn serve(h: &mut Harness, queries: i64, mut factor: impl FnMut(usize) -> f64) -> i64 {
     let mut jobs = 0;
     h.shows_checks = true;
     for input in 1000..1000 + queries {
         h.query(input);
+        let disputes = h.reloaded.len();
         while let Some(sent) = h.sent.pop() {
-            jobs += 1;
+            jobs += i64::from(h.reloaded.len() == disputes);
             h.reply(&sent, sent.job.bundle, (input as f64 * factor(sent.server)) as i64);
         }
     }
@@ -29,8 +31,7 @@ fn spot_checks_find_an_occasional_liar_for_a_thousandth_more_work() {
         serve(h, 200_000, |server| if server == 3 && rng.random_bool(0.1) { 1.1 } else { 1.0 });
     // Each time, it and the one that it was compared with.
     assert!(!h.reloaded.is_empty() && h.reloaded.chunks(2).all(|pair| pair.contains(&3)));
-    let third_opinions = h.frontend.status().stats.checks.differed as i64;
-    assert!((200_190..=200_200).contains(&(jobs - third_opinions)), "{jobs}");
+    assert!((200_190..=200_200).contains(&jobs), "{jobs}");
 }
 
 #[test]
@@ -44,15 +45,15 @@ fn a_server_that_is_steadily_a_little_wrong_is_told_to_reload() {
 fn a_third_server_settles_a_dispute_against_the_odd_one_alone() {
     let h = &mut Harness::new(Policy::Plain, 5, 5);
     serve(h, 20_000, |server| if server == 3 { 1.03 } else { 1.0 });
-    assert!(!h.outvoted.is_empty() && h.outvoted.iter().all(|&server| server == 3));
+    assert!(!h.contradicted.is_empty() && h.contradicted.iter().all(|&server| server == 3));
 }
 
 #[test]
-fn nobody_is_outvoted_unless_two_others_agree() {
+fn nobody_is_contradicted_unless_two_others_agree() {
     for servers in [2, 5] {
         let h = &mut Harness::new(Policy::Plain, servers, servers);
         serve(h, 20_000, |server| 1.0 + server as f64);
-        assert!(!h.reloaded.is_empty() && h.outvoted.is_empty());
+        assert!(!h.reloaded.is_empty() && h.contradicted.is_empty());
     }
 }
 

@@ -9,7 +9,6 @@ use tailcut_core::frontend::{Event, Policy, Refusal, Tenant};
 use tailcut_core::protocol::Update;
 
 use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome};
-use crate::verdicts::list;
 
 fn ask(h: &mut Harness, tenant: u64, inputs: Range<i64>) {
     inputs.for_each(|input| h.query_with(input, |query| query.tenant = Tenant(tenant)));
@@ -332,7 +331,7 @@ fn known_issue_nor_where_each_is_the_only_one_that_is_listed() {
     h.run_until(h.now_ms() + 51_000, &[]);
     h.sent.clear();
     for server in 16..32 {
-        list(h, &[server]);
+        h.list(&[server]);
         h.run_until(h.now_ms() + 3000, &[]);
         ask(h, 1, 200 + server as i64..201 + server as i64);
         let Some(sent) = h.sent.pop() else { return };

@@ -6,6 +6,7 @@ mod lost;
 mod revival;
 pub mod rollout;
 pub mod undeploy;
+pub mod unfence;
 
 use std::time::{Duration, Instant};
 

@@ -14,6 +14,7 @@ use tokio::time::{sleep, sleep_until};
 use super::Host;
 use super::follower::{Placements, State};
 use super::roster::Roster;
+use super::suspects;
 use crate::lasting::Lasting;
 use crate::reading::Reading;
 use crate::recall::recall;
@@ -41,9 +42,16 @@ pub async fn follow(
     tokio::spawn(vital(keep_settings(store.clone(), on_duty.clone(), states.clone())));
     tokio::spawn(vital(drive_rollouts(store.clone(), dialer, on_duty, states.clone())));
 
+    let (tell_fences, mut fences) = watch::channel(None);
+    let (tell_servers, servers) = watch::channel(Default::default());
+    tokio::spawn(vital(suspects::follow(store.clone(), me.key(), host.clone(), tell_fences)));
+    let records = suspects::record_failures(store.clone(), host.clone(), fences.clone(), servers);
+    tokio::spawn(vital(records));
+
     let mut changes = store.watch(Section::Members);
     let (mut roster, mut routed) = (Roster::default(), None);
-    // No ring is given out before the members are known.
+    // No ring is given out before the fences and the members are known.
+    let Ok(()) = fences.changed().await else { return };
     let Ok(()) = changes.changed().await else { return };
     loop {
         let rebuilt = Instant::now();
@@ -55,11 +63,14 @@ pub async fn follow(
         let frontends = roster.members(Kind::Frontend).chain([&me]);
         let names: BTreeSet<Arc<str>> = frontends.map(|member| (*member.name).into()).collect();
         let placements = states.borrow().placements.clone();
-        let view = (roster.servers(), names, placements.clone());
+        let (servers, known) = (roster.servers(), fences.borrow_and_update().clone());
+        let fenced = known.map(|it| it.list.apply(&servers, &it.remembered)).unwrap_or_default();
+        tell_servers.send_replace((servers.clone(), roster.registered(Kind::Server).count()));
+        let view = (servers, names, placements.clone(), fenced);
         let has_older = view.0.iter().any(|server| !server.leaves_trace);
         has_older_servers.send_if_modified(|had| std::mem::replace(had, has_older) != has_older);
         if routed.as_ref() != Some(&view) {
-            host.route(ring(&view.0, &view.1, &view.2));
+            host.route(ring(&view.0, &view.1, &view.2).with_fences(view.3.clone()));
             has_ring.send_replace(true);
             routed = Some(view);
         }
@@ -67,6 +78,7 @@ pub async fn follow(
         sleep_until((rebuilt + REBUILD_INTERVAL).into()).await;
         tokio::select! {
             Ok(()) = changes.changed() => {}
+            Ok(()) = fences.changed() => {}
             true = async { states.wait_for(|now| now.placements != placements).await.is_ok() } => {}
             () = sleep(FORGET_INTERVAL), if roster.has_expired_members() => {}
             else => return,

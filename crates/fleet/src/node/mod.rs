@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tailcut_bundle::Bundle;
-use tailcut_core::frontend::{Ring, Suspect};
+use tailcut_core::frontend::{FailedRecheck, Ring, Suspect};
 use tailcut_core::protocol::Recall;
 use tailcut_secure::Dialer;
 use tailcut_wire::vital;
@@ -125,6 +125,11 @@ pub trait Host: Send + Sync + 'static {
 
     /// Those that they have named, whenever that changes.
     fn set_suspects(&self, _suspects: Vec<Suspect>) {}
+
+    /// The servers that should be fenced.
+    fn failed_rechecks(&self) -> watch::Receiver<Vec<FailedRecheck>> {
+        watch::Sender::default().subscribe()
+    }
 }
 
 /// One model's loaded versions.
@@ -204,7 +209,6 @@ impl Node {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = async move {
             if me.kind == Kind::Frontend {
-                tokio::spawn(vital(suspects::follow(store.clone(), me.key(), host.clone())));
                 tokio::spawn(vital(membership::follow(
                     store.clone(),
                     dialer,

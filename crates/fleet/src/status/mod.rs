@@ -1,11 +1,13 @@
 //! What `tailcut status` shows.
 
+mod fences;
 pub(crate) mod warnings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::Result;
+use fences::FenceStatus;
 use serde::Serialize;
 
 use crate::lasting::Lasting;
@@ -21,6 +23,7 @@ pub struct Status {
     /// The number of servers on each rack.
     pub racks: BTreeMap<String, usize>,
     pub models: Vec<ModelStatus>,
+    pub fences: Vec<FenceStatus>,
     pub warnings: Vec<String>,
     pub nodes: Vec<Report>,
 }
@@ -44,12 +47,20 @@ impl Status {
     pub async fn read(store: &dyn Store) -> Result<Self> {
         let lasting = Lasting::parse(&store.list(Section::Lasting).await?);
         let (models, settings) = (store.list(Section::Models), store.list(Section::Settings));
-        Ok(Self::new(&models.await?, &settings.await?, lasting, Report::list(store).await?))
+        let suspects = store.list(Section::Suspects).await?;
+        Ok(Self::new(
+            &models.await?,
+            &settings.await?,
+            &suspects,
+            lasting,
+            Report::list(store).await?,
+        ))
     }
 
     fn new(
         records: &Entries,
         settings: &Entries,
+        suspects: &Entries,
         mut lasting: Lasting,
         nodes: Vec<Report>,
     ) -> Self {
@@ -79,6 +90,11 @@ impl Status {
             warnings.extend(warnings::failed_loads(model, &nodes));
             warnings.extend(warnings::below_floor(model, &nodes));
         }
+        let fences = FenceStatus::list(suspects, &nodes).unwrap_or_else(|error| {
+            warnings.push(error.to_string());
+            Vec::new()
+        });
+        warnings.extend(fences.iter().map(FenceStatus::warning).chain(fences::unsettled(&nodes)));
         warnings.extend(warnings::withdrawn(&nodes));
         warnings.extend(warnings::was_wrong(&nodes));
         warnings.extend(warnings::joining(&nodes));
@@ -87,7 +103,7 @@ impl Status {
         warnings.extend(warnings::behind(&models, &nodes));
         warnings.extend(warnings::strays(&nodes));
         warnings.extend(warnings::orphans(records, &nodes));
-        Self { servers, frontends: nodes.len() - servers, racks, models, warnings, nodes }
+        Self { servers, frontends: nodes.len() - servers, racks, models, fences, warnings, nodes }
     }
 }
 

@@ -33,7 +33,8 @@ pub enum Section {
     /// What each node has loaded. Leased, and watched by nobody, since every step of a rollout
     /// changes all of them.
     Reports,
-    /// The inputs that each frontend has seen harm servers. Leased, and watched by frontends only.
+    /// The inputs that each frontend has seen harm servers, which are leased, and the durable list of
+    /// fences. Watched by frontends only.
     Suspects,
 }
 

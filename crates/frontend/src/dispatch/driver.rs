@@ -8,8 +8,8 @@ use std::time::Duration;
 use tailcut_bundle::Bundle;
 use tailcut_core::Time;
 use tailcut_core::frontend::{
-    Action, Admitted, Answer, Cause, Config, Event, Frontend, Lag, LinkId, Miss, Query, Refusal,
-    ServerId, Shares, Suspect, Tenant,
+    Action, Admitted, Answer, Cause, Config, Event, FailedRecheck, Frontend, Lag, LinkId, Miss,
+    Query, Refusal, ServerId, Shares, Suspect, Tenant,
 };
 use tailcut_core::protocol::{Job, JobId, ToServer};
 use tailcut_observe::metrics::FrontendSnapshot;
@@ -104,6 +104,7 @@ pub struct Driver {
     reporter: Reporter,
     pub tracer: Option<Tracer>,
     pub suspects: watch::Sender<Vec<Suspect>>,
+    pub failed_rechecks: watch::Sender<Vec<FailedRecheck>>,
     /// Some have closed their [`Client::reply`]. The core looks through all of its queries for them,
     /// so once a turn is enough.
     pub clients_have_gone: bool,
@@ -136,6 +137,7 @@ impl Driver {
             reporter: Reporter::new(),
             tracer: None,
             suspects: watch::Sender::default(),
+            failed_rechecks: watch::Sender::default(),
             clients_have_gone: false,
         })
     }
@@ -388,8 +390,10 @@ impl Driver {
                     }
                 }
                 Action::Share(suspects) => _ = self.suspects.send_replace(suspects),
-                Action::Differed { servers, code } => self.reporter.differed(&servers, &code),
-                Action::Shunned { server, code } => self.reporter.shunned(&server, &code),
+                Action::Fence(failed) => _ = self.failed_rechecks.send_replace(failed),
+                Action::Found { finding, servers, code } => {
+                    self.reporter.found(finding, &servers, &code)
+                }
                 Action::CrossedFloor(version) => self.reporter.crossed_floor(&version),
                 Action::Send { link, message } => {
                     if let (Some(tracer), ToServer::Run(job)) = (&mut self.tracer, &message)

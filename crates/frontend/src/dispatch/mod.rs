@@ -24,7 +24,8 @@ use std::time::Instant;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Point;
 use tailcut_core::frontend::{
-    Cause, Claim, Config, Event, LeastTimes, Query, Ring, ServerId, Shares, Suspect, Tenant,
+    Cause, Claim, Config, Event, FailedRecheck, LeastTimes, Query, Ring, ServerId, Shares, Suspect,
+    Tenant,
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
 use tailcut_core::{Digest, Fingerprint, Output};
@@ -86,6 +87,7 @@ pub struct Dispatcher {
     pub meter: Arc<Meter>,
     /// The inputs that other frontends should beware of.
     pub suspects: watch::Receiver<Vec<Suspect>>,
+    pub failed_rechecks: watch::Receiver<Vec<FailedRecheck>>,
     pub point: Point,
 }
 
@@ -102,8 +104,9 @@ impl Dispatcher {
         let (commands, inbox) = mpsc::unbounded_channel();
         let driver = Driver::new(config, dialer, audit, inbox)?;
         let suspects = driver.suspects.subscribe();
+        let failed_rechecks = driver.failed_rechecks.subscribe();
         let task = tokio::spawn(placement::run(driver));
-        Ok((Self { commands, suspects, point, meter: Arc::default() }, task))
+        Ok((Self { commands, suspects, failed_rechecks, point, meter: Arc::default() }, task))
     }
 
     /// Queues the query at once, not at the first poll, so that a batch's rows go out together.

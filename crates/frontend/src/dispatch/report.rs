@@ -1,23 +1,27 @@
 //! Tells the operator what the core knows: in the log as it happens, and in a snapshot when asked.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, Manifest};
 use tailcut_core::Code;
-use tailcut_core::frontend::{Disconnect, ServerInfo, Status, VersionStatus};
+use tailcut_core::frontend::{Disconnect, Finding, ServerInfo, Status, VersionStatus};
 use tailcut_observe::metrics::{Agreement, FrontendSnapshot, ServerHealth};
 use tailcut_wire::LinkError;
+
+/// For how long `tailcut status` tells of a dispute that was not settled.
+const UNSETTLED_FOR: Duration = Duration::from_hours(1);
 
 pub struct Reporter {
     started: Instant,
     cut_offs: [(Disconnect, u64); 4],
+    unsettled: Option<(Instant, String)>,
 }
 
 impl Reporter {
     pub fn new() -> Self {
         use Disconnect::{Garbage, NoGreeting, Stuck, WrongBundle};
         let cut_offs = [NoGreeting, Stuck, WrongBundle, Garbage].map(|why| (why, 0));
-        Self { started: Instant::now(), cut_offs }
+        Self { started: Instant::now(), cut_offs, unsettled: None }
     }
 
     pub fn disconnected(&mut self, server: &str, why: Disconnect) {
@@ -44,27 +48,34 @@ impl Reporter {
         }
     }
 
-    pub fn differed(&self, servers: &[ServerInfo], bundle: &Bundle) {
+    pub fn found(&mut self, finding: Finding, servers: &[ServerInfo], bundle: &Bundle) {
         let Manifest { model, version, .. } = bundle.manifest();
-        let servers = Vec::from_iter(servers.iter().map(|server| &*server.name)).join(", ");
-        tracing::warn!(
-            servers,
-            model,
-            version,
-            "two servers gave different outputs for one input, and both will reload; if one keeps \
-             being named, check its hardware and its backend"
-        );
-    }
-
-    pub fn shunned(&self, server: &ServerInfo, bundle: &Bundle) {
-        let Manifest { model, version, .. } = bundle.manifest();
-        tracing::warn!(
-            server = &*server.name,
-            model,
-            version,
-            "two servers outvoted this one, and no frontend uses it until it gets that input right; \
-             replace it, or see `--tolerance` if its processor is of another kind"
-        );
+        let mut names = Vec::from_iter(servers.iter().map(|server| &*server.name));
+        names.sort_unstable();
+        let servers = names.join(", ");
+        let what = match finding {
+            Finding::Differed => {
+                "two servers gave different outputs for one input, and both will reload; if one \
+                 keeps being named, check its hardware and its backend"
+            }
+            Finding::Contradicted => {
+                "other servers of its class contradict this one, so it gets no queries until it has \
+                 loaded afresh and agrees with them"
+            }
+            Finding::NoneToSpare => {
+                "other servers contradict this one, but sound ones of its class can differ and half \
+                 of it is out already, so it serves on; see `--tolerance`"
+            }
+            Finding::NoMajority => {
+                "these servers differ, and too few others of their class answered to show which is \
+                 right, so all serve on; add a server of that class, or check their hardware"
+            }
+        };
+        tracing::warn!(servers, model, version, "{what}");
+        if matches!(finding, Finding::NoneToSpare | Finding::NoMajority) {
+            let dispute = format!("{servers} on version {version} of `{model}`: {what}");
+            self.unsettled = Some((Instant::now(), dispute));
+        }
     }
 
     pub fn crossed_floor(&self, status: &VersionStatus<Bundle>) {
@@ -98,7 +109,9 @@ impl Reporter {
             rack: server.rack.to_string(),
             health,
         });
+        let unsettled = self.unsettled.as_ref().filter(|it| it.0.elapsed() < UNSETTLED_FOR);
         FrontendSnapshot {
+            unsettled: unsettled.map(|it| it.1.clone()),
             uptime_s: self.started.elapsed().as_secs_f64(),
             agreement: versions.iter().map(agreement).collect(),
             stats,

@@ -28,6 +28,8 @@ pub struct FrontendSnapshot {
     pub bytes_received: u64,
     /// Only those that this frontend uses.
     pub servers: Vec<ServerHealth>,
+    /// The latest dispute after which a server that may be wrong stayed in service, if it is recent.
+    pub unsettled: Option<String>,
 }
 
 /// What became of one version's queries. Those that failed before it was known have empty names.
@@ -167,6 +169,17 @@ impl FrontendSnapshot {
         text.counter("tailcut_cross_checks_total", "Comparisons of servers' outputs, by result.")
             .with(&[("result", "agreed")], checks.agreed)
             .with(&[("result", "differed")], checks.differed);
+        text.counter(
+            "tailcut_unsettled_disputes_total",
+            "Differences after which a server that may be wrong stayed in service.",
+        )
+        .value(checks.unsettled);
+        text.gauge(
+            "tailcut_fenced_servers",
+            "The fleet's servers that a failed recheck keeps out.",
+        )
+        .with(&[("state", "fenced")], self.stats.fenced)
+        .with(&[("state", "suspended")], self.stats.suspended);
         text.gauge(
             "tailcut_quarantined_inputs",
             "Inputs that are refused for now, having cost servers.",

@@ -31,7 +31,7 @@ pub struct Group<C: Code> {
     /// Members and parity that have not ended yet. A sealed group goes with the last of them.
     live_tasks: usize,
     parity_task: Option<JobId>,
-    /// Whether one of its outputs may be from a server that has since been outvoted.
+    /// Whether one of its outputs may be from a server that has since been contradicted.
     is_spoiled: bool,
 }
 
@@ -264,7 +264,7 @@ impl<C: Code> Groups<C> {
     }
 
     /// Rebuilds nothing from the outputs that have come for this bundle so far, and returns the
-    /// members that lose their cover. Verdicts are too rare to note each output's server for them.
+    /// members that lose their cover. That is too rare to note each output's server for it.
     pub fn spoil(&mut self, bundle: Digest) -> Vec<JobId> {
         let mut members = Vec::new();
         for group in self.table.values_mut().filter(|it| it.code.digest() == bundle) {

@@ -20,7 +20,7 @@ pub struct Flight {
     /// Whose inputs they are.
     pub owner: Option<Tenant>,
     /// Its input is in quarantine, which its output would end however late it came.
-    pub may_acquit: bool,
+    pub may_end_quarantine: bool,
     /// Whether it is redundant work.
     pub extra: bool,
     pub sent_at: Time,
@@ -61,7 +61,7 @@ impl Flight {
             inputs: SmallVec::new(),
             strike_at: None,
             owner: None,
-            may_acquit: false,
+            may_end_quarantine: false,
             written_off: false,
             stalled: false,
         }

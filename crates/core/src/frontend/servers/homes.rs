@@ -9,7 +9,7 @@ use super::link::Link;
 impl Servers {
     /// Takes a bundle only from the servers that it is placed on, unless none of those has it.
     pub(super) fn prefer_homes(&mut self) {
-        self.links.iter_mut().for_each(|link| link.take_offer(&self.shunned, &self.held));
+        self.links.iter_mut().for_each(|link| link.take_offer(&self.excluded));
         for (bundle, names) in &self.ring.homes {
             let is_home = |link: &Link| names.contains(&link.server.name);
             if self.links.iter().any(|link| link.serves(*bundle) && is_home(link)) {

@@ -1,12 +1,9 @@
 //! What is known of the servers: which hold a bundle, how they are, and how full.
 
-use rand::Rng;
-use rand::seq::IteratorRandom;
 use rustc_hash::FxHashSet;
 
 use super::link::{Link, State};
 use super::{Health, ServerInfo, Servers};
-use crate::point::ServerId;
 use crate::protocol::{LinkId, Load};
 use crate::{Digest, Time};
 
@@ -65,16 +62,6 @@ impl Servers {
 
     fn healthy(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
         self.links.iter().filter(move |link| link.serves(bundle) && !link.is_suspect())
-    }
-
-    /// One at random, whatever its load, so that each is checked as often as another.
-    pub fn any_healthy(
-        &self,
-        bundle: Digest,
-        but: &[ServerId],
-        rng: &mut impl Rng,
-    ) -> Option<LinkId> {
-        Some(self.healthy(bundle).filter(|link| !but.contains(&link.server_id)).choose(rng)?.id)
     }
 
     pub fn is_silent(&self, id: LinkId) -> bool {

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::exclusion::Notices;
 use super::flight::{Flight, Watch};
 use super::queue::{Pace, Queue};
 use super::ring::ServerInfo;
 use crate::frontend::trust::{Culprit, Held};
+use crate::numerics::Numerics;
 use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId, Load, QUEUED_PER_LANE};
 use crate::{Digest, Time};
@@ -39,8 +42,7 @@ pub struct Link {
     /// A number for the server's rack, which is cheaper to compare than its name.
     pub rack: u32,
     pub server_id: ServerId,
-    /// See [`Update::Tolerates`](crate::protocol::Update::Tolerates).
-    pub tolerance: f32,
+    pub numerics: Numerics,
     pub state: State,
     /// An unwanted link takes no new jobs, and closes once its last one ends.
     pub wanted: bool,
@@ -50,10 +52,7 @@ pub struct Link {
     /// What its server can run, and those of them that we would send it.
     pub offered: SmallVec<[Digest; 2]>,
     pub bundles: SmallVec<[Digest; 2]>,
-    /// Those that it says it was outvoted on: with its last offer, and with the one that is coming.
-    pub confessed: [Vec<Digest>; 2],
-    /// It is kept from some only until it has run one job, so none need stand in for it.
-    is_held: bool,
+    pub notices: Notices,
     flights: Vec<Flight>,
     load: Load,
     /// The recent share of its reports in which other frontends had jobs there.
@@ -135,7 +134,7 @@ impl Link {
         Self {
             id,
             server_id: ServerId::of(&server.address),
-            tolerance: 0.0,
+            numerics: Numerics::default(),
             server,
             rack,
             state: State::Down { retry_at: now },
@@ -144,8 +143,7 @@ impl Link {
             lanes: 1,
             offered: SmallVec::new(),
             bundles: SmallVec::new(),
-            confessed: Default::default(),
-            is_held: false,
+            notices: Notices::default(),
             flights: Vec::new(),
             load: Load::default(),
             shared: 0.0,
@@ -174,13 +172,14 @@ impl Link {
         self.server_id.point().0
     }
 
-    /// Takes all that its server offers, but what that is `shunned` or `held` for.
-    pub fn take_offer(&mut self, shunned: &[Culprit], held: &[(LinkId, Digest)]) {
-        self.bundles.clone_from(&self.offered);
-        let (id, server) = (self.id, self.server_id);
-        self.bundles.retain(|&mut bundle| !shunned.contains(&Culprit { server, bundle }));
-        self.is_held = self.bundles.iter().any(|&bundle| held.contains(&(id, bundle)));
-        self.bundles.retain(|&mut bundle| !held.contains(&(id, bundle)));
+    pub fn culprit(&self, bundle: Digest) -> Culprit {
+        Culprit { server: self.server_id, bundle }
+    }
+
+    /// Takes all that its server offers, but what that is `excluded` from.
+    pub fn take_offer(&mut self, excluded: &FxHashSet<Culprit>) {
+        let offered = self.offered.iter().copied();
+        self.bundles = offered.filter(|&it| !excluded.contains(&self.culprit(it))).collect();
     }
 
     /// Whether it would turn one more job away, however patient.
@@ -204,7 +203,7 @@ impl Link {
 
     /// Whether the server is known to be of no use for now, so that another should stand in.
     pub fn is_out(&self) -> bool {
-        if self.is_up() { self.bundles.is_empty() && !self.is_held } else { self.failures > 0 }
+        if self.is_up() { self.bundles.is_empty() } else { self.failures > 0 }
     }
 
     pub fn is_opening(&self) -> bool {
@@ -214,7 +213,7 @@ impl Link {
     pub fn is_stuck(&self, now: Time) -> bool {
         let is_quiet = now - self.last_heard > STUCK_AFTER / 2;
         let is_in_use =
-            self.flights.iter().any(|it| it.may_acquit || now < it.expires + STUCK_AFTER);
+            self.flights.iter().any(|it| it.may_end_quarantine || now < it.expires + STUCK_AFTER);
         let limit = if is_quiet || !is_in_use { STUCK_AFTER } else { FORGOTTEN_AFTER };
         self.flights.iter().any(|job| now >= job.expires + limit)
     }

@@ -1,5 +1,6 @@
 //! The servers that this frontend talks to: which they are, how they are, and what they hold for us.
 
+mod exclusion;
 mod flight;
 mod homes;
 mod known;
@@ -7,7 +8,6 @@ mod link;
 mod queue;
 mod ring;
 mod routing;
-mod shunning;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,11 +55,8 @@ pub struct Servers {
     hands: Vec<Vec<ServerInfo>>,
     /// The names of the racks that links have used; a rack's number is its place here.
     racks: Vec<Arc<str>>,
-    /// The addresses in the ring.
-    listed: FxHashSet<ServerId>,
-    /// See [`Servers::shun`].
-    shunned: Vec<Culprit>,
-    held: Vec<(LinkId, Digest)>,
+    /// See [`Servers::exclude`].
+    excluded: FxHashSet<Culprit>,
     sought: Vec<ServerId>,
     peak_flights: f32,
     /// Whether it is short of servers, and has more to try.
@@ -87,9 +84,7 @@ impl Servers {
             ring: Arc::default(),
             hands: Vec::new(),
             racks: Vec::new(),
-            shunned: Vec::new(),
-            listed: FxHashSet::default(),
-            held: Vec::new(),
+            excluded: FxHashSet::default(),
             sought: Vec::new(),
             peak_flights: 0.0,
             is_searching: false,
@@ -100,14 +95,11 @@ impl Servers {
         }
     }
 
-    /// It takes effect at the next upkeep. Returns the addresses that are new.
-    pub fn set_ring(&mut self, ring: Arc<Ring>) -> Vec<ServerId> {
-        let listed = FxHashSet::from_iter(ring.addresses().map(|it| ServerId::of(it)));
-        let new = listed.difference(&self.listed).copied().collect();
-        (self.ring, self.listed) = (ring, listed);
+    /// It takes effect at the next upkeep.
+    pub fn set_ring(&mut self, ring: Arc<Ring>) {
+        self.ring = ring;
         self.hands.clear();
         self.prefer_homes();
-        new
     }
 
     /// Whether upkeep would find nothing to do.
@@ -170,8 +162,8 @@ impl Servers {
         self.last_link += 1;
         link.id = LinkId(self.last_link);
         self.index.insert(link.id, index);
-        (link.state, link.tolerance) = (State::Down { retry_at: now + wait }, 0.0);
-        link.confessed[1].clear();
+        link.state = State::Down { retry_at: now + wait };
+        (link.numerics, link.notices) = Default::default();
         link.failures = link.failures.saturating_add(1);
         link.lose_flights()
     }
@@ -291,13 +283,16 @@ impl Servers {
         self.link_mut(id).map(|link| link.heard(load, now)).is_some()
     }
 
-    /// Notes what a server can run. Returns whether another should stand in for it.
-    pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) -> bool {
-        let Some(link) = self.index.get(&id).map(|&at| &mut self.links[at]) else { return false };
+    /// Notes what a server can run.
+    pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) {
+        let Some(link) = self.index.get(&id).map(|&at| &mut self.links[at]) else { return };
         (link.state, link.lanes, link.offered) = (State::Up, lanes.max(1), bundles.into());
-        link.confessed = [std::mem::take(&mut link.confessed[1]), Vec::new()];
-        link.take_offer(&self.shunned, &self.held);
-        link.is_out()
+        link.notices.take_offer();
+        link.take_offer(&self.excluded);
+    }
+
+    pub fn needs_a_stand_in(&self, id: LinkId) -> bool {
+        self.link(id).is_some_and(Link::is_out)
     }
 
     pub fn finished_job(&mut self, id: LinkId, promptly: bool) {

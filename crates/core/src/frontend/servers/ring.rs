@@ -13,6 +13,7 @@ use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use crate::Digest;
+use crate::frontend::trust::Fences;
 use crate::point::{ServerId, stable_hash};
 
 /// The first stretch is at least this long, and every frontend has this many racks if there are.
@@ -34,6 +35,7 @@ pub struct Ring {
     pools: Vec<Ring>,
     /// The bundles that are placed on some servers only, each with those servers' names.
     pub(super) homes: Vec<(Digest, BTreeSet<Arc<str>>)>,
+    pub(super) fences: Fences,
 }
 
 impl Ring {
@@ -56,7 +58,7 @@ impl Ring {
         }
         placed.sort_by(|a, b| a.0.total_cmp(&b.0));
         let servers = placed.into_iter().map(|(_, server)| server).collect();
-        Self { servers, frontends, pools: Vec::new(), homes: Vec::new() }
+        Self { servers, frontends, pools: Vec::new(), homes: Vec::new(), fences: Fences::default() }
     }
 
     /// Divides the fleet into sets of servers that hold the same model. They may overlap.
@@ -68,6 +70,11 @@ impl Ring {
     /// Names the servers on which each of these bundles is placed.
     pub fn with_homes(self, homes: Vec<(Digest, BTreeSet<Arc<str>>)>) -> Self {
         Self { homes, ..self }
+    }
+
+    /// They come with the members, so that a new server on a fenced machine never gets a query.
+    pub fn with_fences(self, fences: Fences) -> Self {
+        Self { fences, ..self }
     }
 
     pub(crate) fn frontends(&self) -> usize {

@@ -16,34 +16,27 @@ impl<C: Code, T> Tasks<C, T> {
         }
         match message.update {
             Update::Serving { lanes, bundles, .. } => {
-                if self.servers.serving(link, lanes, bundles) {
+                self.servers.serving(link, lanes, bundles);
+                self.review_rechecks(now);
+                if self.servers.needs_a_stand_in(link) {
                     self.upkeep(now);
-                } else {
-                    self.review_probation(now);
                 }
             }
-            Update::WasOutvoted(bundle) => {
-                if let Some(culprit) = self.servers.confesses(link, bundle) {
-                    self.probation.begin_trials(culprit);
-                    self.apply_probation(now);
-                }
+            Update::Rechecking(bundle) | Update::WasOutvoted(bundle) => {
+                self.servers.note_contradicted(link, bundle, None)
             }
-            Update::Appeals(bundle, input) => self.open_appeal(link, bundle, &input, now),
+            Update::FailedRecheck(bundle, id) => self.hear_of_failure(link, bundle, id),
             Update::Done { job, bundle, output, queued, ran } => {
                 if let Some(fault) = self.fault_in(link, job, bundle, &output) {
                     return self.cut_off(link, fault, now);
                 }
                 let flight = self.servers.land(link, job, now).expect("it has been checked");
                 self.time_job(link, &flight, Sample { total: now - flight.sent_at, queued, ran });
-                if self.probation.awaiting(link, job).is_some() {
-                    self.count_vote(link, job, output, now);
-                } else if let Some(appeal) = self.probation.court.take(job) {
-                    self.pursue(appeal, link, Some(output), now);
-                } else if self.servers.is_shunned(link, bundle) && !self.spot_checks.is_trial(job) {
-                    // It has been outvoted since it was sent the job.
-                    self.job_dropped(link, &flight, DropReason::Faulty, now);
-                } else {
+                if !self.servers.is_link_excluded(link, bundle) {
                     self.job_done(link, &flight, output, now);
+                } else if !self.recheck_with(link, job, &output, now) {
+                    // It has been contradicted since it was sent the job.
+                    self.job_dropped(link, &flight, DropReason::Faulty, now);
                 }
                 self.wake_copies(&flight.inputs, now);
             }
@@ -54,14 +47,13 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 None => self.cut_off(link, Disconnect::Garbage, now),
             },
-            Update::Tolerates(distance) => self.servers.tolerates(link, distance),
+            update @ (Update::Class(_) | Update::Tolerates(_)) => {
+                self.servers.numerics(link).into_iter().for_each(|it| it.hear(&update))
+            }
             Update::Heartbeat
-            | Update::Class(_)
-            | Update::Rechecking(_)
-            | Update::FailedRecheck(..)
-            | Update::Epochs(_)
-            | Update::EpochAck(_)
-            | Update::Collected { .. } => {}
+            | Update::Collected { .. }
+            | Update::Appeals(..)
+            | Update::Epochs(_) => {}
         }
     }
 
@@ -155,6 +147,13 @@ impl<C: Code, T> Tasks<C, T> {
             self.strike(link, flight, now);
             return self.job_in_trouble(id, true, now);
         }
+        // The others have an output for this input, so to fail on it is to differ.
+        if matches!(why, DropReason::Failed | DropReason::Faulty)
+            && let Some(pending) = self.rechecks.take(id)
+        {
+            pending.ran(false);
+            return self.review_rechecks(now);
+        }
         self.pardon(link, flight, now);
         if why == DropReason::Failed && flight.role == Role::Model {
             flight.inputs.iter().for_each(|&input| self.failures.add(input));
@@ -217,14 +216,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// If the server `might_have_woken`, its queries are lost by our doing, so every policy asks again.
     fn lose_jobs(&mut self, link: LinkId, might_have_woken: bool, now: Time) {
-        if might_have_woken {
-            self.abandon_appeal(link, now);
-        }
         let flights = self.servers.link_down(link, now);
-        if self.probation.newcomers.are_waiting() {
-            // They may be needed now.
-            self.apply_probation(now);
-        }
         self.pen.blame(link, flights.iter().filter_map(Flight::suspect), now);
         for flight in flights {
             self.strike(link, &flight, now);
@@ -252,21 +244,20 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn pardon(&mut self, link: LinkId, flight: &Flight, now: Time) {
         flight.held(link).for_each(|held| self.strikes.pardon(held, now));
-        self.gave_no_output(link, flight, false, now);
+        self.gave_no_output(flight, false, now);
     }
 
     /// The server was lost with this job.
     fn strike(&mut self, link: LinkId, flight: &Flight, now: Time) {
         flight.held(link).for_each(|held| self.strikes.strike(held, true, now));
-        self.gave_no_output(link, flight, true, now);
+        self.gave_no_output(flight, true, now);
     }
 
-    fn gave_no_output(&mut self, link: LinkId, flight: &Flight, is_lost: bool, now: Time) {
+    fn gave_no_output(&mut self, flight: &Flight, is_lost: bool, now: Time) {
         self.check_with(flight, None, now);
-        self.spot_checks.forget(flight.job);
-        self.abstain(link, flight.job, is_lost, now);
-        if let Some(verdict) = self.probation.awaiting(link, flight.job) {
-            verdict.forget(link, is_lost, now);
+        self.compare_without(flight.job, is_lost, now);
+        if let Some(pending) = self.rechecks.take(flight.job) {
+            pending.did_not_run(is_lost, now);
         }
     }
 }

@@ -10,13 +10,13 @@
 //! 5. It [ends](ending) with its exact output, with a reconstruction once that is overdue, or else
 //!    with a refusal. A reconstruction is [checked](checking) afterwards.
 
-mod appealing;
 mod checking;
 mod comparing;
 mod copies;
 mod covering;
 mod ending;
 mod hearing;
+mod rechecking;
 mod sending;
 mod task;
 mod timers;
@@ -39,7 +39,7 @@ use super::groups::{Group, Groups};
 use super::plan::{Rules, Schedule, Use};
 use super::servers::{Chore, Disconnect, Flight, Place, Servers};
 use super::status::{JobStatus, Stats, Status};
-use super::trust::{Failures, Leave, Pen, Probation, SpotChecks, Strikes, Suspect};
+use super::trust::{Failures, Leave, Pen, Rechecks, SpotChecks, Strikes, Suspect};
 use super::versions::{Occasion, Versions};
 use crate::protocol::{JobId, LinkId};
 use crate::{Code, Role, Time};
@@ -54,7 +54,7 @@ pub struct Tasks<C: Code, T> {
     pub servers: Servers,
     pub versions: Versions<C>,
     pub strikes: Strikes,
-    pub probation: Probation<C>,
+    pub rechecks: Rechecks<C>,
     pub actions: VecDeque<Action<C, T>>,
     pub stats: Stats,
     rules: Rules,
@@ -88,7 +88,7 @@ impl<C: Code, T> Tasks<C, T> {
             servers: Servers::new(config.name.clone()),
             versions: Versions::new(&config),
             strikes: Strikes::new(config.seed),
-            probation: Probation::new(),
+            rechecks: Rechecks::new(),
             actions: VecDeque::new(),
             rules,
             table: FxHashMap::default(),
@@ -211,10 +211,7 @@ impl<C: Code, T> Tasks<C, T> {
         // An idle frontend whose links are all up never wakes.
         let is_settled = self.servers.are_settled()
             && self.strikes.is_settled()
-            && self.probation.accused().next().is_none()
-            && self.probation.acquitted.is_empty()
-            && self.probation.court.paroles.is_empty()
-            && !self.probation.newcomers.are_waiting()
+            && self.rechecks.is_settled()
             && self.copies.is_empty();
         let upkeep = (!is_settled).then(|| self.servers.next_upkeep());
         [timer, self.servers.next_alarm(), upkeep].into_iter().flatten().min()
@@ -280,7 +277,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.wake_all_copies(now);
         self.pen.review(now);
         self.strikes.review(now);
-        self.review_probation(now);
+        self.review_rechecks(now);
         self.versions.review(missed, |bundle| self.servers.usage(bundle, now));
     }
 
@@ -322,10 +319,13 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     pub fn status(&self) -> Status<C> {
+        let [fenced, suspended] = self.servers.fences().counts();
         Status {
             stats: Stats {
                 suspicions: self.servers.suspicions(),
-                checks: self.spot_checks.checks(),
+                checks: self.spot_checks.checks.clone(),
+                fenced,
+                suspended,
                 quarantined: self.strikes.quarantined(self.last_event),
                 ..self.stats.clone()
             },

@@ -207,7 +207,7 @@ impl<C: Code, T> Tasks<C, T> {
             inputs,
             strike_at: Some(strike_at.min(expires)),
             owner: Some(task.owner),
-            may_acquit: self.strikes.is_in_quarantine(task.fingerprints[0]),
+            may_end_quarantine: self.strikes.is_in_quarantine(task.fingerprints[0]),
             ..Flight::of(&job, expires)
         };
         self.count_taker(route.place.link, &flight, wait + takes);

@@ -1,27 +1,33 @@
-//! Runs an input on a second server now and then, and on a third if those two differ.
+//! Runs an input on a second server of the same numeric class now and then.
 //!
-//! A server checks itself against what it gave when it loaded. That cannot show it to have been wrong
-//! from the start, or only on other inputs. Two that differ both reload, which costs a healthy one
-//! little. Only one that two others outvote leaves service, so disputes never empty a fleet.
+//! Known answers cannot show that a server is wrong only on other inputs. If the two outputs differ,
+//! more servers of the class run the input, one at a time, until one output has a lead that the rest
+//! could not close. Those that gave another are [rechecked](super::rechecks).
 
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use super::probation::Culprit;
+use crate::numerics::Numerics;
 use crate::point::ServerId;
-use crate::protocol::{JobId, LinkId};
+use crate::protocol::{Class, JobId, LinkId};
 use crate::{Code, Role};
 
 const JOBS_PER_CHECK: u64 = 1000;
+/// No more servers than this run one input, however large the class.
+const MOST_ASKED: usize = 9;
+/// The input may have turned harmful, so a case ends once it has been on this many lost servers.
+const MOST_LOST: usize = 2;
 
 /// How comparisons have ended.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Checks {
     pub agreed: u64,
     pub differed: u64,
+    /// Of those that differed, the ones after which a server that may be wrong stayed in service.
+    pub unsettled: u64,
 }
 
 /// A server that has given an output.
@@ -29,10 +35,7 @@ pub struct Checks {
 pub struct Witness {
     pub link: LinkId,
     pub server: ServerId,
-    /// See [`Update::Tolerates`](crate::protocol::Update::Tolerates).
-    pub tolerance: f32,
-    /// If not, the output was collected, and only a receipt says which input it was for.
-    pub ran_our_job: bool,
+    pub numerics: Numerics,
 }
 
 /// An input, and what servers have answered to it so far.
@@ -40,39 +43,53 @@ pub struct Case<C: Code> {
     pub code: Arc<C>,
     pub role: Role,
     pub input: C::Input,
-    pub answers: SmallVec<[(Witness, C::Output); 2]>,
-    /// The second to be asked, if it is on [probation](super::Probation).
-    pub on_trial: Option<Culprit>,
+    pub answers: Vec<(Witness, C::Output)>,
+    /// With those that gave no output.
+    pub asked: Vec<ServerId>,
+    pub lost: usize,
 }
 
 impl<C: Code> Case<C> {
-    pub fn servers(&self) -> SmallVec<[ServerId; 2]> {
-        self.answers.iter().map(|(witness, _)| witness.server).collect()
+    pub fn new(code: Arc<C>, role: Role, input: C::Input, first: (Witness, C::Output)) -> Self {
+        Self { code, role, input, asked: vec![first.0.server], answers: vec![first], lost: 0 }
     }
-}
 
-/// With the [distance](Code::distance) between the two outputs, where they differ.
-pub enum Finding {
-    Agreed,
-    Differed(f32),
-    /// The odd one is no longer among the case's answers.
-    Outvoted(Witness, f32),
+    pub fn class(&self) -> Option<Class> {
+        self.answers.iter().find_map(|(witness, _)| witness.numerics.class)
+    }
+
+    /// Whether a difference proves a fault. If not, clients could choose inputs on which each sound
+    /// server differs in turn.
+    pub fn is_bit_exact(&self) -> bool {
+        self.answers.iter().all(|it| it.0.numerics.class.is_some_and(|class| class.is_bit_exact))
+    }
+
+    pub fn may_ask_another(&self) -> bool {
+        self.asked.len() < MOST_ASKED && self.lost < MOST_LOST
+    }
+
+    /// The output that most servers give, whatever those that gave none and the `unasked` would say.
+    pub fn agreed(&self, unasked: usize) -> Option<&C::Output> {
+        let outputs = || self.answers.iter().map(|(_, output)| output);
+        let is_same = |a, b| self.code.is_same(self.role, a, b);
+        let support = |output| outputs().filter(|other| is_same(output, other)).count();
+        let first = outputs().max_by_key(|output| support(output))?;
+        let second = outputs().filter(|other| !is_same(first, other)).map(support).max();
+        let unknown = MOST_ASKED.min(self.asked.len() + unasked) - self.answers.len();
+        (support(first) > second.unwrap_or(0) + unknown).then_some(first)
+    }
 }
 
 pub struct SpotChecks<C: Code> {
     /// By the job that will give the next output.
     pending: FxHashMap<JobId, Case<C>>,
     jobs: u64,
-    checks: Checks,
+    pub checks: Checks,
 }
 
 impl<C: Code> SpotChecks<C> {
     pub fn new() -> Self {
         Self { pending: FxHashMap::default(), jobs: 0, checks: Checks::default() }
-    }
-
-    pub fn checks(&self) -> Checks {
-        self.checks.clone()
     }
 
     /// Counts a job that has given an output, and says whether to run it again.
@@ -88,41 +105,8 @@ impl<C: Code> SpotChecks<C> {
         }
     }
 
-    /// Whether this job belongs to a server's trial, and so is for no client.
-    pub fn is_trial(&self, job: JobId) -> bool {
-        self.pending.get(&job).is_some_and(|it| it.on_trial.is_some())
-    }
-
-    /// Takes the end of any job that gave no output.
-    pub fn forget(&mut self, job: JobId) {
-        self.pending.remove(&job);
-    }
-
-    /// Takes the output of any job.
-    pub fn ended(
-        &mut self,
-        job: JobId,
-        witness: Witness,
-        output: &C::Output,
-    ) -> Option<(Case<C>, Finding)> {
-        let mut case = self.pending.remove(&job)?;
-        let differs = |at: &usize| !case.code.is_same(case.role, &case.answers[*at].1, output);
-        let dissent = SmallVec::<[_; 2]>::from_iter((0..case.answers.len()).filter(differs));
-        let finding = match (case.answers.len(), &dissent[..]) {
-            (1, []) => Finding::Agreed,
-            (1, _) => Finding::Differed(case.code.distance(&case.answers[0].1, output)),
-            (_, &[at]) => {
-                let (odd, other) = case.answers.remove(at);
-                Finding::Outvoted(odd, case.code.distance(&other, output))
-            }
-            _ => return None,
-        };
-        match finding {
-            Finding::Agreed if case.on_trial.is_none() => self.checks.agreed += 1,
-            Finding::Differed(_) if case.on_trial.is_none() => self.checks.differed += 1,
-            _ => {}
-        }
-        case.answers.push((witness, output.clone()));
-        Some((case, finding))
+    /// The case that waited for this job, which has ended.
+    pub fn take(&mut self, job: JobId) -> Option<Case<C>> {
+        self.pending.remove(&job)
     }
 }

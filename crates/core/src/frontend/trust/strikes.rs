@@ -12,7 +12,6 @@
 //! A good input is struck whenever it is on a server that fails for any other reason. That costs it
 //! little, so nothing here tries to find out who was to blame.
 
-mod appeals;
 mod review;
 #[cfg(test)]
 mod tests;
@@ -25,11 +24,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::answers::{Answers, FRESH_FOR};
-use super::probation::Culprit;
+use super::rechecks::Culprit;
 use super::takers::{Held, Takers};
 use crate::frontend::api::Tenant;
-use crate::point::ServerId;
-use crate::protocol::LinkId;
+use crate::protocol::{LinkId, RecheckId};
 use crate::{Fingerprint, Time};
 
 /// Both the servers that one query may reach, and the strikes that put its input in quarantine.
@@ -65,22 +63,21 @@ pub struct Suspect {
     /// Jobs that are late, and have had no strike yet.
     #[serde(default)]
     late: u8,
-    /// In place of an input, a server that has been outvoted.
+    /// In place of an input, a server that has been contradicted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     culprit: Option<Culprit>,
-    /// The [silent](Strike::silent) servers among its strikes.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    silent: Vec<ServerId>,
+    /// Likewise, a recheck that has failed and has not been lifted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failed_recheck: Option<RecheckId>,
 }
 
 impl Suspect {
     fn blank(input: Fingerprint) -> Self {
-        Self { input, strikes: 0, is_news: false, late: 0, culprit: None, silent: Vec::new() }
+        Self { input, strikes: 0, is_news: false, late: 0, culprit: None, failed_recheck: None }
     }
 
-    /// An older frontend takes it for an input that there is nothing against.
-    pub(crate) fn server(culprit: Culprit) -> Self {
-        Self { culprit: Some(culprit), ..Self::blank(Fingerprint::new(0u8)) }
+    pub(crate) fn server(culprit: Option<Culprit>, failed_recheck: Option<RecheckId>) -> Self {
+        Self { culprit, failed_recheck, ..Self::blank(Fingerprint::new(0u8)) }
     }
 
     pub(crate) fn culprit(&self) -> Option<Culprit> {
@@ -103,9 +100,6 @@ struct Strike {
     share_at: Time,
     /// If not, the server still has the job, and may yet answer.
     is_lost: bool,
-    /// The server, if it fell silent in an appeal. Frontends ask the same one at the same moment, so
-    /// it counts once among them all.
-    silent: Option<ServerId>,
 }
 
 impl Strike {
@@ -133,12 +127,10 @@ struct Record {
     /// The other frontends' strikes, and how many of those came before an answer that we saw.
     heard: usize,
     cleared: usize,
-    /// The silent servers that those are for.
-    heard_silent: Vec<ServerId>,
     /// Their late jobs, and when that number last changed.
     late: (usize, Time),
     /// Whether that answer ended a quarantine, which the others have yet to learn.
-    is_acquitted: bool,
+    has_left_quarantine: bool,
     /// The servers that were lost with it while it was trusted, and when they came to be too many.
     /// Frontends do not share these, or one outage would add up to a quarantine.
     lost_in_trust: SmallVec<[LinkId; STRIKES]>,
@@ -156,9 +148,7 @@ struct Quarantine {
 impl Record {
     fn strikes(&self) -> usize {
         let for_lost_trust = if self.distrusted_at.is_some() { STRIKES - 1 } else { 0 };
-        let is_heard = |it: &Strike| it.silent.is_some_and(|it| self.heard_silent.contains(&it));
-        let own = self.own.iter().filter(|it| !is_heard(it)).count();
-        for_lost_trust + own + self.heard - self.cleared
+        for_lost_trust + self.own.len() + self.heard - self.cleared
     }
 
     fn heard_late(&self, now: Time) -> usize {
@@ -298,7 +288,7 @@ impl Strikes {
             strike.is_lost |= is_lost;
         } else {
             let share_at = late_at.into_iter().fold(now + SHARE_AFTER, Time::min);
-            own.push(Strike { link: held.link, given_at: now, share_at, is_lost, silent: None });
+            own.push(Strike { link: held.link, given_at: now, share_at, is_lost });
             self.struck(held.input, now);
             self.review_at = Some(now);
         }
@@ -338,14 +328,9 @@ impl Strikes {
         self.answers.add(input, now);
         self.own_answers.add(input.salted(tenant.0), now);
         self.takers.clear(input);
-        self.clear_strikes(input, now);
-    }
-
-    /// Some server has answered it, whether or not for a client.
-    pub fn clear_strikes(&mut self, input: Fingerprint, now: Time) {
         let has_any = |it: &Record| it.strikes() + it.own.len() + it.lost_in_trust.len() > 0;
         if let Some(record) = self.records.get_mut(&input).filter(|it| has_any(it)) {
-            record.is_acquitted |= record.strikes() >= STRIKES;
+            record.has_left_quarantine |= record.strikes() >= STRIKES;
             record.clear();
             self.review_at = Some(now);
         }
@@ -354,17 +339,15 @@ impl Strikes {
     /// Replaces what the other frontends have shared.
     pub fn hear(&mut self, suspects: Vec<Suspect>, now: Time) {
         let mut sums: FxHashMap<Fingerprint, (usize, bool, usize)> = FxHashMap::default();
-        self.records.values_mut().for_each(|it| it.heard_silent.clear());
-        for &Suspect { input, strikes, is_news, late, ref silent, .. } in &suspects {
-            let repeats = self.records.entry(input).or_default().hear_silent(silent);
-            let strikes = usize::from(strikes).saturating_sub(repeats);
+        for &Suspect { input, strikes, is_news, late, .. } in &suspects {
+            self.records.entry(input).or_default();
             let sum = sums.entry(input).or_default();
-            *sum = (sum.0 + strikes, sum.1 || is_news, sum.2 + usize::from(late));
+            *sum = (sum.0 + usize::from(strikes), sum.1 || is_news, sum.2 + usize::from(late));
         }
         for (input, record) in &mut self.records {
             record.heard = record.heard.min(sums.get(input).map_or(0, |sum| sum.0));
             record.cleared = record.cleared.min(record.heard);
-            record.is_acquitted &= record.heard > 0;
+            record.has_left_quarantine &= record.heard > 0;
             let late = sums.get(input).map_or(0, |sum| sum.2);
             if late != record.late.0 {
                 record.late = (late, now);

@@ -38,7 +38,10 @@ impl Strikes {
                 if let strikes @ 1.. = due.filter(|&at| at <= now).count() {
                     due_now.push((record.rank(), input, strikes.try_into().unwrap_or(u8::MAX)));
                 }
-            } else if record.is_acquitted && record.heard > 0 && suspects.len() < MOST_SHARED / 2 {
+            } else if record.has_left_quarantine
+                && record.heard > 0
+                && suspects.len() < MOST_SHARED / 2
+            {
                 suspects.push(blank(input));
             }
             true
@@ -47,16 +50,10 @@ impl Strikes {
         due_now.sort_unstable();
         for (_, input, strikes) in due_now {
             let own = &self.records[&input].own;
-            let silent = own.iter().filter_map(|it| it.silent).collect();
             let news_until = own.iter().map(|it| it.given_at + NEWS_FOR).max();
             let news_until = news_until.filter(|&until| until > now);
             self.review_at = news_until.into_iter().chain(self.review_at).min();
-            suspects.push(Suspect {
-                strikes,
-                is_news: news_until.is_some(),
-                silent,
-                ..blank(input)
-            });
+            suspects.push(Suspect { strikes, is_news: news_until.is_some(), ..blank(input) });
         }
         suspects.extend(self.late.iter().map(|&(input, late)| Suspect { late, ..blank(input) }));
         for (_, input) in split_off_after(&mut ours, MOST_REMEMBERED) {

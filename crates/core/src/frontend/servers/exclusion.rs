@@ -1,0 +1,143 @@
+//! Servers' numeric classes, and keeping queries from those that their class has contradicted.
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use rustc_hash::FxHashSet;
+
+use super::link::{Link, State};
+use super::{ServerInfo, Servers};
+use crate::frontend::trust::{Culprit, Fences, Witness};
+use crate::numerics::Numerics;
+use crate::point::ServerId;
+use crate::protocol::{Class, LinkId, RecheckId, ToServer};
+use crate::{Digest, Time};
+
+/// What one link's server says of its rechecks, and what it has been told.
+#[derive(Default)]
+pub struct Notices {
+    /// The bundles that it was contradicted on, each with its recheck if that has failed.
+    current: Vec<(Digest, Option<RecheckId>)>,
+    /// The same, for the offer that is coming.
+    next: Vec<(Digest, Option<RecheckId>)>,
+    fences_sent: Vec<(Digest, RecheckId)>,
+}
+
+impl Notices {
+    pub fn take_offer(&mut self) {
+        self.current = std::mem::take(&mut self.next);
+    }
+}
+
+impl Servers {
+    pub fn fences(&self) -> &Fences {
+        &self.ring.fences
+    }
+
+    /// Replaces those that get no queries, besides the fenced and those that say so themselves.
+    /// Returns the bundles for which some server is newly among them.
+    pub fn exclude(&mut self, mut excluded: FxHashSet<Culprit>) -> Vec<Digest> {
+        for link in &self.links {
+            excluded.extend(link.notices.current.iter().map(|it| link.culprit(it.0)));
+            let offered = link.offered.iter().map(|&bundle| link.culprit(bundle));
+            excluded.extend(offered.filter(|&it| self.fences().against(it).is_some()));
+        }
+        let new = excluded.difference(&self.excluded).map(|it| it.bundle).collect();
+        if excluded != self.excluded {
+            self.excluded = excluded;
+            self.prefer_homes();
+        }
+        new
+    }
+
+    pub fn is_excluded(&self, culprit: Culprit) -> bool {
+        self.excluded.contains(&culprit) || self.fences().against(culprit).is_some()
+    }
+
+    pub fn is_link_excluded(&self, id: LinkId, bundle: Digest) -> bool {
+        self.link(id).is_some_and(|link| self.excluded.contains(&link.culprit(bundle)))
+    }
+
+    /// Its server says that it was contradicted. That holds from the offer which follows.
+    pub fn note_contradicted(&mut self, id: LinkId, bundle: Digest, failed: Option<RecheckId>) {
+        if let Some(link) = self.link_mut(id) {
+            link.notices.next.retain(|&it| it != (bundle, failed));
+            link.notices.next.push((bundle, failed));
+        }
+    }
+
+    /// Servers do not read fences from the store. This is what they have yet to be told of them.
+    pub fn fence_messages<I>(&mut self) -> Vec<(LinkId, ToServer<I>)> {
+        let (fences, mut messages) = (&self.ring.fences, Vec::new());
+        for link in self.links.iter_mut().filter(|link| link.is_up()) {
+            for (_, failed) in &mut link.notices.current {
+                let lifted = failed.take_if(|id| fences.lifted.contains(id));
+                messages.extend(lifted.map(|id| (link.id, ToServer::Lift(id))));
+            }
+            let fence = |&bundle| Some((bundle, fences.against(link.culprit(bundle))?));
+            let due = Vec::from_iter(link.offered.iter().filter_map(fence));
+            let unsent = due.iter().filter(|it| !link.notices.fences_sent.contains(it));
+            messages.extend(unsent.map(|&(bundle, id)| (link.id, ToServer::Fence(bundle, id))));
+            link.notices.fences_sent = due;
+        }
+        messages
+    }
+
+    /// Keeps links to these servers, though they be none of our subset.
+    pub fn seek(&mut self, servers: Vec<ServerId>) {
+        self.sought = servers;
+    }
+
+    pub(super) fn keep_sought(&mut self, now: Time) {
+        for server in self.sought.clone() {
+            if let Some(server) = self.find(server).cloned() {
+                self.link_to(&server, now).wanted = true;
+            }
+        }
+    }
+
+    pub fn find(&self, server: ServerId) -> Option<&ServerInfo> {
+        self.ring.find(server)
+    }
+
+    /// If the server is connected: whether it offers the bundle, and whether it is rechecking it.
+    pub fn state_of(&self, Culprit { server, bundle }: Culprit) -> Option<(Witness, bool, bool)> {
+        let link = self.links.iter().find(|it| it.server_id == server && it.is_up())?;
+        let is_rechecking = link.notices.current.contains(&(bundle, None));
+        Some((self.witness(link.id)?, link.offered.contains(&bundle), is_rechecking))
+    }
+
+    pub fn numerics(&mut self, id: LinkId) -> Option<&mut Numerics> {
+        Some(&mut self.link_mut(id)?.numerics)
+    }
+
+    pub fn witness(&self, id: LinkId) -> Option<Witness> {
+        let link = self.link(id)?;
+        Some(Witness { link: id, server: link.server_id, numerics: link.numerics })
+    }
+
+    fn of_class(&self, class: Option<Class>) -> impl Iterator<Item = &Link> {
+        self.links.iter().filter(move |link| link.is_up() && link.numerics.is_of(class))
+    }
+
+    /// How many more servers of the class serve the bundle, and one of them that is not silent. It is
+    /// drawn at random, whatever its load, so that each is checked as often as another.
+    pub fn peers(
+        &self,
+        bundle: Digest,
+        class: Option<Class>,
+        but: &[ServerId],
+        rng: &mut impl Rng,
+    ) -> (usize, Option<LinkId>) {
+        let peers =
+            || self.of_class(class).filter(|it| it.serves(bundle) && !but.contains(&it.server_id));
+        let healthy = peers().filter(|it| !it.is_suspect()).choose(rng);
+        let one = healthy.or_else(|| peers().find(|it| it.state != State::Silent));
+        (peers().count(), one.map(|link| link.id))
+    }
+
+    /// Whether half of the class would still serve the bundle, were one more of it excluded.
+    pub fn can_spare_one(&self, bundle: Digest, class: Option<Class>) -> bool {
+        let out = self.of_class(class).filter(|it| self.is_excluded(it.culprit(bundle))).count();
+        self.of_class(class).filter(|it| it.serves(bundle)).count() >= out + 2
+    }
+}

@@ -1,0 +1,48 @@
+//! What a frontend tells the store about servers that failed a recheck, and what it hears back.
+
+use super::rechecks::Culprit;
+use crate::Digest;
+use crate::frontend::servers::ServerInfo;
+use crate::point::ServerId;
+use crate::protocol::RecheckId;
+
+/// A server that still differed from its class after a fresh load.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FailedRecheck {
+    pub id: RecheckId,
+    pub server: ServerInfo,
+    pub bundle: Digest,
+}
+
+/// The store's record of failed rechecks, applied to the fleet's present members.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Fences {
+    pub servers: Vec<FencedServer>,
+    /// For these, `servers` says who is kept out, and the address that failed no longer matters.
+    pub recorded: Vec<RecheckId>,
+    pub lifted: Vec<RecheckId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FencedServer {
+    pub id: RecheckId,
+    pub server: ServerId,
+    /// A fence holds for every bundle. Where the fleet had no room for one, the server is only
+    /// suspended from the bundle that it got wrong.
+    pub only: Option<Digest>,
+}
+
+impl Fences {
+    pub fn against(&self, Culprit { server, bundle }: Culprit) -> Option<RecheckId> {
+        let mut own = self.servers.iter().filter(|it| it.server == server);
+        Some(own.find(|it| it.only.is_none_or(|only| only == bundle))?.id)
+    }
+
+    /// How many servers are fenced, and how many suspended.
+    pub fn counts(&self) -> [usize; 2] {
+        [false, true].map(|is_suspended| {
+            let kind = self.servers.iter().filter(|it| it.only.is_some() == is_suspended);
+            rustc_hash::FxHashSet::from_iter(kind.map(|it| it.server)).len()
+        })
+    }
+}

@@ -1,0 +1,100 @@
+use tailcut_core::frontend::ServerInfo;
+
+use super::*;
+use crate::store::Address;
+
+fn server(index: usize, machine: usize) -> Member {
+    let member = Member::server(&format!("s{index}"), &format!("10.0.0.{machine}:{index}"), "rack");
+    Member { machine: Some(format!("m{machine}")), ..member }
+}
+
+fn fleet(servers: usize, per_machine: usize) -> Vec<Member> {
+    (0..servers).map(|index| server(index, index / per_machine)).collect()
+}
+
+fn failure(Member { name, address, rack, .. }: &Member) -> FailedRecheck {
+    let [name, address, rack] = [name, address, rack].map(|it| it.as_str().into());
+    let server = ServerInfo { name, address, rack };
+    FailedRecheck { id: RecheckId(rand::random()), server, bundle: Digest([1; 32]) }
+}
+
+fn after_failures(fleet: &[Member], failed: &[usize]) -> FenceList {
+    let mut list = FenceList::default();
+    failed.iter().for_each(|&it| list.record(&failure(&fleet[it]), fleet, fleet.len()));
+    list
+}
+
+/// How many servers are kept out once every node has been restarted.
+fn fenced(list: &FenceList, fleet: &[Member]) -> usize {
+    list.apply(fleet, &BTreeSet::new()).counts()[0]
+}
+
+#[test]
+fn exactly_a_fifth_of_any_fleet_can_be_fenced() {
+    for (servers, per_machine) in (1..40).flat_map(|it| [1, 2, 3, 8, 40].map(|each| (it, each))) {
+        let fleet = fleet(servers, per_machine);
+        let list = after_failures(&fleet, &Vec::from_iter(0..servers));
+        assert_eq!(
+            fenced(&list, &fleet),
+            servers / 5,
+            "{servers} servers, {per_machine} a machine"
+        );
+    }
+}
+
+#[test]
+fn a_fence_holds_for_its_machine_and_not_for_its_name_or_address_elsewhere() {
+    let list = after_failures(&fleet(10, 2), &[0]);
+    assert_eq!(fenced(&list, &[server(1, 0), server(77, 0)]), 2);
+    let moved = Member { machine: Some("m9".into()), ..server(0, 0) };
+    assert_eq!(fenced(&list, &[moved]), 0);
+}
+
+#[test]
+fn a_machine_with_too_many_servers_loses_only_the_one() {
+    let fleet = fleet(10, 10);
+    let list = after_failures(&fleet, &[3]);
+    assert_eq!((fenced(&list, &fleet), fenced(&list, &fleet[3..4])), (1, 1));
+    assert_eq!(fenced(&list, &[server(77, 0)]), 0);
+}
+
+#[test]
+fn a_fence_outlasts_an_upgrade_of_its_server_and_the_way_back() {
+    let new = fleet(5, 1);
+    let old = Vec::from_iter(new.iter().map(|it| Member { machine: None, ..it.clone() }));
+    assert_eq!(fenced(&after_failures(&old, &[2]), &[server(77, 2)]), 1);
+    assert_eq!(fenced(&after_failures(&new, &[2]), &old), 1);
+}
+
+#[test]
+fn a_lifted_failure_is_not_recorded_again_and_leaves_room() {
+    let (fleet, mut list) = (fleet(5, 1), FenceList::default());
+    let first = failure(&fleet[0]);
+    list.record(&first, &fleet, 5);
+    assert_eq!(list.lift("m0").len(), 1);
+    list.record(&first, &fleet, 5);
+    assert_eq!(list.fences, []);
+    list.record(&failure(&fleet[1]), &fleet, 5);
+    assert_eq!(fenced(&list, &fleet), 1);
+}
+
+#[test]
+fn frontends_that_race_fence_a_fifth_between_them_and_lose_no_failure() {
+    let (folder, fleet) = (tempfile::tempdir().unwrap(), fleet(20, 1));
+    let open = || Address::Folder(folder.path().into()).open().unwrap();
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (store, start) = (open(), std::sync::Barrier::new(10));
+    std::thread::scope(|scope| {
+        for failed in fleet[..10].iter().map(failure) {
+            let (fleet, start) = (&fleet, &start);
+            scope.spawn(move || {
+                let (store, runtime) = (open(), runtime());
+                start.wait();
+                let write = FenceList::update(&*store, |it| it.record(&failed, fleet, 20));
+                runtime.block_on(write).unwrap();
+            });
+        }
+    });
+    let list = runtime().block_on(FenceList::update(&*store, |it| it.clone())).unwrap();
+    assert_eq!((fenced(&list, &fleet), list.fences.len()), (4, 10));
+}
