@@ -183,3 +183,25 @@ def test_a_log_that_will_not_do_is_refused(nodes, tmp_path, requests, more, advi
     result = nodes.run("survey", *flags, check=False)
     assert result.returncode == 1
     assert advice in result.stderr
+
+
+@pytest.mark.parametrize(
+    "miss",
+    [
+        {"server": "a:80, b:80", "duration_ms": 1030},
+        {"server": "-", "status": 503},
+        {"server": None, "duration_ms": None, "status": 503},
+        {"duration_ms": None, "status": 504},
+    ],
+)
+def test_misses_that_are_no_one_servers_still_count(nodes, tmp_path, miss):
+    draw, lines = random.Random(1), []
+    for number in range(2000):
+        took = draw.lognormvariate(3.4, 0.1)
+        entry = {"start_s": number / 100, "duration_ms": took, "server": number % 4, "status": 200}
+        lines.append(json.dumps(entry if number % 20 else entry | miss) + "\n")
+    (log := tmp_path / "log.jsonl").write_text("".join(lines), encoding="utf-8-sig")
+    flags = ["--deadline-ms=60", "--lanes=4", f"--out={tmp_path / 'out'}", "--json", *QUICK]
+    report = json.loads(nodes.run("survey", f"--log={log}", *flags).stdout)
+    assert report["missed_today"] == 0.05
+    assert "cannot show what would meet the target: 5" in report["verdict"]

@@ -21,13 +21,24 @@ pub struct Log {
     pub servers: Vec<Vec<Request>>,
     /// From the first start to the last.
     pub span_s: f64,
-    /// Lines that name no one server, or that are the client's own mistake.
+    /// Requests that went to several servers or to none. They say nothing of any server's times.
+    pub unattributed: Vec<Request>,
+    /// Lines that are the client's own mistake.
     pub skipped: usize,
+}
+
+#[derive(Debug, PartialEq)]
+enum Line {
+    At(String, Request),
+    /// Its start is not kept.
+    Unattributed(Request),
+    ClientsMistake,
 }
 
 impl Log {
     pub fn read(paths: &[PathBuf]) -> Result<Self> {
         let (mut servers, mut skipped) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        let mut unattributed = Vec::new();
         for path in paths {
             let cannot_read = || format!("cannot read the log `{}`", path.display());
             let mut file = BufReader::new(File::open(path).with_context(cannot_read)?);
@@ -37,9 +48,12 @@ impl Log {
                 if file.read_line(&mut line).with_context(cannot_read)? == 0 {
                     break;
                 }
-                match parse(&line) {
-                    Ok(Some((server, request))) => servers.entry(server).or_default().push(request),
-                    Ok(None) => skipped += 1,
+                match parse(line.trim_start_matches('\u{FEFF}')) {
+                    Ok(Line::At(server, request)) => {
+                        servers.entry(server).or_default().push(request)
+                    }
+                    Ok(Line::Unattributed(request)) => unattributed.push(request),
+                    Ok(Line::ClientsMistake) => skipped += 1,
                     // The last line may be half written.
                     Err(_) if line.trim().is_empty() || (number > 1 && !line.ends_with('\n')) => {}
                     Err(error) => anyhow::bail!(
@@ -49,7 +63,7 @@ impl Log {
                 }
             }
         }
-        Ok(Self { skipped, ..Self::new(servers.into_values().collect()) })
+        Ok(Self { unattributed, skipped, ..Self::new(servers.into_values().collect()) })
     }
 
     pub fn new(mut servers: Vec<Vec<Request>>) -> Self {
@@ -62,7 +76,7 @@ impl Log {
                 (request.start, request.end) = (request.start - first, request.end - first);
             }
         }
-        Self { servers, span_s, skipped: 0 }
+        Self { servers, span_s, unattributed: Vec::new(), skipped: 0 }
     }
 
     pub fn requests(&self) -> impl Iterator<Item = &Request> {
@@ -73,12 +87,18 @@ impl Log {
         self.servers.iter().map(Vec::len).sum()
     }
 
+    pub fn total(&self) -> usize {
+        self.count() + self.unattributed.len()
+    }
+
+    /// Of all requests, as their clients saw them.
     pub fn share(&self, counts: impl Fn(&Request) -> bool) -> f64 {
-        self.requests().filter(|request| counts(request)).count() as f64 / self.count() as f64
+        let counted = self.requests().chain(&self.unattributed).filter(|request| counts(request));
+        counted.count() as f64 / self.total() as f64
     }
 }
 
-fn parse(line: &str) -> Result<Option<(String, Request)>> {
+fn parse(line: &str) -> Result<Line> {
     let entry: Value = serde_json::from_str(line).context("it is not JSON")?;
     // nginx writes every value as a string.
     let number = |key: &str| {
@@ -86,23 +106,34 @@ fn parse(line: &str) -> Result<Option<(String, Request)>> {
         let number = value.as_f64().or_else(|| value.as_str()?.parse().ok());
         number.filter(|number: &f64| (0.0..1e11).contains(number))
     };
-    let server = entry.get("server").context("it has no `server`")?.as_str().unwrap_or_default();
+    let server = match entry.get("server").context("it has no `server`")? {
+        Value::Null => String::new(),
+        Value::String(name) => name.clone(),
+        other => other.to_string(),
+    };
     let status = number("status").context("it has no `status`")? as u16;
-    // With several, the balancer tried again, and the time is no one server's.
-    let is_one_server = !["", "-"].contains(&server) && !server.contains(',');
-    let is_clients_mistake = (400..500).contains(&status) && ![408, 429, 499].contains(&status);
-    if !is_one_server || is_clients_mistake {
-        return Ok(None);
+    if (400..500).contains(&status) && ![408, 429, 499].contains(&status) {
+        return Ok(Line::ClientsMistake);
     }
+    let answered = (200..300).contains(&status);
+    // With several, the balancer tried again, and the time is no one server's.
+    let is_one_server =
+        !["", "-"].contains(&&*server) && !server.contains(',') && !server.contains(" : ");
 
     let units = [("duration_s", 1.0), ("duration_ms", 1e3), ("duration_us", 1e6)];
     let duration = units.into_iter().find_map(|(key, per_second)| Some(number(key)? / per_second));
+    // Envoy has no duration for a request that no server responded to.
+    if !answered && duration.is_none() {
+        return Ok(Line::Unattributed(Request { start: 0.0, end: 0.0, answered }));
+    }
     let duration = duration.context("it has no `duration_s`, `duration_ms` or `duration_us`")?;
+    if !is_one_server {
+        return Ok(Line::Unattributed(Request { start: 0.0, end: duration, answered }));
+    }
     let start = number("start_s").or_else(|| Some(number("end_s")? - duration));
     let start = start.context("it has no `start_s` or `end_s`, in seconds since 1970")?;
     ensure!(start >= 0.0, "it lasts longer than its `end_s`");
-    let answered = (200..300).contains(&status);
-    Ok(Some((server.into(), Request { start, end: start + duration, answered })))
+    Ok(Line::At(server, Request { start, end: start + duration, answered }))
 }
 
 #[cfg(test)]
@@ -112,7 +143,9 @@ mod tests {
     #[test]
     fn it_reads_what_balancers_write() {
         let request =
-            |answered| Some(("a:1".to_owned(), Request { start: 9.5, end: 10.0, answered }));
+            |answered| Line::At("a:1".to_owned(), Request { start: 9.5, end: 10.0, answered });
+        let unattributed =
+            |end, answered| Line::Unattributed(Request { start: 0.0, end, answered });
         for (line, expected) in [
             (r#"{"start_s":9.5,"duration_ms":500,"server":"a:1","status":200}"#, request(true)),
             (
@@ -120,9 +153,18 @@ mod tests {
                 request(false),
             ),
             (r#"{"start_s":"9.5","duration_us":500000,"server":"a:1","status":0}"#, request(false)),
-            (r#"{"start_s":9.5,"duration_ms":null,"server":null,"status":503}"#, None),
-            (r#"{"start_s":9.5,"duration_ms":1,"server":"a:1, b:1","status":200}"#, None),
-            (r#"{"start_s":9.5,"duration_ms":1,"server":"a:1","status":400}"#, None),
+            (
+                r#"{"start_s":9.5,"duration_ms":null,"server":null,"status":503}"#,
+                unattributed(0.0, false),
+            ),
+            (
+                r#"{"start_s":9.5,"duration_ms":1,"server":"a:1, b:1","status":200}"#,
+                unattributed(0.001, true),
+            ),
+            (
+                r#"{"start_s":9.5,"duration_ms":1,"server":"a:1","status":400}"#,
+                Line::ClientsMistake,
+            ),
         ] {
             assert_eq!(parse(line).unwrap(), expected, "{line}");
         }

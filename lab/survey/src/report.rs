@@ -7,7 +7,7 @@ use tailcut_core::frontend::Policy;
 
 use crate::fit::{Fit, Stalls};
 use crate::forecast::Forecast;
-use crate::log::Log;
+use crate::log::{Log, Request};
 
 /// With fewer stalls than this, their share is not known to within a third.
 const ENOUGH_STALLS: usize = 30;
@@ -33,9 +33,10 @@ impl Report {
         target_missed: f64,
         forecasts: Vec<Forecast>,
     ) -> Self {
-        let missed_today = log.share(|request| {
+        let is_missed = |request: &Request| {
             !request.answered || (request.end - request.start) * 1e3 > deadline_ms
-        });
+        };
+        let missed_today = log.share(is_missed);
         let mut report = Self {
             verdict: String::new(),
             servers: fit.servers,
@@ -46,7 +47,8 @@ impl Report {
             forecasts,
             warnings: warnings(log, fit),
         };
-        report.verdict = report.verdict();
+        let unexplained = log.unattributed.iter().filter(|request| is_missed(request)).count();
+        report.verdict = report.verdict(unexplained as f64 / log.total() as f64);
         // `plain` routes by load, which is no worse than what a usual balancer does.
         if report.forecasts[0].missed > 2.0 * missed_today + target_missed {
             report.warnings.push(
@@ -57,12 +59,19 @@ impl Report {
         report
     }
 
-    /// Names the simplest thing that meets the target.
-    fn verdict(&self) -> String {
+    /// Names the simplest thing that meets the target. The forecasts lack the `unexplained` misses.
+    fn verdict(&self, unexplained: f64) -> String {
         let Self { servers, target_missed, .. } = *self;
         if self.missed_today <= target_missed {
             return "These servers meet the target as they are. You do not need tailcut for that."
                 .into();
+        }
+        if unexplained > target_missed {
+            return format!(
+                "This log cannot show what would meet the target: {} of requests missed after a retry or \
+                 with no server's response. Log again with retries off, or use `--watch`.",
+                percent(unexplained)
+            );
         }
         let Some(simplest) =
             self.forecasts.iter().find(|forecast| forecast.missed <= target_missed)
@@ -222,11 +231,15 @@ fn warnings(log: &Log, fit: &Fit) -> Vec<String> {
     if failed > 0.0 {
         warnings.push(format!("{} of requests failed at once, as on a server that is down. The forecast has no such outage.", percent(failed)));
     }
-    if log.skipped > 0 {
+    if !log.unattributed.is_empty() {
         warnings.push(format!(
-            "{} lines were left out: they named no one server, or were bad requests.",
-            log.skipped
+            "{} requests were retried, or no server responded to them. They count in today's figure, but the \
+             forecast cannot see the stalls behind them, and may be too hopeful.",
+            log.unattributed.len()
         ));
+    }
+    if log.skipped > 0 {
+        warnings.push(format!("{} lines were left out: they were bad requests.", log.skipped));
     }
     warnings
 }
@@ -267,7 +280,7 @@ mod tests {
             forecasts: missed.map(forecast).into(),
             warnings: Vec::new(),
         };
-        report.verdict()
+        report.verdict(0.0)
     }
 
     #[test]
