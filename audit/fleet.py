@@ -122,7 +122,7 @@ class Proxy(Node):
         self.lives = self.history.lives[self.name] = [Life(0, 0, 0)]
 
     def start(self, *more, margin_s=0.0):
-        life = Life(time.monotonic(), 0, margin_s, self.is_old)
+        life = Life(time.monotonic(), 0, margin_s)
         self.lives.append(life)
         super().start(*more)
         life.pid = self.process.pid

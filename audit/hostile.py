@@ -24,9 +24,14 @@ from .record import Exchange
 INFER = "/v2/models/fashion/infer"
 CLASSIFY = "/v2/models/fashion/classify"
 # Longer than any freeze.
-PATIENT = "timeout=60000000"
-# Only decoding shows its flaw, and a door need not decode what a freeze has left no time for.
-FOUND_BY_DECODING = "hostile: cut photo"
+PATIENT_US = 60_000_000
+PATIENT = f"timeout={PATIENT_US}"
+# Only decoding a photo, or a large or compressed body, shows these flaws, and a door need not
+# decode what a freeze has left no time for. A patient request has no such excuse.
+FOUND_BY_DECODING = {
+    f"hostile: {name}"
+    for name in ("cut photo", "many rows", "one bad row", "deep json", "gzip bomb", "not gzip")
+}
 GZIP = {"Content-Encoding": "gzip"}
 
 
@@ -66,6 +71,7 @@ def _http_cases() -> dict:
         "wrong unit": _body({"timeout_ms": 60}),
         "vague flag": _body({"exact_only": "perhaps"}),
     }
+    many_rows = {"shape": [257, 1, 28, 28], "data": [0] * 257 * 784}
     long_head = {"Inference-Header-Content-Length": "99999"}
     return {name: ("bad_input", INFER, body, {}) for name, body in bad_bodies.items()} | {
         "head past the end": ("bad_input", INFER, _body(), long_head),
@@ -75,7 +81,8 @@ def _http_cases() -> dict:
         "not a photo": ("bad_input", CLASSIFY, b"GIF89a" * 50, {}),
         "photo's flag": ("bad_input", f"{CLASSIFY}?colour=blue", photo, {}),
         "huge photo": ("too_large", CLASSIFY, _png_claiming(9_000, 9_000), {}),
-        "many rows": ("too_large", INFER, _body(shape=[257, 1, 28, 28], data=[0] * 257 * 784), {}),
+        "many rows": ("too_large", INFER, _body(**many_rows), {}),
+        "patient many rows": ("too_large", INFER, _body({"timeout": PATIENT_US}, **many_rows), {}),
         "gzip bomb": ("too_large", INFER, gzip.compress(b" " * (40 << 20)), GZIP),
         "encoding": ("unknown_encoding", INFER, _body(), {"Content-Encoding": "rot13"}),
         "model": ("unknown_model", "/v2/models/nobody/infer", _body(), {}),

@@ -21,9 +21,7 @@ class Packer(Client):
         self.pipelines: dict[str, Pipeline] = {}
 
     async def send(self, exchange: Exchange, door):
-        # The other models come after the upgrade. Release 0.2 did not keep these deadlines.
-        if self.venue.models_open.value:
-            exchange.transport = self.random.choice(PACKINGS)
+        exchange.transport = self.random.choice(PACKINGS)
         if exchange.transport != PIPELINED:
             return await super().send(exchange, door)
         behind = range(self.random.randint(1, 3))

@@ -108,8 +108,6 @@ class Life:
     pid: int
     # How long before a deadline it means to respond.
     margin_s: float
-    # Of the release before this one.
-    is_old: bool = False
 
 
 @dataclass

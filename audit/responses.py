@@ -11,7 +11,7 @@ from . import photos
 from .hostile import FOUND_BY_DECODING
 from .models import DEFAULT_MIN_CONFIDENCE, GIVES_NAN, SHADES
 from .packed import PACKINGS
-from .plan import Plan
+from .plan import DEADLINE_MS, Plan
 from .record import Exchange, History, Life
 from .reference import versions
 from .timing import Caught, Deadlines, Pauses
@@ -20,6 +20,8 @@ from .withdrawals import Withdrawals, when_maybe_live
 TOLERANCE = 1e-4
 # Stands for a probability that an answer did not give.
 UNSEEN = -1.0
+# A door keeps a part of the deadline for the response's trip.
+SOONEST_TIMEOUT_S = 0.9 * DEADLINE_MS / 1000
 REFUSALS = ("overloaded", "unavailable", "deadline", "quarantined")
 STATUSES = {
     "overloaded": ("429", "RESOURCE_EXHAUSTED"),
@@ -145,8 +147,13 @@ class Checker:
             )
             # Nobody looks at a request for a model that we have just undeployed.
             catching_up |= exchange.model == "fashion" and reason in self._its_own_reasons(exchange)
-            was_frozen = any(span.state == "frozen" for span in spans)
-            timed_out = reason == "deadline" and was_frozen and exchange.id == FOUND_BY_DECODING
+            # A request that waited unread counts from the start of the freeze.
+            had_no_time = any(
+                span.state == "frozen"
+                and exchange.ended - min(exchange.sent, span.start) >= SOONEST_TIMEOUT_S
+                for span in spans
+            )
+            timed_out = reason == "deadline" and had_no_time and exchange.id in FOUND_BY_DECODING
             if reason != exchange.deserves and not (catching_up or timed_out):
                 yield "clear errors", f"deserved {exchange.deserves}, and got {exchange.error}"
         elif reason == "unknown_version" and exchange.pinned and exchange.model == "fashion":

@@ -6,13 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from . import photos
 from .pauses import MACHINE
 from .plan import DEADLINE_MS, Plan
 from .record import Exchange, Life, Span, Stretch
 
-# What a photo without a `timeout` may spend on its upload and decoding, in release 0.2.
-OLD_PHOTO_EXTRA_S = 2
 # Until a frontend has spoken, a new proxy does not know the default deadline.
 NEW_PROXY_S = 5
 # Work piles up during a pause. A node that is half busy needs as long again to be through with it.
@@ -72,11 +69,9 @@ class Deadlines:
     def breaches(self, exchange: Exchange, life: Life, spans: list[Span]):
         """The spans are all those of the exchange's door."""
         allowed_s = (exchange.timeout_us or DEADLINE_MS * 1000) / 1e6
-        if exchange.transport in photos.FORMS and not exchange.timeout_us and life.is_old:
-            allowed_s += OLD_PHOTO_EXTRA_S
         is_untold = exchange.door.startswith("proxy") and not exchange.timeout_us
         is_untold &= exchange.sent < life.start + NEW_PROXY_S
-        is_close = self.plan.late_ms and exchange.stamps and not (is_untold or life.is_old)
+        is_close = self.plan.late_ms and exchange.stamps and not is_untold
         self.counts[f"requests timed {'closely' if is_close else 'loosely'}"] += 1
         self.counts["requests timed at the tap"] += bool(exchange.tapped)
         if is_close:
@@ -85,7 +80,7 @@ class Deadlines:
         is_untold |= exchange.door.startswith("proxy") and not (
             exchange.timeout_us or self.plan.late_ms
         )
-        if exchange.marks is not None and not (is_untold or life.is_old):
+        if exchange.marks is not None and not is_untold:
             yield from self._stale(exchange, life, spans, allowed_s)
         # The tap's clock starts sooner than the kernel's, before any handshake.
         if exchange.tapped or not is_close:

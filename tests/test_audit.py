@@ -396,3 +396,29 @@ def a_damaged_photo_that_an_awake_frontend_did_not_look_at(record):
 def a_damaged_photo_that_had_time_to_outlast_a_freeze(record):
     refusal = _cut_photo_refused_for_its_deadline(record, "hostile: patient cut photo")
     record.history.spans.append(Span(refusal.door, "frozen", refusal.sent, refusal.ended))
+
+
+def _refused_after_a_freeze(record, name, frozen_s):
+    refusal = _cut_photo_refused_for_its_deadline(record, f"hostile: {name}")
+    refusal.ended = refusal.sent + frozen_s
+    record.history.spans.append(Span(refusal.door, "frozen", refusal.sent, refusal.ended))
+
+
+@breaks("clear errors")
+def too_many_rows_that_had_time_to_outlast_a_freeze(record):
+    _refused_after_a_freeze(record, "patient many rows", 3.4)
+
+
+@breaks("clear errors")
+def too_many_rows_that_a_short_freeze_left_time_for(record):
+    _refused_after_a_freeze(record, "many rows", 0.1)
+
+
+@breaks("clear errors")
+def a_flaw_that_takes_no_decoding_and_was_not_named_after_a_freeze(record):
+    _refused_after_a_freeze(record, "wrong name", 3.4)
+
+
+@EXCUSED.append
+def too_many_rows_that_a_freeze_left_no_time_to_count(record):
+    _refused_after_a_freeze(record, "many rows", 3.4)
