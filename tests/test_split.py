@@ -66,10 +66,20 @@ def bench(folder: Path, store: str, start_at: int, parts: list[str], out: str) -
     ]
 
 
+def on_own_disk(folder: Path, command: list) -> subprocess.Popen:
+    """Starts a host that sees an empty bundle store of its own, at the same path as the others'."""
+    (bundles := folder / "bundles").mkdir(exist_ok=True)
+    mount = ["sh", "-c", 'mount -t tmpfs tmpfs "$0" && exec "$@"', bundles]
+    return subprocess.Popen(["unshare", "--map-root-user", "--mount", *mount, TAILCUT, *command])
+
+
 def test_the_parts_add_up_to_the_whole_run(tmp_path, store):
     start_at = int(time.time()) + 20
     commands = [bench(tmp_path, store, start_at, parts, str(i)) for i, parts in enumerate(HOSTS)]
-    hosts = [subprocess.Popen([TAILCUT, *command]) for command in commands]
+    hosts = [on_own_disk(tmp_path, commands[0])]
+    # The others then find the versions in etcd, and not on their disks.
+    wait_until(lambda: any(tmp_path.glob("0/logs/*")), "the first host to deploy")
+    hosts += [on_own_disk(tmp_path, command) for command in commands[1:]]
     assert [host.wait() for host in hosts] == [0, 0, 0]
 
     records = [tmp_path / f"{index}/record.bin" for index in range(len(HOSTS))]
