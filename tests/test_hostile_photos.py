@@ -304,7 +304,6 @@ def test_a_flat_area_hides_no_repeat_after_a_later_restart(fleet):
         assert request(fleet, PATIENT, whole[: at + 4096] + whole[at:])[0] == 400, at
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for stray bytes")
 def test_nor_is_one_in_which_a_short_part_came_twice_answered(fleet):
     patches = np.random.default_rng(0).integers(0, 256, (150, 200, 3), np.uint8)
     whole = saved("JPEG", Image.fromarray(patches).resize((800, 600)))
@@ -320,7 +319,6 @@ def test_a_jpeg_may_repeat_itself_where_its_picture_does(fleet, options):
         assert request(fleet, PATIENT, whole[:-2] + stray + whole[-2:])[0] == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it decodes without that end")
 def test_so_may_a_progressive_one_with_restarts_amid_its_rows(fleet):
     path = matplotlib.cbook.get_sample_data("grace_hopper.jpg", asfileobj=False)
     photo = Image.open(path).resize((3000, 2000))

@@ -3,7 +3,7 @@
 use std::iter::successors;
 
 use zune_jpeg::JpegDecoder;
-use zune_jpeg::zune_core::bytestream::ZCursor;
+use zune_jpeg::zune_core::bytestream::ZByteReaderTrait;
 
 use super::PhotoError::{self, Unsupported};
 use super::damaged;
@@ -31,6 +31,8 @@ pub struct Header {
     pub depth: u8,
     /// What the decoder holds besides, in bytes for each pixel of the file.
     pub scratch: f32,
+    /// A JPEG with three blocks of one component to one of another, which takes another decoder.
+    pub is_sampled_in_thirds: bool,
 }
 
 impl Header {
@@ -83,7 +85,7 @@ impl Header {
     }
 
     /// A JPEG's header as its decoder has read it.
-    pub fn of_decoder(decoder: &mut JpegDecoder<ZCursor<&[u8]>>) -> Option<Self> {
+    pub fn of_decoder(decoder: &mut JpegDecoder<impl ZByteReaderTrait>) -> Option<Self> {
         let (info, is_whole) = (decoder.info()?, !decoder.buffers_all_coefficients()?);
         let encoding = match info.sof {
             frame if frame.is_lossless() => return None,
@@ -103,9 +105,15 @@ impl Header {
         // Unless the first scan has everything, each sample is kept until the last: in four bytes,
         // or if it is progressive in two, and a bit that says whether it is zero.
         let each = if encoding == Encoding::ProgressiveJpeg { 2.125 } else { 4.0 };
-        let scratch = if is_whole { 0.0 } else { each * in_a_pixel };
+        let is_sampled_in_thirds = samples.iter().any(|it| it % 3 == 0);
+        let scratch = match (is_sampled_in_thirds, is_whole) {
+            // That decoder may keep every coefficient, and whole planes besides.
+            (true, _) => 3.0 * samples.len() as f32,
+            (false, true) => 0.0,
+            (false, false) => each * in_a_pixel,
+        };
         let depth = if samples.len() == 1 { 1 } else { 3 };
-        Self { encoding, width: size.0, height: size.1, depth, scratch }
+        Self { encoding, width: size.0, height: size.1, depth, scratch, is_sampled_in_thirds }
     }
 
     fn of_png(file: &[u8]) -> Option<Self> {
@@ -122,6 +130,7 @@ impl Header {
             height: side(4)?,
             depth,
             scratch: 0.0,
+            is_sampled_in_thirds: false,
         })
     }
 
@@ -139,7 +148,7 @@ impl Header {
             (Encoding::WebP, true) => (4, 3.0),
             _ => (4, 0.0),
         };
-        Some(Self { encoding, width, height, depth, scratch })
+        Some(Self { encoding, width, height, depth, scratch, is_sampled_in_thirds: false })
     }
 }
 
@@ -179,6 +188,19 @@ pub fn webp_begins_again(file: &[u8]) -> bool {
     let length = bytes_at(file, 4).map_or(0, |length| 8 + u32::from_le_bytes(length) as usize);
     let Some((start, rest)) = file.split_at_checked(12) else { return false };
     memchr::memmem::find(rest, start).is_some_and(|at| start.len() + at < length)
+}
+
+/// If a WebP's pixels have a long run of zeros, the file without their end. No encoder adds bytes that
+/// it does not need, but zeros in place of a lost part make more pixels than it did, and leave the
+/// end unread.
+pub fn webp_with_fewer(file: &[u8]) -> Option<&[u8]> {
+    const MANY: usize = 64;
+    /// So many bytes are more than an encoder writes to close the stream.
+    const END: usize = 16;
+
+    let (_, pixels) = webp_chunks(file).find(|(name, _)| matches!(*name, b"VP8 " | b"VP8L"))?;
+    let end = pixels.as_ptr_range().end.addr() - file.as_ptr().addr();
+    memchr::memmem::find(pixels, &[0; MANY]).map(|_| &file[..end - END])
 }
 
 /// Each chunk's name and content.

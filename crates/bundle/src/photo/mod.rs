@@ -5,22 +5,15 @@
 
 mod file;
 mod fit;
+mod jpeg;
 mod meter;
 mod orientation;
 mod partitions;
-mod repeats;
-mod scans;
-mod zeros;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use image::{DynamicImage, ImageFormat, ImageReader, Limits};
-use zune_jpeg::errors::DecodeErrors;
-use zune_jpeg::zune_core::bytestream::ZCursor;
-use zune_jpeg::zune_core::colorspace::ColorSpace;
-use zune_jpeg::zune_core::options::DecoderOptions;
-use zune_jpeg::{JpegDecoder, JpegScale};
 
 use self::file::{Encoding, Header};
 pub(crate) use self::fit::{fit, image_of};
@@ -137,7 +130,9 @@ impl<'a> Photo<'a> {
         let spare = self.decoding_memory() / 8 + 2 * self.file.len() + SPARE_BYTES;
         let allowance = Allowance::of(self.decoding_memory() + spare);
         let image = match self.header.encoding {
-            Encoding::Jpeg | Encoding::ProgressiveJpeg => self.decode_jpeg(allowance)?,
+            Encoding::Jpeg | Encoding::ProgressiveJpeg => {
+                jpeg::decode(self.file, self.header, self.reduction(), allowance)?
+            }
             Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance)?,
             Encoding::WebP | Encoding::LosslessWebP => self.decode_webp(allowance)?,
         };
@@ -165,63 +160,11 @@ impl<'a> Photo<'a> {
         }
     }
 
-    fn decode_jpeg(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
-        // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
-        let is_too_short = (self.file.len() as u64) < self.header.pixels() / (64 * 8);
-        let Some(scans) = scans::walk(self.file).filter(|_| !is_too_short) else {
-            return Err(damaged(format!("{CUT_OFF}, or its parts are out of order")));
-        };
-        if scans.with_fewer().is_some_and(|fewer| self.decode_scans(&fewer, 8, allowance).is_ok()) {
-            return Err(damaged("zeros stand in for a part of it, or a part came twice"));
-        }
-        self.decode_scans(&scans.with_tripwires(), self.reduction(), allowance)
-    }
-
-    fn decode_scans(
-        &self,
-        file: &[u8],
-        reduction: u32,
-        allowance: Allowance,
-    ) -> Result<DynamicImage, PhotoError> {
-        let Header { width, height, .. } = self.header;
-        let options = DecoderOptions::default()
-            .set_strict_mode(false)
-            .jpeg_set_max_metadata_size(0)
-            .set_max_width(width as usize)
-            .set_max_height(height as usize)
-            .jpeg_set_scale(match reduction {
-                4 => Some(JpegScale::Quarter),
-                8 => Some(JpegScale::Eighth),
-                _ => None,
-            });
-        let mut decoder = JpegDecoder::new_with_options(ZCursor::new(file), options);
-        decoder.set_cancel(move || allowance.is_spent());
-        let failed = |error| match error {
-            DecodeErrors::Cancelled => PhotoError::Bomb,
-            error => damaged(error),
-        };
-        decoder.decode_headers().map_err(failed)?;
-        // It makes room for the whole image at one go, so it must have read the header that we did.
-        if Header::of_decoder(&mut decoder) != Some(self.header) {
-            return Err(damaged("its headers disagree"));
-        }
-        let is_grey = decoder.input_colorspace() == Some(ColorSpace::Luma);
-        let colours = if is_grey { ColorSpace::Luma } else { ColorSpace::RGB };
-        // Odd headers do no harm. But the decoder would paint the rest of a damaged scan grey, and
-        // the model would then label a photo that nobody sent.
-        decoder.set_options(options.jpeg_set_out_colorspace(colours).set_strict_mode(true));
-
-        let pixels = decoder.decode().map_err(failed)?;
-        let (width, height) = (width.div_ceil(reduction), height.div_ceil(reduction));
-        let image = image_of(width, height, colours.num_components(), pixels);
-        image.ok_or_else(|| damaged("its headers disagree about its size"))
-    }
-
     fn decode_webp(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
         let decode = |file| self.decode_as(ImageFormat::WebP, file, allowance);
         if file::webp_begins_again(self.file)
             || !partitions::are_there(self.file)
-            || zeros::webp_with_fewer(self.file).is_some_and(|shorter| decode(shorter).is_ok())
+            || file::webp_with_fewer(self.file).is_some_and(|shorter| decode(shorter).is_ok())
         {
             return Err(damaged(CUT_OFF));
         }

@@ -1,0 +1,89 @@
+"""Whole JPEGs as phones and scanners write them get the answer of the same file written cleanly."""
+
+import re
+import struct
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from clients import request
+from test_pixels import picture, saved
+
+END = b"\xff\xd9"
+
+
+def scores(fleet, file):
+    status, body = request(fleet, "/classify?timeout=60000000&exact_only=true", file)
+    assert status == 200, body
+    return dict(zip(body["classes"], body["scores"], strict=True))
+
+
+def is_refused(fleet, file):
+    status, body = request(fleet, "/classify?timeout=60000000", file)
+    return status == 400 and "damaged" in body["error"]
+
+
+def scene(sky=None):
+    grain = np.random.default_rng(0).normal(0, 6, (768, 1024, 1))
+    photo = Image.fromarray((picture((1024, 768)) + grain).clip(0, 255).astype(np.uint8))
+    if sky:
+        photo.paste(sky, (0, 0, 1024, 250))
+    return photo
+
+
+def with_height(file, height):
+    at = file.index(b"\xff\xc0") + 5
+    return file[:at] + struct.pack(">H", height) + file[at + 2 :]
+
+
+CODINGS = [{}, {"optimize": True}, {"progressive": True}, {"restart_marker_rows": 1}]
+
+
+@pytest.mark.parametrize("options", CODINGS)
+def test_a_makers_records_may_follow_the_last_row_with_no_end_marker(fleet, options):
+    whole = saved("JPEG", scene(), **options)
+    for records in [b"", b"\0\0maker's records" * 8, np.random.default_rng(0).bytes(50_000)]:
+        assert scores(fleet, whole[:-2] + records) == scores(fleet, whole)
+    for lost in [3, 20, 300, 5000]:
+        assert is_refused(fleet, whole[: -2 - lost]), lost
+    for lost in [300, 5000]:
+        assert is_refused(fleet, whole[:-lost] + bytes(20 * lost)), lost
+
+
+@pytest.mark.parametrize("options", CODINGS)
+@pytest.mark.parametrize("sky", [None, "white"])
+def test_stray_bytes_may_come_before_the_end_marker(fleet, sky, options):
+    whole = saved("JPEG", scene(sky), quality=90, **options)
+    for length in [2, 20, 300, 608, 1500, 12_000]:
+        stray = np.random.default_rng(length).integers(0, 255, length, np.uint8).tobytes()
+        assert scores(fleet, whole[:-2] + stray + END) == scores(fleet, whole)
+
+
+@pytest.mark.parametrize("options", [{}, {"restart_marker_rows": 1}, {"restart_marker_blocks": 50}])
+def test_a_scanner_may_write_more_rows_than_it_declares(fleet, options):
+    page = scene("white")
+    longer = saved("JPEG", page, subsampling=0, **options)
+    for height in [600, 760]:
+        clean = saved("JPEG", page.crop((0, 0, 1024, height)), subsampling=0, **options)
+        assert scores(fleet, with_height(longer, height)) == scores(fleet, clean)
+
+
+def test_but_whole_rows_may_not_come_twice(fleet):
+    whole = saved("JPEG", scene(), restart_marker_rows=1)
+    first, second, *_ = [marker.start() for marker in re.finditer(rb"\xff\xd3", whole)]
+    assert is_refused(fleet, whole[:second] + whole[first:])
+
+
+def test_colour_may_be_sampled_at_a_third(fleet):
+    """Pillow writes no such file, so this codes stripes of flat blocks with the standard tables."""
+    file = bytearray(saved("JPEG", Image.new("RGB", (192, 64)), subsampling=0))
+    file[file.index(b"\xff\xc0") + 11] = 0x31
+    lighter, same, darker = ("1110" + "1" * 6, "00", "1110" + "0" * 6)
+    bits = ("".join(step + "1010" for step in (lighter, same, darker)) + "0000" * 2) * 64
+    data = int(bits, 2).to_bytes(len(bits) // 8).replace(b"\xff", b"\xff\0")
+    head = bytes(file[: file.index(b"\xff\xda") + 14])
+
+    stripes = Image.fromarray(np.tile(np.uint8([191] * 16 + [128] * 8), (64, 8)))
+    assert scores(fleet, head + data + END) == scores(fleet, saved("PNG", stripes))
+    assert is_refused(fleet, head + data[:-40] + END)
