@@ -31,7 +31,9 @@ def wait_for_answers_of(bundle, fleet, images):
     wait_until(is_answered_so, f"the answers of {bundle}")
 
 
-def test_a_frontend_that_missed_a_wipe_takes_up_the_new_weights(nodes, etcd, images, tmp_path):
+def test_a_frontend_that_missed_a_wipe_takes_up_the_new_weights_once_ordered(
+    nodes, etcd, images, tmp_path
+):
     nodes.run("deploy", SECOND)
     (server := nodes.server()).ready()
     fleet = nodes.frontend()
@@ -43,6 +45,7 @@ def test_a_frontend_that_missed_a_wipe_takes_up_the_new_weights(nodes, etcd, ima
         with frozen(server.process.pid):
             etcd.lose_data()
             nodes.run("deploy", other_weights)
+        nodes.run("rollout", "start", "2", "--hold-s=0", "--detach")
         etcd.pass_revisions(60)
     wait_for_answers_of(other_weights, fleet, images)
 
@@ -118,6 +121,7 @@ def test_old_weights_never_stand_in_under_a_name_that_now_means_others(nodes, im
     with frozen(server.process.pid, *fleet.pids("frontends")):
         shutil.rmtree(tmp_path / "store")
         nodes.run("deploy", other_weights)
+        nodes.run("rollout", "start", "2", "--hold-s=0", "--detach")
         (tmp_path / "store/bundles").rename(tmp_path / "unmounted")
     wait_until(lambda: request(fleet, INFER, json_request(images[:1]))[0] == 503, "a refusal")
     (tmp_path / "unmounted").rename(tmp_path / "store/bundles")

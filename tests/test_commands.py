@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import re
 import shutil
 import subprocess
 from contextlib import contextmanager, suppress
@@ -10,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from clients import INFER, json_request, request
-from etcd import Etcd
 from fleets import (
     DEMO_BUNDLE,
     PATIENCE_S,
@@ -25,7 +25,6 @@ from fleets import (
 from test_upgrade import previous  # noqa: F401
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
-OLD_BUNDLE = ROOT / ".venv/previous/demo/bundles/1"
 
 
 def models(nodes) -> list[dict]:
@@ -126,7 +125,7 @@ def test_no_deploy_is_confirmed_into_an_old_copy_of_the_bundle_store(nodes, tmp_
 
 def test_the_previous_release_cannot_drop_most_rebuilt(nodes, previous, tmp_path):  # noqa: F811
     for version in "12":
-        nodes.run("deploy", copy_of(OLD_BUNDLE, tmp_path / version, version=version))
+        nodes.run("deploy", copy_of(DEMO_BUNDLE, tmp_path / version, version=version))
     nodes.run("configure", "fashion", "--most-rebuilt=0")
     nodes.run("undeploy", "fashion/2", program=previous)
     for shown in [nodes.run("configure", "fashion"), nodes.run("status")]:
@@ -138,102 +137,25 @@ def test_the_previous_release_cannot_drop_most_rebuilt(nodes, previous, tmp_path
     assert "no settings of its own" in nodes.run("configure", "fashion").stdout
 
 
-def set_most_rebuilt_to_0_with_no_copy(nodes):
-    """As `8b21706` does, which knows the setting but not the section `lasting`."""
-    nodes.run("configure", "fashion", "--most-rebuilt=0.9")
-    key = nodes.folder / "store/settings/fashion"
-    settings = json.loads(key.read_text())
-    settings["epoch"] += 1
-    settings["defaults"]["most_rebuilt"] = 0
-    (nodes.folder / "new").write_text("\n" + json.dumps(settings))
-    (nodes.folder / "new").replace(key)
-
-
-NOBODY_SAW_IT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy is left")
-
-
-@pytest.mark.parametrize("has_frontend", [True, pytest.param(False, marks=NOBODY_SAW_IT)])
-def test_one_older_release_cannot_drop_what_another_has_set(nodes, previous, has_frontend):  # noqa: F811
-    nodes.run("deploy", OLD_BUNDLE)
-    if has_frontend:
-        nodes.server().ready()
-        nodes.frontend()
-    set_most_rebuilt_to_0_with_no_copy(nodes)
-    if has_frontend:
-        copy = nodes.folder / "store/lasting/models"
-        wait_until(lambda: '"most_rebuilt":0.0' in copy.read_text(), "the frontend to copy it")
-    nodes.run("configure", "fashion", "--default-min-confidence=0.5", program=previous)
-    assert "at most 0 of answers" in nodes.run("configure", "fashion").stdout
-
-
-def test_a_server_keeps_what_an_older_release_has_set_in_a_folder(nodes, previous):  # noqa: F811
-    nodes.run("deploy", OLD_BUNDLE)
-    nodes.server().ready()
-    set_most_rebuilt_to_0_with_no_copy(nodes)
-    copy = nodes.folder / "store/lasting/models"
-    wait_until(lambda: '"most_rebuilt":0.0' in copy.read_text(), "the server to copy it")
-    nodes.run("configure", "fashion", "--default-min-confidence=0.5", program=previous)
-    assert "at most 0 of answers" in nodes.run("configure", "fashion").stdout
-
-
-def test_what_one_older_release_dropped_of_anothers_is_found_in_etcds_history(nodes, previous):  # noqa: F811
-    with Etcd(nodes.folder) as etcd:
-        bundles, key = str(nodes.folder / "bundles"), "/tailcut/settings/fashion"
-        nodes.environment |= {"TAILCUT_STORE": etcd.address, "TAILCUT_BUNDLE_STORE": bundles}
-        nodes.run("deploy", OLD_BUNDLE)
-        defaults = {"min_confidence": 0, "most_rebuilt": 0}
-        etcd.control("put", key, json.dumps({"epoch": 1, "defaults": defaults}))
-        for share in [0.4, 0.5]:
-            nodes.run("configure", "fashion", f"--default-min-confidence={share}", program=previous)
-        assert "at most 0 of answers" in nodes.run("configure", "fashion").stdout
-
-        # It goes with the model all the same, and a history that has been cut short is no error.
-        nodes.run("undeploy", "fashion", "--force")
-        nodes.run("deploy", OLD_BUNDLE)
-        assert "no settings of its own" in nodes.run("configure", "fashion").stdout
-        header = json.loads(etcd.control("get", key, "-wjson").stdout)["header"]
-        etcd.control("compact", str(header["revision"]))
-        assert "no settings of its own" in nodes.run("configure", "fashion").stdout
-
-
-FLAG_STAYS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its flag is set already")
-
-
-@pytest.mark.parametrize("by_us", [True, pytest.param(False, marks=FLAG_STAYS)])
+@pytest.mark.parametrize("by_us", [True, False])
 def test_the_previous_release_can_undeploy_a_model_that_had_come_back(nodes, previous, by_us):  # noqa: F811
-    nodes.run("deploy", OLD_BUNDLE)
+    nodes.run("deploy", DEMO_BUNDLE)
     nodes.run("undeploy", "fashion", "--force")
-    nodes.run("deploy", OLD_BUNDLE, program=TAILCUT if by_us else previous)
+    nodes.run("deploy", DEMO_BUNDLE, program=TAILCUT if by_us else previous)
     nodes.run("configure", "fashion", "--most-rebuilt=0.9")
     nodes.run("undeploy", "fashion", "--force", program=previous)
-    nodes.run("deploy", OLD_BUNDLE, program=previous)
-    assert "no settings of its own" in nodes.run("configure", "fashion").stdout
-
-
-def test_a_node_notices_an_older_releases_second_undeploy(nodes, previous):  # noqa: F811
-    for order in [
-        ["deploy", OLD_BUNDLE],
-        ["undeploy", "fashion", "--force"],
-        ["deploy", OLD_BUNDLE],
-    ]:
-        nodes.run(*order, program=previous)
-    nodes.run("configure", "fashion", "--most-rebuilt=0.9")
-    nodes.server().ready()
-    nodes.run("undeploy", "fashion", "--force", program=previous)
-    copy = nodes.folder / "store/lasting/models"
-    wait_until(lambda: "fashion" not in copy.read_text(), "the server to drop the copy")
-    nodes.run("deploy", OLD_BUNDLE, program=previous)
+    nodes.run("deploy", DEMO_BUNDLE, program=previous)
     assert "no settings of its own" in nodes.run("configure", "fashion").stdout
 
 
 def test_the_previous_release_cannot_move_classify(nodes, previous, tmp_path):  # noqa: F811
     def bundle(model: str, version: str) -> Path:
-        return copy_of(OLD_BUNDLE, tmp_path / (model + version), model=model, version=version)
+        return copy_of(DEMO_BUNDLE, tmp_path / (model + version), model=model, version=version)
 
     for model in ["first", "oldest", "later"]:
         nodes.run("deploy", bundle(model, "1"))
     nodes.run("undeploy", "first", "--force")
-    # It rewrites one record and adds another, and neither has a rank.
+    # It rewrites one record and adds another.
     for model in ["later", "newest"]:
         nodes.run("deploy", bundle(model, "2"), program=previous)
     nodes.server().ready()
@@ -248,7 +170,8 @@ def test_no_number_in_the_store_crashes_a_frontend(nodes, images, share):
     nodes.run("configure", "fashion", "--most-rebuilt=0.25", "--default-deadline-ms=20000")
     nodes.run("rollout", "start", "2", "--mirror=0.25")
     for record in nodes.folder.glob("store/*/fashion"):
-        spoilt = record.read_text().replace(":0.25", f":{share}")
+        # The previous release writes no checksum.
+        spoilt = re.sub(r',"checksum":"\w+"', "", record.read_text()).replace(":0.25", f":{share}")
         record.write_text(spoilt.replace(":20000000", f":{2**64 - 1}"))
     fleet = nodes.frontend(policy="auto")
     for image in images[:200]:

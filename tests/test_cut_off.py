@@ -15,8 +15,7 @@ from tritonclient.utils import InferenceServerException
 from etcd import own_host
 from fleets import DEMO_BUNDLE, SECOND, TAILCUT, frozen, wait_until
 from secured import Secured
-from test_commands import OLD_BUNDLE, models
-from test_upgrade import previous  # noqa: F401
+from test_commands import models
 from test_withdrawals import answer, cut_off, distant_frontend
 
 
@@ -26,6 +25,10 @@ def island(nodes):
     distant = f"--store={nodes.folder}/link"
     (server := nodes.server(distant)).ready()
     return server.process, nodes.frontend(flags=[distant])
+
+
+def records(nodes):
+    return list(nodes.folder.glob("store/reports/[fs]*process*"))
 
 
 def wait_for_leases_to_end(nodes, servers=0):
@@ -101,8 +104,8 @@ def test_the_doubt_about_machines_that_have_died_names_a_way_out(nodes):
     with frozen(server.pid, *fleet.pids("frontends")):
         wait_for_leases_to_end(nodes)
         doubt = nodes.run("undeploy", "fashion", "--force", check=False)
-        [key] = re.findall("`(reports/.*)`", doubt.stderr)
-        (nodes.folder / "store" / key).unlink()
+        [flag] = re.findall("again with `(.*)`", doubt.stderr)
+        nodes.run("undeploy", "fashion", "--force", flag)
         nodes.run("undeploy", "fashion", "--force")
 
 
@@ -110,21 +113,18 @@ def test_an_operator_can_forget_the_absent_and_they_count_again_if_they_come_bac
     nodes.run("deploy", DEMO_BUNDLE)
     server, fleet = island(nodes)
 
-    def traces():
-        return len(list(nodes.folder.glob("store/reports/[fs]*seen*")))
-
     with frozen(server.pid, *fleet.pids("frontends")):
         wait_for_leases_to_end(nodes)
         nodes.run("undeploy", "fashion", "--force", "--forget-absent")
-        assert traces() == 0
-    wait_until(lambda: traces() == 2, "the traces to be back")
-    # One whose port refuses needs nobody's word.
+        assert len(records(nodes)) == 0
+    wait_until(lambda: len(records(nodes)) == 2, "the records to be back")
+    # One that dies on this machine needs nobody's word.
     (dead := nodes.start("server", f"--listen={own_host()}:7000")).ready()
-    wait_until(lambda: traces() == 3, "its trace")
+    wait_until(lambda: len(records(nodes)) == 3, "its record")
     dead.process.kill()
     wait_until(lambda: "servers 1," in nodes.run("status").stdout, "its lease to end")
     nodes.run("undeploy", "fashion", "--force")
-    assert traces() == 2
+    assert len(records(nodes)) == 2
 
 
 def test_a_server_that_answers_and_heeds_no_recall_is_not_forgotten(nodes, images):
@@ -137,22 +137,21 @@ def test_a_server_that_answers_and_heeds_no_recall_is_not_forgotten(nodes, image
         undeploy = nodes.run("undeploy", "fashion", "--force", "--forget-absent", check=False)
         assert answer(fleet, images[:1]) == "1"
         assert undeploy.returncode and "is not down" in undeploy.stderr
-        assert len(list(nodes.folder.glob("store/reports/[fs]*seen*"))) == 2
+        assert len(records(nodes)) == 2
 
 
 def test_thousands_of_dead_nodes_leave_no_doubt_for_want_of_descriptors(nodes):
-    for bundle in [DEMO_BUNDLE, SECOND]:
-        nodes.run("deploy", bundle)
+    nodes.run("deploy", DEMO_BUNDLE)
     island(nodes)
-    wait_until(lambda: len(list(nodes.folder.glob("store/reports/[fs]*seen*"))) == 2, "the traces")
-    for key in list(nodes.folder.glob("store/reports/[fs]*seen*")):
-        lease, trace = key.read_text().split("\n", 1)
-        for number in range(1500):
-            dead = json.loads(trace)["last_seen"] | {"name": f"n{number}", "address": "127.0.0.1:1"}
-            copy = key.with_name(f"{key.name.split('-')[0]}-n{number}[seen]")
-            copy.write_text(f"{lease}\n{json.dumps({'last_seen': dead})}")
-    limited = ["-c", 'ulimit -n 1024 && exec "$0" undeploy fashion/2', TAILCUT]
+    for key in records(nodes):
+        record = json.loads(key.read_text())
+        for name in (f"n{number}" for number in range(1500)):
+            dead = record["node"] | {"name": name, "process": name, "address": "127.0.0.1:1"}
+            copy = key.with_name(f"{dead['kind']}-[process]{name}")
+            copy.write_text("\n" + json.dumps(record | {"node": dead}))
+    limited = ["-c", 'ulimit -n 1024 && exec "$0" undeploy fashion --force', TAILCUT]
     nodes.run(*limited, program="sh")
+    assert len(records(nodes)) == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="to them the store is only down")
@@ -178,22 +177,6 @@ def test_nodes_that_are_cut_off_from_a_store_that_is_wiped_are_not_forgotten(nod
         assert undeploy.returncode or answer(fleet, images[:1]) != "1"
 
 
-def test_nodes_behind_a_firewall_that_rejects_are_not_taken_for_dead(nodes, images):
-    """A closed port in their traces stands for a firewall between them and the command."""
-    for bundle in [DEMO_BUNDLE, SECOND]:
-        nodes.run("deploy", bundle)
-    _, fleet = island(nodes)
-    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
-    with cut_off(nodes):
-        wait_for_leases_to_end(nodes)
-        for key in nodes.folder.glob("store/reports/[fs]*seen*"):
-            lease, text = key.read_text().split("\n", 1)
-            (trace := json.loads(text))["last_seen"]["address"] = "127.0.0.1:1"
-            key.write_text(f"{lease}\n{json.dumps(trace)}")
-        rollback = nodes.run("rollout", "rollback", check=False)
-        assert rollback.returncode or answer(fleet, images[:1]) != "2"
-
-
 def test_nodes_that_are_cut_off_for_over_a_day_are_not_forgotten(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     server, fleet = island(nodes)
@@ -202,18 +185,6 @@ def test_nodes_that_are_cut_off_for_over_a_day_are_not_forgotten(nodes):
         for key in [*nodes.folder.glob("store/reports/*"), *nodes.folder.glob("store/members/*")]:
             os.utime(key, (then, then))
         assert nodes.run("undeploy", "fashion", "--force", check=False).returncode
-
-
-def test_a_server_of_the_previous_release_is_not_trusted_to_let_go(nodes, previous, images):  # noqa: F811
-    """It keeps a version for as long as a frontend asks for it."""
-    nodes.run("deploy", OLD_BUNDLE)
-    nodes.start("server", "--listen=127.0.0.1:0", program=previous).ready()
-    fleet = distant_frontend(nodes)
-    with cut_off(nodes):
-        undeploy = nodes.start("undeploy", "fashion", "--force").process
-        while undeploy.poll() is None:
-            answer(fleet, images[:1])
-        assert undeploy.returncode or answer(fleet, images[:1]) != "1"
 
 
 def test_a_node_whose_address_another_has_taken_is_not_missed(nodes):

@@ -8,10 +8,10 @@ from contextlib import contextmanager
 
 import pytest
 
-from clients import request
+from clients import good_traffic, request
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, copy_of, digest_of, frozen, wait_until
-from test_commands import OLD_BUNDLE, PHOTO, models
+from test_commands import PHOTO, models
 from test_cut_off import island, wait_for_leases_to_end
 from test_upgrade import previous  # noqa: F401
 from test_withdrawals import answer, cut_off, distant_frontend
@@ -59,7 +59,7 @@ def test_classify_stays_with_its_model_in_whatever_order_the_store_is_filled_aga
 
 @pytest.mark.parametrize("is_older", [False, True])
 def test_the_next_version_of_a_lost_model_does_not_serve_at_once(nodes, previous, is_older):  # noqa: F811
-    one, two = (copy_of(OLD_BUNDLE, nodes.folder / it, version=it) for it in "12")
+    one, two = (copy_of(DEMO_BUNDLE, nodes.folder / it, version=it) for it in "12")
     nodes.run("deploy", one)
     older = {"program": previous} if is_older else {}
     nodes.start("server", "--listen=127.0.0.1:0", **older).ready()
@@ -67,7 +67,7 @@ def test_the_next_version_of_a_lost_model_does_not_serve_at_once(nodes, previous
     lose(nodes)
     refused = nodes.run("deploy", two, check=False)
     assert refused.returncode and not models(nodes)
-    assert ("the serving version" if is_older else "version `1`") + " first" in refused.stderr
+    assert "version `1` first" in refused.stderr
     for bundle in [one, two]:
         nodes.run("deploy", bundle)
     assert models(nodes)[0]["current"] == "1"
@@ -75,7 +75,7 @@ def test_the_next_version_of_a_lost_model_does_not_serve_at_once(nodes, previous
 
 @pytest.mark.parametrize("are_all_older", [False, True])
 def test_nor_does_a_canary_that_an_older_server_has_loaded(nodes, previous, are_all_older):  # noqa: F811
-    one, two = (copy_of(OLD_BUNDLE, nodes.folder / it, version=it) for it in "12")
+    one, two = (copy_of(DEMO_BUNDLE, nodes.folder / it, version=it) for it in "12")
     for bundle in [one, two]:
         nodes.run("deploy", bundle)
     nodes.start("server", "--listen=127.0.0.1:0", program=previous).ready()
@@ -85,7 +85,7 @@ def test_nor_does_a_canary_that_an_older_server_has_loaded(nodes, previous, are_
     wait_for_nodes_to_follow(nodes, 1 if are_all_older else 2)
     lose(nodes)
     assert nodes.run("deploy", two, check=False).returncode and not models(nodes)
-    nodes.run("deploy", one, **({"program": previous} if are_all_older else {}))
+    nodes.run("deploy", one)
 
 
 def test_nor_do_other_weights_under_the_serving_versions_name(nodes):
@@ -126,7 +126,7 @@ def test_nor_does_the_version_of_a_node_that_was_cut_off(nodes, is_deployed_anew
 
 
 def test_nor_does_that_of_a_stale_node_among_older_ones(nodes, previous):  # noqa: F811
-    one, two, spare = (copy_of(OLD_BUNDLE, nodes.folder / it, version=it) for it in "123")
+    one, two, spare = (copy_of(DEMO_BUNDLE, nodes.folder / it, version=it) for it in "123")
     for bundle in [one, spare]:
         nodes.run("deploy", bundle)
     for _ in range(2):
@@ -150,8 +150,8 @@ def test_nor_does_a_canary_of_which_one_older_server_lacks_another_model(
     previous,  # noqa: F811
     do_all_lack_it,
 ):
-    one, two = (copy_of(OLD_BUNDLE, nodes.folder / it, version=it) for it in "12")
-    other = copy_of(OLD_BUNDLE, nodes.folder / "other", model="other")
+    one, two = (copy_of(DEMO_BUNDLE, nodes.folder / it, version=it) for it in "12")
+    other = copy_of(DEMO_BUNDLE, nodes.folder / "other", model="other")
     for bundle in [one, two, other]:
         nodes.run("deploy", bundle)
     if not do_all_lack_it:
@@ -162,11 +162,11 @@ def test_nor_does_a_canary_of_which_one_older_server_lacks_another_model(
     nodes.run("rollout", "start", "2", "--model=fashion", "--manual")
     wait_for_nodes_to_follow(nodes, 1 if do_all_lack_it else 2)
     lose(nodes)
-    assert "amid a rollout" in nodes.run("deploy", two, check=False).stderr
+    assert "version `1` first" in nodes.run("deploy", two, check=False).stderr
 
 
 def test_older_servers_that_could_not_fetch_the_only_version_are_not_against_it(nodes, previous):  # noqa: F811
-    nodes.run("deploy", one := copy_of(OLD_BUNDLE, nodes.folder / "1"))
+    nodes.run("deploy", one := copy_of(DEMO_BUNDLE, nodes.folder / "1"))
     nodes.server().ready()
     shutil.rmtree(nodes.folder / "store/bundles" / digest_of(one))
     for name in "ab":
@@ -193,14 +193,56 @@ def test_a_lost_model_that_was_undeployed_can_begin_with_any_version(nodes):
     assert models(nodes)[0]["current"] == "2"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new store")
-def test_nor_does_the_next_version_serve_if_no_node_has_reached_the_wiped_store_yet(nodes):
-    nodes.run("deploy", DEMO_BUNDLE)
-    island(nodes)
+def wipe_unseen(nodes, *bundles):
+    """These are deployed to the empty store before any node has reached it."""
     with cut_off(nodes):
         shutil.rmtree(nodes.folder / "store")
-        nodes.run("deploy", SECOND, check=False)
-        assert not models(nodes)
+        for bundle in bundles:
+            nodes.run("deploy", bundle)
+
+    def have_noticed():
+        status = json.loads(nodes.run("status", "--json").stdout)
+        return sum("fashion" in node.get("foreign", []) for node in status["nodes"]) == 2
+
+    wait_until(have_noticed, "the nodes to find another store")
+    assert "version `1` of `fashion` goes on serving" in nodes.run("status").stdout
+
+
+@pytest.mark.parametrize("goes_back_first", [False, True])
+def test_nor_does_the_next_version_serve_if_no_node_has_reached_the_wiped_store_yet(
+    nodes, images, oracle, goes_back_first
+):
+    nodes.run("deploy", DEMO_BUNDLE)
+    _, fleet = island(nodes)
+    with good_traffic(fleet, images, oracle):
+        wipe_unseen(nodes, SECOND)
+        assert "--hold-s 0" in nodes.run("rollout", "start", "2", check=False).stderr
+        if goes_back_first:
+            nodes.run("deploy", DEMO_BUNDLE)
+            nodes.run("rollout", "start", "1")
+            wait_until(lambda: "wiped" not in nodes.run("status").stdout, "the nodes to follow")
+    nodes.run("rollout", "start", "2", f"--hold-s={int(goes_back_first)}")
+    wait_until(lambda: answer(fleet, images[:1]) == "2", "the order to take effect")
+
+
+def test_nor_does_classify_change_its_model_then(nodes):
+    second = copy_of(SECOND, nodes.folder / "second", model="second")
+    for bundle in [DEMO_BUNDLE, second]:
+        nodes.run("deploy", bundle)
+    _, fleet = island(nodes)
+    wipe_unseen(nodes, second, DEMO_BUNDLE)
+    assert classifier(fleet) == "fashion"
+
+
+def test_nor_are_settings_dropped_then(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("configure", "fashion", "--default-min-confidence=0.95")
+    island(nodes)
+    wipe_unseen(nodes, DEMO_BUNDLE)
+    status = json.loads(nodes.run("status", "--json").stdout)
+    assert all(node["memories"]["fashion"]["has_settings"] for node in status["nodes"])
+    nodes.run("configure", "fashion", "--default-deadline-ms=0")
+    assert "wiped" not in nodes.run("status").stdout
 
 
 @contextmanager
@@ -293,13 +335,7 @@ def test_a_lost_models_settings_are_not_dropped_unawares(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
 
 
-NO_CHECKSUM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are still valid")
-
-
-@pytest.mark.parametrize(
-    ("sound", "flipped"),
-    [("min_conf", "mio_conf"), pytest.param("0.95", "0.15", marks=NO_CHECKSUM)],
-)
+@pytest.mark.parametrize(("sound", "flipped"), [("min_conf", "mio_conf"), ("0.95", "0.15")])
 def test_settings_with_a_flipped_bit_are_not_believed(nodes, images, sound, flipped):
     for bundle in [DEMO_BUNDLE, copy_of(SECOND, nodes.folder / "second", model="second")]:
         nodes.run("deploy", bundle)
@@ -308,3 +344,20 @@ def test_settings_with_a_flipped_bit_are_not_believed(nodes, images, sound, flip
     key = nodes.folder / "store/settings/fashion"
     key.write_text(key.read_text().replace(sound, flipped))
     assert answer(nodes.frontend(), images[:1]) == "unavailable"
+
+
+def test_settings_whose_key_is_lost_do_not_pass_for_none(nodes, images):
+    for bundle in [DEMO_BUNDLE, copy_of(SECOND, nodes.folder / "second", model="second")]:
+        nodes.run("deploy", bundle)
+    nodes.run("configure", "fashion", "--default-min-confidence=0.95")
+    nodes.server().ready()
+    running = nodes.frontend()
+    (nodes.folder / "store/settings/fashion").unlink()
+    # No other order may cover the loss up.
+    assert "lost the settings" in nodes.run("deploy", SECOND, check=False).stderr
+    nodes.run("rollout", "start", "1", "--model=fashion")
+    assert "lost the settings of `fashion`" in nodes.run("status").stdout
+    new = nodes.frontend()
+    assert [answer(it, images[:1]) for it in [running, new]] == ["1", "unavailable"]
+    nodes.run("configure", "fashion", "--default-min-confidence=0.95")
+    wait_until(lambda: answer(new, images[:1]) == "1", "the new settings to be read")

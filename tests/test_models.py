@@ -166,7 +166,7 @@ def test_a_cache_keeps_only_the_last_few_bundles(nodes, tmp_path):
     nodes.server().ready()
     for version in "2345":
         nodes.run("rollout", "start", version, "--hold-s=0")
-    latest = {digest_of(tmp_path / version) for version in "345"}
+    latest = {digest_of(tmp_path / version) for version in "345"} | {".processes"}
     wait_until(lambda: {it.name for it in (tmp_path / "cache").iterdir()} == latest, "a sweep")
 
 

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 
@@ -20,6 +21,14 @@ def start(nodes):
     return distant_frontend(nodes)
 
 
+def assert_stays_out(nodes, fleet, images):
+    """For longer than a server takes to offer the version, and to enforce its terms."""
+    wait_until(lambda: models(nodes)[0]["loaded_on"].get("2"), "the server to load it")
+    for _ in range(60):
+        assert answer(fleet, images[:1]) != "2"
+        time.sleep(0.05)
+
+
 @pytest.mark.parametrize("is_deployed_anew", [False, True])
 def test_a_mirror_does_not_bring_a_version_back_at_a_frontend_that_is_cut_off(
     nodes, images, is_deployed_anew
@@ -33,10 +42,12 @@ def test_a_mirror_does_not_bring_a_version_back_at_a_frontend_that_is_cut_off(
             nodes.run("undeploy", "fashion/2")
             nodes.run("deploy", SECOND)
         for order in [MIRROR, ["rollout", "start", "2", "--canary=0", "--manual"]]:
-            refusal = nodes.run(*order, check=False)
-            assert answer(fleet, images[:1]) == "unavailable"
-            assert refusal.returncode and "may not have heard" in refusal.stderr
-            assert not any(model["rollout"] for model in models(nodes))
+            command = nodes.start(*order).process
+            while command.poll() is None:
+                assert answer(fleet, images[:1]) == "unavailable"
+            assert command.returncode == 0
+            assert_stays_out(nodes, fleet, images)
+            nodes.run("rollout", "rollback")
     wait_until(lambda: "frontends 1" in nodes.run("status").stdout, "the frontend to be back")
     nodes.run(*MIRROR)
 
@@ -48,37 +59,33 @@ def test_nor_does_a_share_that_is_lowered_after_the_start(nodes, images, plan):
     with cut_off(nodes):
         nodes.run("rollout", "rollback")
         wait_until(lambda: answer(fleet, images[:1]) == "unavailable", "a refusal")
-        orders = [["start", "2", *plan], ["canary", "0"]]
-        errors = [nodes.run("rollout", *order, check=False).stderr for order in orders]
-        assert any("may not have heard" in error for error in errors)
-        rollout = models(nodes)[0]["rollout"]
-        assert not rollout or rollout["plan"]["hold_s"] == 0
+        nodes.run("rollout", "start", "2", *plan)
+        nodes.run("rollout", "canary", "0")
+        # A share of 1 was in force, and the server takes 2 s to enforce each change.
+        time.sleep(3 if "--canary=1" in plan else 0)
+        assert_stays_out(nodes, fleet, images)
 
 
-def test_nor_does_a_mirror_that_waits_for_the_rollback_of_its_version(nodes):
-    start(nodes)
+def test_nor_does_a_mirror_that_waits_for_the_rollback_of_its_version(nodes, images):
+    fleet = start(nodes)
     nodes.run("rollout", "start", "2", "--canary=0.9", "--manual")
     with cut_off(nodes):
         nodes.run("rollout", "rollback", "--detach")
-        assert "may not have heard" in nodes.run(*MIRROR, "--replace", check=False).stderr
-        assert not models(nodes)[0]["rollout"]
-        nodes.run(*MIRROR, "--forget-absent", "--detach")
+        nodes.run(*MIRROR, "--replace")
+        assert_stays_out(nodes, fleet, images)
 
 
-def test_nor_at_one_whose_lease_has_yet_to_end(nodes):
+def test_nor_at_one_that_slept_through_both_orders(nodes, images):
     fleet = start(nodes)
     nodes.run("rollout", "start", "2", "--canary=1", "--manual")
     with cut_off(nodes):
-        # It stands for a lease that is renewed, by a frontend that reads nothing.
-        [key] = (it for it in nodes.folder.glob("store/reports/frontend-*") if "[" not in it.name)
-        report = key.read_text().split("\n", 1)[1]
-        nodes.run("rollout", "rollback")
-        key.write_text(f"\n{report}")
         with frozen(*fleet.pids("frontends")):
-            assert "may not have heard" in nodes.run(*MIRROR, "--forget-absent", check=False).stderr
+            nodes.run("rollout", "rollback")
+            nodes.run(*MIRROR, "--forget-absent")
+        assert_stays_out(nodes, fleet, images)
 
 
-def test_an_absent_frontend_holds_up_no_new_version_and_no_move_of_all_the_traffic(nodes):
+def test_an_absent_frontend_holds_up_no_rollout(nodes):
     fleet = start(nodes)
     with frozen(*fleet.pids("frontends")):
         wait_for_leases_to_end(nodes, servers=1)
@@ -87,8 +94,7 @@ def test_an_absent_frontend_holds_up_no_new_version_and_no_move_of_all_the_traff
         nodes.run("rollout", "canary", "0.5", "--force")
         nodes.run("rollout", "rollback")
         nodes.run("rollout", "start", "2", "--hold-s=0")
-        assert nodes.run("rollout", "start", "1", "--manual", check=False).returncode
-        nodes.run("rollout", "start", "1", "--manual", "--forget-absent")
+        nodes.run("rollout", "start", "1", "--manual")
 
 
 def test_nor_does_one_that_is_shown_to_be_dead_hold_up_any(nodes):

@@ -2,14 +2,14 @@
 
 import pytest
 
-from fleets import TAILCUT, copy_of
-from test_commands import OLD_BUNDLE, models
+from fleets import DEMO_BUNDLE, TAILCUT, copy_of
+from test_commands import models
 from test_upgrade import previous  # noqa: F401
 
 
 def deploy(nodes, versions, program=TAILCUT):
     for version in versions:
-        bundle = copy_of(OLD_BUNDLE, nodes.folder / version, version=version)
+        bundle = copy_of(DEMO_BUNDLE, nodes.folder / version, version=version)
         nodes.run("deploy", bundle, program=program)
 
 
@@ -34,7 +34,7 @@ def test_the_previous_release_cannot_drop_which_version_served_before(nodes, pre
     assert "to version `1`" in nodes.run("undeploy", "fashion/2", check=False).stderr
 
 
-def test_nothing_is_guessed_after_rollouts_by_the_previous_release(nodes, previous):  # noqa: F811
+def test_rollouts_by_the_previous_release_count_too(nodes, previous):  # noqa: F811
     """Version 2 serves at the end as it did when we last wrote, but 3 has served since 1 did."""
     deploy(nodes, "1234")
     nodes.server().ready()
@@ -43,9 +43,7 @@ def test_nothing_is_guessed_after_rollouts_by_the_previous_release(nodes, previo
     for version in "32":
         nodes.run("rollout", "start", version, "--hold-s=0", program=previous)
     turn_down(nodes, "4", previous)
-    assert_stays(nodes, "2")
-    nodes.run("rollout", "start", "3", "--hold-s=0")
-    nodes.run("undeploy", "fashion/2")
+    assert "to version `3`" in nodes.run("undeploy", "fashion/2", check=False).stderr
 
 
 @pytest.mark.parametrize("is_older", [False, True])

@@ -78,9 +78,8 @@ def test_nor_does_it_once_the_bad_one_is_mirrored(nodes, images):
     flags = [f"--store={nodes.folder}/link", f"--cache={nodes.folder}/empty"]
     unable = nodes.frontend(flags=flags)
     with cut_off(nodes):
-        # The mirror would be refused for as long as that frontend is missed.
         wait_until(lambda: "frontends 0" in nodes.run("status").stdout, "its lease to end")
-        nodes.run("rollout", "rollback", "--forget-absent")
+        nodes.run("rollout", "rollback")
         nodes.run("rollout", "start", "2", "--mirror", "--detach")
         shutil.rmtree(nodes.folder / "store/bundles" / digest_of(DEMO_BUNDLE))
     wait_until(lambda: request(unable, "/v2/models/fashion", method="GET")[0] == 503, "a refusal")

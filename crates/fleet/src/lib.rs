@@ -5,10 +5,11 @@
 //! No query ever waits for any of this, and no answer's correctness rests on it: every job and
 //! every output names its bundle, so a stale view can only cost time.
 
-mod absent;
 mod backoff;
 mod bundles;
 pub mod commands;
+mod contents;
+mod epoch;
 mod fences;
 mod files;
 mod interface;
@@ -16,20 +17,22 @@ mod lasting;
 mod member;
 mod model;
 mod node;
-mod process;
+mod processes;
 mod reading;
-mod recall;
-mod recall_key;
 pub mod rollout;
+mod server_link;
 mod settings;
 mod status;
 pub mod store;
+mod store_key;
 mod trial;
+mod withdrawal;
 
 pub use commands::deploy::deploy;
+pub use epoch::{Announcement, GRACE};
 pub use member::{Findings, Kind, Member, Report, Withdrawn};
 pub use model::{Model, Outcome, Version};
-pub use node::{Host, Node, NodeArgs, Recalled, Served};
+pub use node::{Host, Node, NodeArgs, Pushes, Served};
 pub use settings::{Defaults, Placement, Settings};
 pub use status::Status;
 

@@ -16,11 +16,24 @@ pub enum Kind {
     Frontend,
 }
 
+impl Kind {
+    /// How the keys of such nodes start. A secured store lets each kind write only its own.
+    pub(crate) fn keys(self) -> &'static str {
+        match self {
+            Self::Server => "server-",
+            Self::Frontend => "frontend-",
+        }
+    }
+}
+
 /// The part that frontends watch. It changes only when the node joins or leaves.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
     pub kind: Kind,
     pub name: String,
+    /// Drawn at random as its [`Node`](crate::Node) starts. The previous release has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub process: Option<String>,
     pub address: String,
     /// Empty for a frontend.
     pub rack: String,
@@ -37,19 +50,17 @@ pub struct Member {
     pub metrics: Option<String>,
     /// A node that leaves says so, because a key that merely vanishes proves little.
     pub leaving: bool,
-    /// It can be missed once its lease has ended. A node of an older release cannot.
+    /// Always true. The previous release distrusts a node without it.
     #[serde(default)]
     pub leaves_trace: bool,
 }
 
 impl Member {
-    /// How every frontend's key starts.
-    pub(crate) const FRONTEND_KEYS: &str = "frontend-";
-
     pub fn server(name: &str, address: &str, rack: &str) -> Self {
         Self {
             kind: Kind::Server,
             name: name.to_owned(),
+            process: None,
             address: address.to_owned(),
             rack: rack.to_owned(),
             labels: BTreeSet::new(),
@@ -70,10 +81,7 @@ impl Member {
     }
 
     pub(crate) fn key(&self) -> String {
-        match self.kind {
-            Kind::Server => format!("server-{}", self.name),
-            Kind::Frontend => format!("{}{}", Self::FRONTEND_KEYS, self.name),
-        }
+        format!("{}{}", self.kind.keys(), self.name)
     }
 }
 
@@ -82,19 +90,22 @@ impl Member {
 pub struct Report {
     #[serde(flatten)]
     pub member: Member,
-    /// A random number that tells this process from others of its name. Older releases have none.
+    /// A random number that tells this process from others of its name, once it has read the store.
     #[serde(default)]
     pub life: Option<u32>,
     /// For each model, the [`Model::epoch`] that this node is acting on.
     pub epochs: BTreeMap<String, u64>,
     /// Likewise for each [`Settings::epoch`](crate::Settings::epoch).
     pub settings: BTreeMap<String, u64>,
-    /// By model. Older releases have none.
+    /// By model.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub memories: BTreeMap<String, Memory>,
     /// The models that are placed on other servers than this one.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub elsewhere: BTreeSet<String>,
+    /// The models that it has from another store than this one, as after a wipe.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub foreign: BTreeSet<String>,
     pub loaded: BTreeSet<String>,
     pub problems: BTreeMap<String, Problem>,
     #[serde(flatten)]
@@ -144,15 +155,12 @@ pub struct Findings {
     pub withdrawn: Withdrawn,
     /// How a model last went wrong, if one has since the server started.
     pub was_wrong: Option<String>,
-    /// The digests that a server of an older release still gets jobs for, though the store has long
-    /// ceased to want them.
-    pub strays: BTreeSet<String>,
     /// Each `MODEL/VERSION` whose agreement is below a frontend's floor, for any tenant.
     pub withheld: BTreeSet<String>,
     /// A frontend's recent dispute, after which a server that may be wrong stayed in service.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unsettled: Option<String>,
-    /// A server to which no frontend is connected now. One of an older release never says so.
+    /// A server to which no frontend is connected now.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_no_frontend: bool,
     /// A server with which no frontend has yet agreed on a version of the wire.
@@ -197,6 +205,7 @@ impl Report {
             settings,
             memories: BTreeMap::new(),
             elsewhere,
+            foreign: BTreeSet::new(),
             loaded,
             problems,
             findings,
@@ -230,10 +239,10 @@ impl Report {
 
     /// The epoch of the model's settings that it acts on.
     pub(crate) fn settings_epoch(&self, model: &str) -> u64 {
-        self.settings.get(model).copied().unwrap_or(0)
+        self.settings.get(model).copied().filter(|_| !self.foreign.contains(model)).unwrap_or(0)
     }
 
     pub(crate) fn has_seen(&self, model: &str, epoch: u64) -> bool {
-        self.epochs.get(model).is_some_and(|&seen| seen >= epoch)
+        self.epochs.get(model).is_some_and(|&seen| seen >= epoch) && !self.foreign.contains(model)
     }
 }

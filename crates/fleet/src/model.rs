@@ -14,8 +14,8 @@ pub struct Model {
     pub name: String,
     /// Grows with every change, so that nodes can say how far they have followed.
     pub epoch: u64,
-    /// Above that of every model that was there when this one came. Release 0.2 drops it, so the
-    /// copy that counts is in [`Lasting`](crate::lasting::Lasting).
+    /// Above that of every model that was there when this one came. The copy that
+    /// counts is in [`Lasting`](crate::lasting::Lasting).
     #[serde(default)]
     pub rank: u64,
     /// Those that were undeployed move to [`Settings::retired`](crate::Settings::retired).
@@ -25,11 +25,10 @@ pub struct Model {
     pub rollout: Option<Rollout>,
     /// How the latest rollout ended.
     pub outcome: Option<Outcome>,
-    /// What [`Model::predecessors`] were before that. An older release drops it, and
-    /// [`Lasting`](crate::lasting::Lasting) has a copy that is good for a while.
+    /// What [`Model::predecessors`] were before that.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier: Vec<String>,
-    /// The versions that no rollout has tried. An older release drops it, so it names none wrongly.
+    /// The versions that no rollout has tried.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub untried: BTreeSet<String>,
 }

@@ -1,8 +1,6 @@
 //! What an operator has said about a model, beyond its versions.
 //!
-//! It has a key of its own, beside the [`Model`](crate::Model)'s. Frontends write a model's
-//! record back as they advance a rollout, and an older one would drop whatever it did not know.
-//! So would an older command here: a new field needs a copy in [`Lasting`](crate::lasting::Lasting).
+//! It has a key of its own, which only commands write, beside the [`Model`](crate::Model)'s.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -10,11 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tailcut_core::frontend::Config;
 
 use crate::Member;
 use crate::reading::Reading;
 use crate::store::Store;
+
+/// Begins the last field of stored settings. The previous release leaves it out as it rewrites them.
+const CHECKSUM: &str = r#","checksum":"#;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -52,7 +54,7 @@ impl Defaults {
     pub(crate) const LONGEST_DEADLINE_US: u64 = 60_000_000;
 
     /// Brings each value into its range, whoever wrote it to the store.
-    pub(crate) fn tame(&mut self) {
+    fn tame(&mut self) {
         let as_share = |number: f32| crate::as_share(number.into()) as f32;
         let deadline_us = self.deadline_us.filter(|micros| *micros > 0);
         self.deadline_us = deadline_us.map(|micros| micros.min(Self::LONGEST_DEADLINE_US));
@@ -85,13 +87,25 @@ impl Settings {
         [&self.placement].into_iter().chain(&self.moving_from)
     }
 
+    /// As they are stored.
+    pub(crate) fn to_json(&self) -> Result<String> {
+        let mut fields = serde_json::to_string(self)?;
+        fields.pop();
+        Ok(with_checksum(&fields))
+    }
+
     pub(crate) fn parse(model: &str, json: &str) -> Result<Self> {
-        serde_json::from_str(json).ok().with_context(|| {
+        // A version may be called `checksum` too, but only the real one follows the last field.
+        let checked = json.trim().rsplit_once(CHECKSUM).filter(|it| !it.1.contains("undeployed"));
+        let is_whole = checked.is_none_or(|(fields, _)| with_checksum(fields) == json.trim());
+        let mut settings: Self = serde_json::from_str(json).ok().filter(|_| is_whole).with_context(|| {
             format!(
-                "the store's settings for `{model}` are not ones that this tailcut can read\n\
+                "the store's settings for `{model}` are damaged, or not ones that this tailcut can read\n\
                  hint: restore the store, or delete its key `settings/{model}` and configure it again"
             )
-        })
+        })?;
+        settings.defaults.tame();
+        Ok(settings)
     }
 
     pub async fn of(store: &dyn Store, model: &str) -> Result<Self> {
@@ -119,7 +133,7 @@ impl Settings {
     ) -> Result<Self> {
         loop {
             let reading = Reading::of(store, model).await?;
-            let mut settings = reading.settings()?;
+            let mut settings = reading.settings_or_new()?;
             change(&reading, &mut settings)?;
             if let Some(stored) = reading.write_settings(settings).await? {
                 return Ok(stored);
@@ -146,11 +160,37 @@ impl Settings {
     }
 }
 
+/// Closes a JSON object whose `fields` these are.
+fn with_checksum(fields: &str) -> String {
+    format!("{fields}{CHECKSUM}\"{}\"}}", hex::encode(&Sha256::digest(fields)[..8]))
+}
+
 impl fmt::Display for Placement {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.is_everywhere() {
             return f.write_str("all servers");
         }
         f.write_str(&Vec::from_iter(self.0.iter().map(String::as_str)).join(", "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_changes_what_is_read() {
+        let mut settings = Settings::default();
+        settings.defaults.min_confidence = 0.95;
+        settings.retired = ["1", "checksum"].map(|name| (name.into(), "digest".into())).into();
+        let (json, unchecked) = (settings.to_json().unwrap(), serde_json::json!(settings));
+        assert_eq!(Settings::parse("m", &json).unwrap(), settings);
+        assert_eq!(Settings::parse("m", &unchecked.to_string()).unwrap(), settings);
+        for bit in 0..8 * json.len() {
+            let mut bytes = json.clone().into_bytes();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let read = Settings::parse("m", &String::from_utf8_lossy(&bytes));
+            assert!(read.ok().is_none_or(|read| read == settings), "bit {bit}");
+        }
     }
 }

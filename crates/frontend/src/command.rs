@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use tailcut_core::frontend::{Config, FailedRecheck, Policy, Ring, Suspect};
 use tailcut_fleet::store::Address;
-use tailcut_fleet::{Findings, Host, Member, Node, NodeArgs, Served};
+use tailcut_fleet::{Announcement, Findings, Host, Member, Node, NodeArgs, Served};
 use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
 use tailcut_observe::trace::{Exporter, TraceArgs};
 use tailcut_secure::{Dialer, Exposure};
@@ -66,6 +66,12 @@ pub struct Args {
     // for approximate answers (journal 096).
     #[arg(long, value_name = "FILE")]
     audit_log: Option<PathBuf>,
+    /// Stop using a server once neither it nor this frontend has reached the store for 12 s.
+    // No withdrawn version then answers for longer than that, and no order fails for nodes that
+    // vanished together. Off, as the whole fleet would refuse queries while the store is down. Turn
+    // it on if a withdrawal matters more than that (journal 1241).
+    #[arg(long)]
+    needs_store: bool,
     #[command(flatten)]
     edge: edge::Settings,
     #[command(flatten)]
@@ -145,7 +151,12 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         // Whatever rotates logs may send this. The log needs no telling, and we must not die of it.
         drop(signal(SignalKind::hangup())?);
     }
-    let view = View { catalog: Catalog::default(), dispatcher, findings: watch::Sender::default() };
+    let view = View {
+        catalog: Catalog::default(),
+        dispatcher,
+        findings: watch::Sender::default(),
+        needs_store: args.needs_store,
+    };
     let mut member =
         Member::frontend(&name, &args.advertise.unwrap_or_else(|| address.to_string()));
     member.metrics = Some(metrics.advertised(&member.address));
@@ -184,6 +195,7 @@ struct View {
     dispatcher: Dispatcher,
     /// What goes the other way, to `tailcut status`.
     findings: watch::Sender<Findings>,
+    needs_store: bool,
 }
 
 impl Host for View {
@@ -197,6 +209,14 @@ impl Host for View {
 
     fn findings(&self) -> watch::Receiver<Findings> {
         self.findings.subscribe()
+    }
+
+    fn announce(&self, ours: Announcement) {
+        self.dispatcher.announce(ours);
+    }
+
+    fn needs_store(&self) -> bool {
+        self.needs_store
     }
 
     fn route(&self, ring: Ring) {

@@ -1,17 +1,19 @@
 //! The serving loop: hands the core what happened, and does what it asks.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tailcut_bundle::others::MAX_OUTPUT_BYTES;
-use tailcut_core::protocol::{Class, DropReason, RecheckId, ToServer, Update};
+use tailcut_core::protocol::{Class, DropReason, Load, RecheckId, ToFrontend, ToServer, Update};
 use tailcut_core::server::{Action, Event, PeerId, Rechecks, Server};
 use tailcut_core::{Digest, Output};
-use tailcut_fleet::{Findings, Recalled, Withdrawn};
+use tailcut_fleet::{Announcement, Findings, Pushes, Withdrawn};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
@@ -45,8 +47,9 @@ pub struct Driver {
     commands: Receiver<Command>,
     models: Vec<Arc<Model>>,
     fences: Fences,
-    /// As in [`Command::Expect`].
-    expected: BTreeSet<String>,
+    announcement: Option<Announcement>,
+    /// Where each link comes from.
+    addresses: BTreeMap<u64, SocketAddr>,
     /// Started, and waiting for their turn on this thread.
     inline: VecDeque<Inference>,
     workers: Sender<Inference>,
@@ -57,7 +60,7 @@ pub struct Driver {
     /// Those that have greeted us, and are still connected.
     frontends: BTreeSet<PeerId>,
     pub findings: watch::Sender<Findings>,
-    pub recalled: Recalled,
+    pub pushes: Pushes,
     stopping: bool,
 }
 
@@ -82,7 +85,8 @@ impl Driver {
             commands,
             models: Vec::new(),
             fences: Fences::default(),
-            expected: BTreeSet::new(),
+            announcement: None,
+            addresses: BTreeMap::new(),
             inline: VecDeque::new(),
             workers,
             gate,
@@ -95,7 +99,7 @@ impl Driver {
                 has_no_frontend: true,
                 ..Findings::default()
             }),
-            recalled: Recalled::default(),
+            pushes: Pushes::default(),
             stopping: false,
         }
     }
@@ -144,6 +148,7 @@ impl Driver {
                             (it.awaits_greeting, it.has_no_frontend) = (false, false)
                         });
                     }
+                    self.announce_to(peer);
                     Event::Connected(PeerId(peer))
                 }
                 Heard::Message(_, ToServer::Disputed(dispute)) => {
@@ -168,9 +173,15 @@ impl Driver {
                     continue;
                 }
                 Heard::Message(_, ToServer::Recall(recall)) => {
-                    let is_held = self.models.iter().any(|it| it.bundle.digest() == recall.bundle);
-                    if is_held || self.expected.contains(&recall.bundle.to_string()) {
-                        self.recalled.pass_on(recall);
+                    self.pushes.pass_on_recall(recall);
+                    continue;
+                }
+                Heard::Message(_, ToServer::Epochs(bytes)) => {
+                    match &*bytes {
+                        Announcement::CUT_OFF => {
+                            self.models.iter().for_each(|it| it.used.store(true, Relaxed))
+                        }
+                        _ => self.pushes.pass_on_epoch(bytes),
                     }
                     continue;
                 }
@@ -184,6 +195,7 @@ impl Driver {
                     if self.frontends.remove(&PeerId(peer)) && self.frontends.is_empty() {
                         self.findings.send_modify(|it| it.has_no_frontend = true);
                     }
+                    self.addresses.remove(&peer);
                     Event::Disconnected(PeerId(peer))
                 }
             };
@@ -195,11 +207,15 @@ impl Driver {
         match command {
             Command::Connected(socket) => {
                 self.peers_seen += 1;
+                self.addresses.extend(socket.socket().peer_addr().map(|it| (self.peers_seen, it)));
                 self.links.insert(self.peers_seen, Link::accepted(socket));
             }
             Command::Serve(_) if self.stopping => {}
             Command::Serve(models) => self.serve(models),
-            Command::Expect(digests) => self.expected = digests,
+            Command::Announce(announcement) => {
+                self.announcement = Some(announcement);
+                self.frontends.clone().into_iter().for_each(|peer| self.announce_to(peer.0));
+            }
             Command::Examined(News::Changed) => self.serve(self.models.clone()),
             Command::Examined(News::FailedRecheck(bundle, id)) => self.fence(bundle, id),
             Command::Examined(News::WasWrong(how)) => {
@@ -240,6 +256,13 @@ impl Driver {
             }
             self.serve(self.models.clone());
         }
+    }
+
+    /// It goes ahead of what the core has to say, so a frontend never acts on an offer without it.
+    fn announce_to(&mut self, peer: u64) {
+        let Some(announcement) = &self.announcement else { return };
+        let update = Update::Epochs(announcement.encode_for(self.addresses.get(&peer).copied()));
+        self.links.send(peer, &ToFrontend::<Output> { load: Load::default(), update });
     }
 
     fn serve(&mut self, models: Vec<Arc<Model>>) {

@@ -1,13 +1,12 @@
 //! Starting the serving loop, and steering it from other threads.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::Context;
 use tailcut_bundle::{Bundle, Provider};
 use tailcut_core::protocol::Class;
-use tailcut_fleet::{Findings, Recalled};
+use tailcut_fleet::{Announcement, Findings, Pushes};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::{Acceptor, serve_strangers};
 use tailcut_wire::{Links, prepare_socket};
@@ -42,11 +41,11 @@ pub fn start<G: Gate + 'static>(
     let workers = workers::start(settings.workers(), &mailbox)?;
     let class = Class { id: settings.class()?.id(), is_bit_exact: settings.is_bit_exact() };
     let driver = Driver::new(settings, class, links, commands, workers, Box::new(gate));
-    let (findings, recalled) = (driver.findings.clone(), driver.recalled.clone());
+    let (findings, pushes) = (driver.findings.clone(), driver.pushes.clone());
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
-    let handle = Handle { mailbox, settings: settings.clone().into(), findings, recalled, backend };
+    let handle = Handle { mailbox, settings: settings.clone().into(), findings, pushes, backend };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))
 }
 
@@ -55,7 +54,7 @@ pub struct Handle {
     mailbox: Mailbox,
     settings: Arc<Settings>,
     pub(crate) findings: watch::Sender<Findings>,
-    pub(crate) recalled: Recalled,
+    pub(crate) pushes: Pushes,
     backend: Option<Arc<Backend>>,
 }
 
@@ -106,9 +105,8 @@ impl Handle {
         self.mailbox.post(Command::Serve(models));
     }
 
-    /// Names the bundles that may yet be offered, so that their recalls are heeded too.
-    pub(crate) fn expect(&self, digests: BTreeSet<String>) {
-        self.mailbox.post(Command::Expect(digests));
+    pub(crate) fn announce(&self, announcement: Announcement) {
+        self.mailbox.post(Command::Announce(announcement));
     }
 
     /// Takes frontends' connections until it is dropped.

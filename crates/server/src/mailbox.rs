@@ -1,9 +1,9 @@
 //! How other threads reach the serving loop.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
+use tailcut_fleet::Announcement;
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
 use tailcut_wire::Waker;
@@ -15,8 +15,7 @@ use crate::model::{Model, Outcome};
 pub enum Command {
     Connected(Stream),
     Serve(Vec<Arc<Model>>),
-    /// The digests of the bundles that are wanted here, whether they have loaded or not.
-    Expect(BTreeSet<String>),
+    Announce(Announcement),
     Examined(News),
     Ran(Outcome),
     Snapshot(oneshot::Sender<ServerSnapshot>),

@@ -3,7 +3,7 @@
 //! A frontend that is cut off from the store never hears that a version has been withdrawn. Its
 //! servers do, and stop offering that version, so it refuses the queries and a proxy moves on.
 //! Nor does it hear that a model has moved. That model may still answer, so it stays while it is used,
-//! or some frontend may not have heard.
+//! or a frontend says that it is cut off.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,16 +11,13 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
-use tailcut_fleet::{Findings, Host, Recalled};
+use tailcut_fleet::{Announcement, Findings, GRACE, Host, Pushes};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout_at;
 
 use crate::model::Model;
 use crate::{Handle, Priority};
 
-/// Time for the queries that were given a version just before its end to reach their servers. Jobs
-/// that are here by then keep their model for as long as they need it.
-const GRACE: Duration = Duration::from_secs(2);
 /// A bundle that has moved to other servers goes once it has had no job for this long.
 const LINGER: Duration = Duration::from_secs(30);
 
@@ -85,22 +82,16 @@ impl Host for ModelManager {
         self.server.findings.subscribe()
     }
 
-    fn recalled(&self) -> Recalled {
-        self.server.recalled.clone()
+    fn pushes(&self) -> Pushes {
+        self.server.pushes.clone()
     }
 
-    fn has_moved_models(&self) -> bool {
-        let held = self.held.lock().unwrap();
-        held.models.iter().any(|model| held.elsewhere.contains(model.bundle.digest_hex()))
-    }
-
-    fn keep_moved_models(&self) {
-        self.held.lock().unwrap().models.iter().for_each(|model| model.used.store(true, Relaxed));
+    fn announce(&self, ours: Announcement) {
+        self.server.announce(ours);
     }
 
     fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {
         let held = &mut *self.held.lock().unwrap();
-        self.server.expect(wanted.clone());
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
         self.changed.notify_one();
     }

@@ -3,11 +3,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 
 use super::wait_for_nodes;
-use crate::absent::RollCall;
 use crate::reading::Reading;
 use crate::status::warnings;
 use crate::store::{Store, StoreArgs};
-use crate::{Defaults, Kind, Member, Model, Placement, Report, Settings};
+use crate::withdrawal::Ended;
+use crate::{Defaults, Kind, Model, Placement, Report, Settings};
 
 /// What `--place-on` takes for no placement at all.
 const EVERYWHERE: &str = "all";
@@ -15,7 +15,7 @@ const LONGEST_DEADLINE_MS: f64 = Defaults::LONGEST_DEADLINE_US as f64 / 1e3;
 /// Frontends report a new placement as they begin to connect to its servers. A server that has
 /// only just started takes this long to say that none has.
 const CONNECTING: Duration = Duration::from_secs(6);
-/// Longer than a lease, so a frontend that has died is absent by then, and can be forgotten.
+/// Longer than a lease, so a server that has died is absent by then.
 const CONFIRMING: Duration = Duration::from_secs(15);
 
 // The flags are not simply `--deadline-ms` and so on, or a config file that was written for the
@@ -45,13 +45,8 @@ pub struct Args {
     // it just before a model's first `deploy`. Nothing was measured (journal 207).
     #[arg(long)]
     before_deploy: bool,
-    /// The frontends that have vanished are down for good, so stop counting them among those that
-    /// may still answer by the old settings
-    // Lets a setting be confirmed after a machine has gone. Off, as a frontend that is only cut off
-    // looks the same. Use it once you know that those which the error names are down. Nothing was
-    // measured (journal 1054).
-    #[arg(long)]
-    forget_absent: bool,
+    #[command(flatten)]
+    absent: super::AbsentArgs,
     #[command(flatten)]
     store: StoreArgs,
 }
@@ -95,6 +90,8 @@ impl Args {
                 ensure!(!reading.exists(), self.overtaken());
                 (settings.placement, settings.moving_from) = (placement.clone(), None);
             }
+            // Nodes tell by this that somebody has chosen them, even if they are the usual ones.
+            settings.epoch = settings.epoch.max(1);
             let defaults = &mut settings.defaults;
             if let Some(micros) = self.default_deadline_ms {
                 defaults.deadline_us = (micros > 0).then_some(micros);
@@ -108,50 +105,21 @@ impl Args {
             Ok(())
         })
         .await?;
+        // A move is safe though some frontends miss it, and so is a model that they cannot know of yet.
+        let mut patience = super::PATIENCE;
+        if has_defaults && model.is_some() {
+            let holdouts = self.absent.confirm(store, &self.store, name, Ended::Terms).await?;
+            holdouts
+                .ensure_none("by the old ones")
+                .context("the new settings are not confirmed")?;
+            patience = Duration::ZERO;
+        }
         let follows = |node: &Report| node.settings_epoch(name) >= settings.epoch;
-        let nodes = wait_for_nodes(store, super::PATIENCE, follows).await?;
+        let nodes = wait_for_nodes(store, patience, follows).await?;
         if let Some(names) = warnings::names(nodes.iter().filter(|node| !follows(node))) {
             eprintln!("warning: stored, but not yet in force on {names}; see `tailcut status`");
         }
-        // A move is safe without them, and so is a model that they cannot know of yet.
-        if has_defaults && model.is_some() {
-            let is_late = |node: &Report| !node.is_server() && !follows(node);
-            self.confirm_frontends(store, nodes, is_late).await?;
-        }
         Ok(settings)
-    }
-
-    /// It is they who apply the defaults, and one that is cut off from the store answers on.
-    async fn confirm_frontends(
-        &self,
-        store: &dyn Store,
-        mut before: Vec<Report>,
-        is_late: impl Fn(&Report) -> bool,
-    ) -> Result<()> {
-        before.retain(&is_late);
-        let began = Instant::now();
-        let (roll, mut unconfirmed) = loop {
-            let roll = RollCall::take(store, Member::FRONTEND_KEYS, &before).await?;
-            let behind = roll.present.iter().filter(|node| is_late(node));
-            let behind = behind.map(|node| node.member.clone()).collect();
-            let behind = roll.those_that_may_run(behind).await;
-            if behind.is_empty() || began.elapsed() >= CONFIRMING {
-                break (roll, behind);
-            }
-            tokio::time::sleep(super::LOOK_EVERY).await;
-        };
-        if self.forget_absent {
-            roll.forget_all_but(store, &[]).await?;
-        } else {
-            unconfirmed.extend(roll.those_that_may_run(roll.absent.clone()).await);
-        }
-        let Some(names) = warnings::names_of(unconfirmed.iter()) else { return Ok(()) };
-        bail!(
-            "the settings are stored and the rest of the fleet follows them, but {names} may go on \
-             answering by the old ones: they have not confirmed, and may be cut off or frozen\n\
-             hint: stop them, or let them reach the store. If they are down for good, the work is \
-             done: run this again with `--forget-absent`"
-        )
     }
 
     fn placement(&self) -> Option<Placement> {

@@ -3,7 +3,6 @@
 pub mod configure;
 pub mod deploy;
 mod lost;
-mod revival;
 pub mod rollout;
 pub mod undeploy;
 pub mod unfence;
@@ -13,13 +12,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use tailcut_secure::Dialer;
 
-use crate::recall::Holdouts;
 use crate::store::{Store, StoreArgs};
+use crate::withdrawal::{self, Ended, Holdouts};
 use crate::{Placement, Report, Settings};
 
 /// How long a command waits for the nodes to hear of a change.
 const PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+const FROM_WITHDRAWN: &str = "from what was withdrawn";
 
 /// The nodes' reports, once each of them `is_done` or `patience` has run out.
 async fn wait_for_nodes(
@@ -47,27 +47,28 @@ async fn servers_for_rollout(store: &dyn Store, model: &str, fleet: &[Report]) -
 }
 
 #[derive(Debug, clap::Args)]
-struct RecallArgs {
-    /// The nodes that have vanished and do not answer are down for good, so stop counting them
-    /// among those that may still serve a withdrawn version
-    // Lets a withdrawal succeed after a machine has gone. Off, as a node that is only cut off looks
-    // the same, and goes on serving. Use it once you know that the nodes which the error names are
-    // down. Nothing was measured (journal 782).
+struct AbsentArgs {
+    /// The absent nodes that `status` lists are down for good, so stop counting them among those that
+    /// may still be serving
+    // Lets an order succeed after a frontend and a server have vanished together, unseen. Off, as
+    // two that are only cut off look the same, and go on serving. Use it once you know that the
+    // nodes which the error names are down. Nothing was measured (journal 1241).
     #[arg(long)]
     forget_absent: bool,
 }
 
-/// For an order that has ended versions of `model`, when the fleet had the nodes `before`.
-async fn recall(
-    store: &dyn Store,
-    args: &StoreArgs,
-    &RecallArgs { forget_absent }: &RecallArgs,
-    model: &str,
-    before: &[Report],
-) -> Result<Holdouts> {
-    let dialer = Dialer::new(args.credentials.cluster_tls.as_deref())?;
-    let holdouts = crate::recall::recall(store, &dialer, model, before, forget_absent).await;
-    holdouts.context("the order is stored, but we cannot tell which nodes have heard of it")
+impl AbsentArgs {
+    async fn confirm(
+        &self,
+        store: &dyn Store,
+        args: &StoreArgs,
+        model: &str,
+        ended: Ended<'_>,
+    ) -> Result<Holdouts> {
+        let dialer = Dialer::new(args.credentials.cluster_tls.as_deref())?;
+        let holdouts = withdrawal::confirm(store, &dialer, model, ended, self.forget_absent).await;
+        holdouts.context("the order is stored, but we cannot tell that all nodes follow it")
+    }
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {

@@ -1,12 +1,14 @@
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
-use super::{revival, share};
+use super::{FROM_WITHDRAWN, lost, share};
 use crate::interface::Interfaces;
+use crate::processes::Roll;
 use crate::reading::Reading;
 use crate::rollout::{Counts, Driver, Plan, Rollout, lacks_counts};
-use crate::status::ModelStatus;
+use crate::status::{ModelStatus, warnings};
 use crate::store::{Store, StoreArgs};
-use crate::{Model, Report};
+use crate::withdrawal::Ended;
+use crate::{Model, Outcome, Report, Settings};
 
 /// Below this share of mirrored queries, a new version serves only by force.
 const LEAST_AGREEMENT: f64 = 0.8;
@@ -126,7 +128,7 @@ struct Target {
     #[arg(long)]
     detach: bool,
     #[command(flatten)]
-    recall: super::RecallArgs,
+    absent: super::AbsentArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -180,6 +182,17 @@ impl Order {
         }
     }
 
+    /// The version that it gives a share of the traffic until further notice.
+    fn held_version<'a>(&'a self, model: &'a Model) -> Option<&'a str> {
+        match self {
+            Self::Start(start) if start.plan().hold_s.is_none() => {
+                Some(&*start.version).filter(|it| *it != model.current)
+            }
+            Self::Canary { .. } => model.rollout.as_ref().map(|rollout| &*rollout.to),
+            _ => None,
+        }
+    }
+
     fn needs_agreement(&self) -> bool {
         matches!(self, Self::Canary { force: false, .. } | Self::Promote { force: false, .. })
     }
@@ -196,7 +209,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let target = order.target();
     let may_begin_a_trial = matches!(order, Order::Start(_) | Order::Canary { .. });
     ensure!(
-        may_begin_a_trial || !(target.detach && target.recall.forget_absent),
+        may_begin_a_trial || !(target.detach && target.absent.forget_absent),
         "with `--detach` this looks for no absent nodes, so it cannot forget them\n\
          hint: leave out `--detach` or `--forget-absent`"
     );
@@ -205,6 +218,9 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let mut fleet = Report::list(store).await?;
     let servers = super::servers_for_rollout(store, &name, &fleet).await;
 
+    if let Some(version) = order.held_version(&before) {
+        check_that_shares_hold(store, target, &before, version).await?;
+    }
     let mut known = Interfaces::default();
     if let Order::Start(start @ Start { version, new_tensors, replace, .. }) = order {
         if !new_tensors {
@@ -212,11 +228,8 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
             // Here too, so that an order which will be refused abandons nothing.
             known.check(&before, version, OTHER_TENSORS)?;
         }
+        lost::rejoin(store, &fleet, &before, version, start.plan()).await?;
         if *replace {
-            // Likewise.
-            if start.plan().has_trial() && before.rollout.is_some() && !before.is_live(version) {
-                revival::check(store, &before, version, &target.recall).await?;
-            }
             make_way(store, &name, version, &fleet).await?;
         }
     }
@@ -227,12 +240,13 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let (counts, judged) = (Counts::of(&before, &fleet), mirror_of(&before));
 
     let model = loop {
-        let reading = Reading::of(store, &name).await?;
+        let mut reading = Reading::of(store, &name).await?;
         let now = reading.model()?.context(GONE)?;
-        let next = order.carry_out(now.clone(), servers, &known, judged)?;
-        if let Some(version) = revival::put_on_trial(&now, &next) {
-            revival::check(store, &now, version, &target.recall).await?;
+        if matches!(order, Order::Start(it) if it.version == now.current && !it.plan().has_trial())
+        {
+            reading.impose();
         }
+        let next = order.carry_out(now, servers, &known, judged)?;
         if let Some(stored) = reading.write_model(next).await? {
             break stored;
         }
@@ -272,13 +286,18 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let Model { current, rollout, .. } = &status.model;
     // Another command's rollout may be under way by now, which says nothing of ours.
     let is_under_way = rollout.is_some() && began(&status.model) == began(&model);
-    if !target.detach && !is_under_way {
-        let told = super::recall(store, &target.store, &target.recall, &name, &fleet).await;
+    if !target.detach && !is_under_way || target.absent.forget_absent {
+        let ended = match (order, &status.model.outcome) {
+            (Order::Rollback(_), Some(Outcome::RolledBack { version, .. })) => {
+                Ended::Version(version)
+            }
+            _ => Ended::Versions,
+        };
+        let told = target.absent.confirm(store, &target.store, &name, ended).await;
+        let confirmed = told.and_then(|holdouts| holdouts.ensure_none(FROM_WITHDRAWN));
         if matches!(order, Order::Rollback(_)) {
-            let holdouts = told?;
-            holdouts.tell_operator()?;
-            holdouts.watch_older_servers(store).await?;
-        } else if let Err(doubt) = told.and_then(|holdouts| holdouts.tell_operator()) {
+            confirmed?;
+        } else if let Err(doubt) = confirmed {
             // To move on from a version is not to say that it must not answer.
             eprintln!("warning: {doubt:#}");
         }
@@ -294,6 +313,39 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     );
     println!("{name}: {line}");
     Ok(())
+}
+
+/// Servers hold a frontend that is cut off to a version's share, unless either is of the previous
+/// release. It could then give all its queries to a version that it last knew as the serving one.
+async fn check_that_shares_hold(
+    store: &dyn Store,
+    target: &Target,
+    model: &Model,
+    version: &str,
+) -> Result<()> {
+    let retired = Settings::of(store, &model.name).await.unwrap_or_default().retired;
+    let is_on_trial =
+        model.rollout.as_ref().is_some_and(|it| it.to == version && it.plan.has_trial())
+            && !model.is_rolling_back();
+    if is_on_trial || model.is_untried(version) && !retired.contains_key(version) {
+        return Ok(());
+    }
+    let mut roll = Roll::read(store).await?;
+    if target.absent.forget_absent {
+        roll.write_off_absent();
+    }
+    let is_behind = |node: &Report| !node.is_server() && !node.has_seen(&model.name, model.epoch);
+    let fleet = super::wait_for_nodes(store, super::PATIENCE, |node| !is_behind(node)).await?;
+    let unheard = roll.unbound_frontends().map(|it| &it.record.node);
+    let unheard =
+        unheard.filter(|node| !fleet.iter().any(|it| it.member == **node && !is_behind(it)));
+    let Some(names) = warnings::names_of(unheard) else { return Ok(()) };
+    bail!(
+        "the order was not stored: {names} may not have heard that version `{version}` has ended, and \
+         could give it all their queries once servers load it again\n\
+         hint: finish upgrading tailcut, stop them, or let them reach the store. If they are down for \
+         good, run this again with `--forget-absent`"
+    )
 }
 
 /// Tells one rollout from the next.

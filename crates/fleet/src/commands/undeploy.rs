@@ -4,6 +4,7 @@ use crate::interface::Interfaces;
 use crate::reading::Reading;
 use crate::status::ModelStatus;
 use crate::store::{Store, StoreArgs};
+use crate::withdrawal::Ended;
 use crate::{Model, Report, Settings};
 
 const GONE: &str = "the model has gone from the store";
@@ -22,7 +23,7 @@ pub struct Args {
     #[arg(long)]
     force: bool,
     #[command(flatten)]
-    recall: super::RecallArgs,
+    absent: super::AbsentArgs,
     #[command(flatten)]
     store: StoreArgs,
 }
@@ -30,12 +31,13 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let store = args.store.address().open_existing()?;
     super::block_on(async {
-        let before = Report::list(&*store).await?;
         args.apply(&*store).await?;
-        let model = args.target.split('/').next().unwrap_or_default();
-        let holdouts = super::recall(&*store, &args.store, &args.recall, model, &before).await?;
-        holdouts.tell_operator()?;
-        holdouts.watch_older_servers(&*store).await
+        let (model, ended) = match args.target.split_once('/') {
+            Some((model, version)) => (model, Ended::Version(version)),
+            None => (&*args.target, Ended::Versions),
+        };
+        let holdouts = args.absent.confirm(&*store, &args.store, model, ended).await?;
+        holdouts.ensure_none(super::FROM_WITHDRAWN)
     })?;
     println!("undeployed {}", args.target);
     Ok(())
@@ -157,7 +159,7 @@ async fn no_such_model(store: &dyn Store, name: &str) -> anyhow::Error {
 /// Sets the versions' names aside, or if they are, removes the model with its settings. It says
 /// whether the model has gone.
 async fn step_to_removal(reading: Reading<'_>) -> Result<bool> {
-    let before = reading.settings()?;
+    let before = reading.settings_or_new()?;
     let versions = readable(&reading).into_iter().flat_map(|model| model.versions);
     let mut retired = before.retired.clone();
     retired.extend(versions.map(|(name, version)| (name, version.digest)));

@@ -10,15 +10,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::store::{Section, Store};
-use crate::{Findings, Member};
+use crate::{Findings, Kind, Member};
 
 /// A frontend dials a new server within a second.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Standing {
-    /// It has left no trace in the store yet.
-    Unknown,
     Joining,
     Joined,
     Left,
@@ -63,7 +61,7 @@ pub async fn await_frontend(
 async fn may_have_frontends(store: &dyn Store) -> bool {
     let stays = |json: &String| serde_json::from_str::<Member>(json).is_ok_and(|it| !it.leaving);
     for most in [1, usize::MAX] {
-        match store.list_some(Section::Members, Member::FRONTEND_KEYS, most).await {
+        match store.list_some(Section::Members, Kind::Frontend.keys(), most).await {
             Ok(frontends) if frontends.is_empty() => break,
             Ok(frontends) if !frontends.values().any(stays) => {}
             _ => return true,

@@ -15,6 +15,7 @@ use super::loader::Loader;
 use super::records::Records;
 use super::slots::Slots;
 use super::trials::Trials;
+use crate::epoch::Epoch;
 use crate::member::Memory;
 use crate::{Kind, Member, Model, Placement, Report, Version};
 
@@ -32,6 +33,8 @@ pub struct State {
     pub report: Report,
     /// As in [`Records`].
     pub read_at: Option<std::time::Instant>,
+    /// Likewise.
+    pub epoch: Epoch,
     /// The models that have a rollout.
     pub rolling_out: BTreeSet<String>,
     pub placements: Placements,
@@ -73,8 +76,9 @@ enum Joining {
 impl Follower {
     pub fn new(me: Member, loader: Loader) -> (Self, watch::Receiver<State>) {
         let (report, placements) = (Report::new(me.clone()), Placements::default());
+        let (read_at, epoch, rolling_out) = Default::default();
         let (state, states) =
-            watch::channel(State { report, read_at: None, rolling_out: [].into(), placements });
+            watch::channel(State { report, read_at, epoch, rolling_out, placements });
         let (records, slots, served, trials, intakes, sweeps) = Default::default();
         let (loader, joining) = (Arc::new(loader), Joining::NothingToServe);
         let life = rand::random();
@@ -156,9 +160,9 @@ impl Follower {
         let (here, elsewhere): (Vec<_>, Vec<_>) =
             self.records.models.values().partition(|model| self.holds(model));
         let digest = |version: &Version| version.digest.clone();
-        let stands = |version: &Version| !self.records.recalled.contains(&version.digest);
-        let live = here.iter().flat_map(|model| model.live()).filter(|it| stands(it));
-        let elsewhere = elsewhere.iter().flat_map(|model| model.live()).filter(|it| stands(it));
+        let standing = |model| self.records.standing(model);
+        let live = here.iter().copied().flat_map(standing);
+        let elsewhere = elsewhere.into_iter().flat_map(standing);
         self.loader.host.keep(live.map(digest).collect(), elsewhere.map(digest).collect());
 
         // A served model's default version is missing only after the store has jumped. Frontends
@@ -167,8 +171,9 @@ impl Follower {
             self.served.is_empty()
                 || self.served.contains_key(&model.name) && model.default_version() == version
         };
-        let live = here.iter().flat_map(|model| model.live().map(|it| (it, is_urgent(model, it))));
-        self.slots.hold(&self.loader, live.filter(|(version, _)| stands(version)));
+        let live =
+            here.iter().flat_map(|model| standing(model).map(|it| (it, is_urgent(model, it))));
+        self.slots.hold(&self.loader, live);
     }
 
     fn sweep_cache(&self) {
@@ -260,6 +265,7 @@ impl Follower {
             settings: settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
             memories: models.iter().map(|(name, it)| (name.clone(), memory(it))).collect(),
             elsewhere: elsewhere.map(|model| model.name.clone()).collect(),
+            foreign: models.keys().filter(|name| self.records.is_foreign(name)).cloned().collect(),
             trials: self.trials.counts(),
             finishing: finishing.map(|model| model.name.clone()).collect(),
             joining: self.joining != Joining::Done,
@@ -276,6 +282,7 @@ impl Follower {
         let state = State {
             report,
             read_at: *read_at,
+            epoch: self.records.epoch(),
             rolling_out: rolling_out.map(|model| model.name.clone()).collect(),
             placements: self.placements(),
         };

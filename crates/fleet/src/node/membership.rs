@@ -1,6 +1,6 @@
-//! The jobs that only frontends have: following the members, driving rollouts, and keeping settings.
+//! The jobs that only frontends have: following the members, and driving rollouts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,13 +13,12 @@ use tokio::time::{sleep, sleep_until};
 
 use super::Host;
 use super::follower::{Placements, State};
+use super::roll_call;
 use super::roster::Roster;
 use super::suspects;
-use crate::lasting::Lasting;
-use crate::reading::Reading;
-use crate::recall::recall;
 use crate::rollout::Driver;
 use crate::store::{Section, Store};
+use crate::withdrawal::{Ended, confirm};
 use crate::{Kind, Member, Placement};
 
 /// However fast a starting fleet changes, a frontend rebuilds its ring no more often than this.
@@ -29,17 +28,29 @@ const FORGET_INTERVAL: Duration = Duration::from_secs(5);
 /// their leases end and the next few take over.
 const DRIVERS: usize = 3;
 
+/// The members that have a lease, as one frontend sees them.
+#[derive(Clone, Default)]
+pub struct Peers {
+    pub servers: Vec<Member>,
+    pub frontends: usize,
+    /// How many of those come before this one by name.
+    pub rank: Option<usize>,
+    /// Some others' leases have ended lately.
+    pub have_expired: bool,
+}
+
 pub async fn follow(
     store: Arc<dyn Store>,
     dialer: Dialer,
     me: Member,
     host: Arc<dyn Host>,
     has_ring: watch::Sender<bool>,
-    has_older_servers: watch::Sender<bool>,
     mut states: watch::Receiver<State>,
 ) {
     let (is_driver, on_duty) = watch::channel(false);
-    tokio::spawn(vital(keep_settings(store.clone(), on_duty.clone(), states.clone())));
+    let (tell_peers, peers) = watch::channel(Peers::default());
+    tokio::spawn(vital(roll_call::call(store.clone(), dialer.clone(), peers.clone())));
+    tokio::spawn(vital(roll_call::watch_servers(store.clone(), dialer.clone(), peers)));
     tokio::spawn(vital(drive_rollouts(store.clone(), dialer, on_duty, states.clone())));
 
     let (tell_fences, mut fences) = watch::channel(None);
@@ -58,7 +69,14 @@ pub async fn follow(
         roster.update(&changes.borrow_and_update().entries, rebuilt);
 
         let ahead = roster.registered(Kind::Frontend).filter(|other| other.name < me.name);
-        is_driver.send_replace(ahead.count() < DRIVERS);
+        let rank = ahead.count();
+        is_driver.send_replace(rank < DRIVERS);
+        tell_peers.send_replace(Peers {
+            servers: roster.registered(Kind::Server).cloned().collect(),
+            frontends: roster.registered(Kind::Frontend).count(),
+            rank: Some(rank),
+            have_expired: roster.has_expired_members(),
+        });
 
         let frontends = roster.members(Kind::Frontend).chain([&me]);
         let names: BTreeSet<Arc<str>> = frontends.map(|member| (*member.name).into()).collect();
@@ -67,8 +85,6 @@ pub async fn follow(
         let fenced = known.map(|it| it.list.apply(&servers, &it.remembered)).unwrap_or_default();
         tell_servers.send_replace((servers.clone(), roster.registered(Kind::Server).count()));
         let view = (servers, names, placements.clone(), fenced);
-        let has_older = view.0.iter().any(|server| !server.leaves_trace);
-        has_older_servers.send_if_modified(|had| std::mem::replace(had, has_older) != has_older);
         if routed.as_ref() != Some(&view) {
             host.route(ring(&view.0, &view.1, &view.2).with_fences(view.3.clone()));
             has_ring.send_replace(true);
@@ -107,45 +123,6 @@ fn server_info(Member { name, address, rack, .. }: &Member) -> ServerInfo {
     ServerInfo { name: (**name).into(), address: (**address).into(), rack: (**rack).into() }
 }
 
-/// No command of ours may run between one older release's `configure` and another's rewriting it.
-pub async fn keep_settings(
-    store: Arc<dyn Store>,
-    mut on_duty: watch::Receiver<bool>,
-    mut states: watch::Receiver<State>,
-) {
-    let mut kept = BTreeMap::new();
-    loop {
-        let report = states.borrow_and_update().report.clone();
-        if *on_duty.borrow_and_update() {
-            let mut changed = report.settings;
-            changed.retain(|model, epoch| {
-                let state = (*epoch, report.epochs.contains_key(model));
-                kept.insert(model.clone(), state) != Some(state)
-            });
-            // Each reading lists every name there ever was, so those that are long gone get none.
-            if !changed.is_empty() {
-                let lasting = store.list(Section::Lasting).await.map(|it| Lasting::parse(&it));
-                let is_gone =
-                    |model: &str| lasting.as_ref().is_ok_and(|it| !it.has_deployment(model));
-                changed.retain(|model, _| report.epochs.contains_key(model) || !is_gone(model));
-            }
-            for model in changed.keys() {
-                // It fails on a frontend that may not write, and then a command must do it.
-                while let Ok(reading) = Reading::of(&*store, model).await
-                    && let Ok(false) = reading.make_lasting().await
-                {}
-                // A folder is read without a pause, and our lease is renewed on this thread.
-                tokio::task::yield_now().await;
-            }
-        }
-        tokio::select! {
-            Ok(()) = on_duty.changed() => {}
-            Ok(()) = states.changed() => {}
-            else => return,
-        }
-    }
-}
-
 async fn drive_rollouts(
     store: Arc<dyn Store>,
     dialer: Dialer,
@@ -159,9 +136,9 @@ async fn drive_rollouts(
             // No command may be there to see the end through.
             for model in driven.difference(&rolling_out) {
                 let (store, dialer, model) = (store.clone(), dialer.clone(), model.clone());
-                tokio::spawn(
-                    async move { recall(&*store, &dialer, &model, &[], false).await.is_ok() },
-                );
+                tokio::spawn(async move {
+                    confirm(&*store, &dialer, &model, Ended::Versions, false).await.is_ok()
+                });
             }
             driven = rolling_out;
             if driven.is_empty() {

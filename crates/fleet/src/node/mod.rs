@@ -3,15 +3,17 @@
 //! It runs on a thread of its own and only ever pushes to its [`Host`]. While the store is out of
 //! reach it pushes nothing, and the node serves on from its last view.
 
+mod announcing;
 pub(crate) mod cache;
 mod contact;
 mod finishing;
 mod follower;
-mod lingering;
 mod loader;
 mod membership;
+mod pushes;
 mod records;
 mod registration;
+mod roll_call;
 mod roster;
 mod slots;
 mod suspects;
@@ -25,24 +27,26 @@ use std::time::Duration;
 use anyhow::Result;
 use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{FailedRecheck, Ring, Suspect};
-use tailcut_core::protocol::Recall;
 use tailcut_secure::Dialer;
 use tailcut_wire::vital;
-use tokio::sync::{Notify, broadcast, oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
+use crate::epoch::{Announcement, GRACE};
+use crate::processes::Record;
+use crate::processes::exit::{Handles, Held};
 use crate::rollout::Trial;
-use crate::store::{Address, StoreArgs};
+use crate::store::StoreArgs;
 use crate::{Defaults, Findings, Kind, Member};
 use cache::Cache;
 use contact::{Contact, Standing};
 use finishing::Intake;
 use follower::Follower;
 use loader::Loader;
+pub use pushes::Pushes;
 use registration::News;
 
 /// How long a node that is leaving tries to say so. Peers also find out from its connections.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
-const RECALLS_WAITING: usize = 256;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeArgs {
@@ -64,39 +68,15 @@ impl NodeArgs {
     }
 }
 
-/// Takes the recalls that a server gets to its node, which judges them.
-#[derive(Clone)]
-pub struct Recalled(broadcast::Sender<Recall>);
-
-impl Default for Recalled {
-    fn default() -> Self {
-        Self(broadcast::Sender::new(RECALLS_WAITING))
-    }
-}
-
-impl Recalled {
-    pub fn pass_on(&self, recall: Recall) {
-        let _ = self.0.send(recall);
-    }
-}
-
 /// The server or frontend that a [`Node`] keeps up to date. A server needs the methods up to
-/// `findings`, and a frontend that one and the rest.
+/// `announce`, and a frontend those from `findings` on.
 pub trait Host: Send + Sync + 'static {
     /// The digests of the bundles that are `wanted` here. None is loaded before it is listed here.
     /// Those that are wanted `elsewhere` may stay, for frontends that have not heard of their move.
     fn keep(&self, _wanted: BTreeSet<String>, _elsewhere: BTreeSet<String>) {}
 
-    /// Whether it still holds any that are wanted elsewhere.
-    fn has_moved_models(&self) -> bool {
-        false
-    }
-
-    /// Some frontend may yet ask for those, so they stay as if it just had.
-    fn keep_moved_models(&self) {}
-
-    fn recalled(&self) -> Recalled {
-        Recalled::default()
+    fn pushes(&self) -> Pushes {
+        Pushes::default()
     }
 
     /// Makes a verified bundle ready for queries. It may block. An error stops the rollout.
@@ -106,6 +86,14 @@ pub trait Host: Send + Sync + 'static {
 
     fn findings(&self) -> watch::Receiver<Findings> {
         watch::Sender::default().subscribe()
+    }
+
+    /// A server sends this on its links, and a frontend compares it with what they send.
+    fn announce(&self, _ours: Announcement) {}
+
+    /// Whether it uses a server only while one of the two has its lease.
+    fn needs_store(&self) -> bool {
+        false
     }
 
     /// What to serve from now on: one entry for each model that has a loaded version. `missing`
@@ -167,43 +155,53 @@ pub struct Node {
     contact: watch::Receiver<Contact>,
     leaving: watch::Sender<bool>,
     _stop: oneshot::Sender<()>,
+    _held: Held,
 }
 
 impl Node {
-    pub fn start(args: &NodeArgs, me: Member, host: impl Host) -> Result<Self> {
+    pub fn start(args: &NodeArgs, mut me: Member, host: impl Host) -> Result<Self> {
         crate::check_name(&me.name)?;
         let address = args.store.address().confirming_nothing();
         let store = address.open()?;
-        let is_folder = matches!(address, Address::Folder(_));
         let dialer = Dialer::new(args.store.credentials.cluster_tls.as_deref())?;
         let host: Arc<dyn Host> = Arc::new(host);
         let (cache, tried) = (Cache(args.cache()), Notify::new());
         let needs_answers = me.kind == Kind::Server;
         let loader = Loader { store: address, cache, host: host.clone(), needs_answers, tried };
 
+        let (process, needs_store) =
+            (format!("{:016x}", rand::random::<u64>()), host.needs_store());
+        me.process = Some(process.clone());
+        let (handles, held) = Handles::take(&args.cache(), &Record::key_of(&me));
+        let record = Record { handles: handles.clone(), needs_store, ..Record::of(me.clone()) };
+        let announced = Announcement { process, needs_store, ..Announcement::default() };
+        host.announce(announced.clone());
+
         let (leaving, is_leaving) = watch::channel(false);
-        let (tell_standing, standing) = watch::channel(Standing::Unknown);
+        let (tell_standing, standing) = watch::channel(Standing::Joining);
         let (has_ring, waits_for_ring) = watch::channel(me.kind == Kind::Server);
         let (follower, states) = Follower::new(me.clone(), loader);
         let (tell_contact, contact) = watch::channel(Contact::Awaited);
-        let (findings, suspects, recalled) = (host.findings(), host.suspects(), host.recalled());
+        let (findings, suspects, pushes) = (host.findings(), host.suspects(), host.pushes());
         let greeted = contact::await_frontend(
             store.clone(),
             findings.clone(),
             standing.clone(),
             tell_contact,
         );
-        let (tell_of_older_servers, has_older_servers) = watch::channel(false);
+        let (declare, bundles) = watch::channel(Default::default());
+        let (tell_registered, registered) = watch::channel(Default::default());
         let news = News {
             states: states.clone(),
             contact: contact.clone(),
             findings,
             suspects,
             is_leaving,
-            has_older_servers,
+            bundles,
         };
-
-        let mut traced = standing.clone();
+        let delay = if me.kind == Kind::Server { GRACE } else { Duration::ZERO };
+        let announces =
+            announcing::follow(host.clone(), announced, delay, states.clone(), registered.clone());
 
         let (stop, stopped) = oneshot::channel();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -215,32 +213,36 @@ impl Node {
                     me,
                     host,
                     has_ring,
-                    tell_of_older_servers,
                     states,
                 )));
             } else {
-                // On etcd that is left to a few frontends, and its history has what they miss.
-                if is_folder {
-                    let on_duty = watch::channel(true).1;
-                    let states = states.clone();
-                    tokio::spawn(vital(membership::keep_settings(store.clone(), on_duty, states)));
-                }
-                tokio::spawn(vital(lingering::follow(store.clone(), host, states)));
+                tokio::spawn(vital(roll_call::sweep_servers(store.clone(), me)));
             }
+            tokio::spawn(roll_call::retire_predecessors(store.clone(), handles));
             let (tell_records, records) = watch::channel(Default::default());
-            let reads = records::follow(store.clone(), recalled, tell_records);
-            // The trace comes first, so that whoever withdraws what we read will look for us.
-            tokio::spawn(vital(async move {
-                traced.wait_for(|now| *now != Standing::Unknown).await.ok()?;
-                reads.await
-            }));
+            let prompt = Arc::new(Notify::new());
+            tokio::spawn(vital(pushes::follow(pushes, tell_records.clone(), prompt.clone())));
+            tokio::spawn(vital(records::follow(
+                store.clone(),
+                tell_records,
+                prompt,
+                declare,
+                registered,
+            )));
             tokio::spawn(vital(follower.run(records, waits_for_ring)));
             tokio::spawn(vital(greeted));
-            tokio::spawn(vital(registration::keep(store, news, tell_standing)));
+            tokio::spawn(vital(announces));
+            tokio::spawn(vital(registration::keep(
+                store,
+                record,
+                news,
+                tell_standing,
+                tell_registered,
+            )));
             let _ = stopped.await;
         };
         std::thread::Builder::new().name("fleet".into()).spawn(move || runtime.block_on(run))?;
-        Ok(Self { standing, contact, leaving, _stop: stop })
+        Ok(Self { standing, contact, leaving, _stop: stop, _held: held })
     }
 
     /// Waits until the node has caught up with the store and is registered there.

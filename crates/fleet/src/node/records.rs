@@ -1,28 +1,28 @@
 //! A node's copy of the models and their settings.
 //!
-//! It follows the store wherever that goes, even back in time, with one exception: a record that has
-//! become unreadable, or has vanished without `undeploy`, stays in force. The store is at fault.
+//! It follows the store wherever that goes, even back in time, with two exceptions. A record that has
+//! become unreadable, or has vanished without `undeploy`, stays in force. So does one for which a
+//! store with another identity, as after a wipe, has something else that no order has asked for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::Result;
-use tailcut_wire::vital;
-use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use futures::future::select_all;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
 
-use super::Recalled;
-use crate::lasting::Lasting;
-use crate::reading::parse_all;
-use crate::recall::TIME_TO_CONTRADICT;
-use crate::recall_key::RecallKey;
-use crate::store::{Entries, Section, Store, View};
+use super::pushes::Pushed;
+use super::registration::Registered;
+use crate::backoff::Backoff;
+use crate::contents::Contents;
+use crate::epoch::{Bundles, Epoch, Number, Terms};
+use crate::store::{Snapshot, Store, View};
+use crate::store_key::{StoreId, StoreKey};
 use crate::{Model, Settings, Version};
 
-/// It is well within the patience of a recall's sender.
-const BETWEEN_RECALLS: Duration = Duration::from_millis(500);
+/// How long a watch may differ from our last reading before we read again.
+const WATCH_LAG: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
 pub struct Records {
@@ -32,118 +32,88 @@ pub struct Records {
     /// The models that cannot be served, since we have never had both their record and their settings
     /// in a form that can be read. Each has its [`Model::rank`].
     pub damaged: BTreeMap<String, u64>,
-    /// When the models were read afresh, as they are on every reconnection.
-    pub read_at: Option<Instant>,
-    /// As in [`Ended`]. These are not served, whatever `models` says.
-    pub recalled: BTreeSet<String>,
-    /// A store has none until a command of this release has written to it.
-    recall_key: Option<RecallKey>,
+    /// When the models' watch began afresh, as it does on every reconnection.
+    pub read_at: Option<std::time::Instant>,
+    /// When we asked for the reading that these are from.
+    pub asked_at: Option<Instant>,
+    /// Of that reading's epoch.
+    pub number: Number,
+    pub pushed: Pushed,
+    /// The last that the store had.
+    pub key: Option<StoreKey>,
+    store: Option<StoreId>,
+    /// The store that each of the models came from.
+    origins: BTreeMap<String, Option<StoreId>>,
+    /// The model for requests that name none.
+    oldest: Option<String>,
 }
 
-/// The digests that a server was shown have ended, since it last read the store.
-type Ended = watch::Sender<BTreeSet<String>>;
-
-/// Sends nothing until it has read them all, so no model is loaded or served without its settings.
-///
-/// A recall is believed only until the store has been read afresh, which it prompts.
+/// Sends nothing until it has read the store, and no bundle before it is `declared` in the process's
+/// record, so that whoever withdraws it will look for us.
 pub async fn follow(
     store: Arc<dyn Store>,
-    recalls: Recalled,
     sender: watch::Sender<Records>,
+    prompt: Arc<Notify>,
+    declared: watch::Sender<Bundles>,
+    mut registered: watch::Receiver<Registered>,
 ) -> Option<()> {
-    let recalled = Ended::default();
-    tokio::spawn(vital(check_recalls(recalls, sender.subscribe(), recalled.clone())));
+    let mut watches = Snapshot::SECTIONS.map(|section| store.watch(section));
+    for watch in &mut watches {
+        watch.changed().await.ok()?;
+    }
+    let mut backoff = Backoff::default();
     loop {
+        let (asked_at, read_at) = (Some(Instant::now()), watches[0].borrow().read_at);
+        let Ok(snapshot) = store.snapshot().await else {
+            tokio::select! {
+                () = sleep(backoff.next()) => continue,
+                () = prompt.notified() => continue,
+            }
+        };
+        let mut next = Records { asked_at, read_at, ..sender.borrow().clone() };
+        let pushed = std::mem::take(&mut next.pushed);
+        next.adopt(&Contents::of(&snapshot));
+
+        let bundles = next.epoch().bundles();
+        if !registered.borrow().covers(&bundles) {
+            declared.send_modify(|declared| {
+                for (model, digests) in bundles.clone() {
+                    declared.entry(model).or_default().extend(digests);
+                }
+            });
+            registered.wait_for(|it| it.covers(&bundles)).await.ok()?;
+            // An order may have come, and found no sign of us, before that was written.
+            continue;
+        }
+        if asked_at < pushed.heard_at {
+            next.pushed = pushed;
+        }
+        sender.send_replace(next);
+        declared.send_if_modified(|old| std::mem::replace(old, bundles) != *old);
         tokio::select! {
-            ended = follow_store(&*store, &recalled, &sender) => return ended,
-            Some(digests) = next_recall(&*store, &recalled, &sender) => {
-                tracing::warn!("letting go of {digests:?} until the store says otherwise");
-                sender.send_modify(|records| records.recalled = digests);
-            }
+            changed = next_change(&mut watches, &snapshot, read_at) => changed?,
+            () = prompt.notified() => {}
         }
     }
 }
 
-async fn check_recalls(recalls: Recalled, records: watch::Receiver<Records>, ended: Ended) {
-    let mut waiting = recalls.0.subscribe();
-    loop {
-        let recall = match waiting.recv().await {
-            Ok(recall) => recall,
-            Err(RecvError::Lagged(_)) => continue,
-            Err(RecvError::Closed) => return,
-        };
-        if records.borrow().recall_key.as_ref().is_none_or(|key| key.vouches_for(&recall)) {
-            ended.send_modify(|all| _ = all.insert(recall.bundle.to_string()));
-        }
-    }
-}
-
-/// Waits for one that the store does not contradict. It may be late, or come from a copy of the
-/// store, and to load a version again takes time.
-async fn next_recall(
-    store: &dyn Store,
-    recalled: &Ended,
-    sender: &watch::Sender<Records>,
-) -> Option<BTreeSet<String>> {
-    // Only news starts the reading again, or a stream of recalls would keep it from ending.
-    let is_new = |all: &BTreeSet<String>| !all.is_subset(&sender.borrow().recalled);
-    loop {
-        let mut digests = recalled.subscribe().wait_for(is_new).await.ok()?.clone();
-        if let Ok(Ok(models)) = timeout(TIME_TO_CONTRADICT, Model::list(store)).await {
-            for Version { digest, .. } in models.iter().flat_map(Model::live) {
-                digests.remove(digest);
-                recalled.send_if_modified(|all| all.remove(digest));
-            }
-        }
-        if is_new(&digests) {
-            return Some(digests);
-        }
-        sleep(BETWEEN_RECALLS).await;
-    }
-}
-
-async fn follow_store(
-    store: &dyn Store,
-    recalled: &Ended,
-    sender: &watch::Sender<Records>,
+/// The watches only say when to read. Each may lag, so together they may show a state that never was.
+async fn next_change(
+    watches: &mut [watch::Receiver<View>; 3],
+    snapshot: &Snapshot,
+    read_at: Option<std::time::Instant>,
 ) -> Option<()> {
-    let mut models = Watch::open(store, Section::Models).await?;
-    let mut settings = Watch::open(store, Section::Settings).await?;
-    let mut lasting = Watch::open(store, Section::Lasting).await?;
-    recalled.send_modify(BTreeSet::clear);
+    let read = snapshot.sections();
     loop {
-        sender.send_modify(|records| {
-            records.recalled.clear();
-            records.read_at = models.view.read_at;
-            records.adopt(&models.view.entries, &settings.view.entries, &lasting.view.entries);
-        });
-        // What a key's absence means depends on the other sections, whose watches may lag: they may
-        // not have heard of the `undeploy`, or not yet of the wipe.
-        let (before, old_models) = (settings.view.entries.clone(), models.view.clone());
-        let mut lost_keys = tokio::select! {
-            lost_keys = models.next() => lost_keys?,
-            lost_keys = settings.next() => lost_keys?,
-            lost_keys = lasting.next() => lost_keys?,
+        let lags = watches.iter().zip(read).any(|(watch, read)| watch.borrow().entries != *read);
+        let changes = select_all(watches.iter_mut().map(|watch| Box::pin(watch.changed())));
+        let which = tokio::select! {
+            (changed, which, _) = changes => changed.ok().and(Some(which))?,
+            () = sleep(WATCH_LAG), if lags => return Some(()),
         };
-        // Nor may they have heard of the settings that were given before a model was deployed.
-        if models.view.read_at != old_models.read_at || !models.has_keys_of(&old_models) {
-            lost_keys |= settings.reopen(store).await? | lasting.reopen(store).await?;
-        }
-        // `undeploy` clears a model's settings as it removes it, and it must not serve without them.
-        let may_have_gone = |(name, json): (&String, &String)| {
-            before.get(name) != Some(json)
-                && models.view.entries.contains_key(name)
-                && Settings::parse(name, json).is_ok_and(|it| it.undeployed)
-        };
-        if lost_keys || settings.view.entries.iter().any(may_have_gone) {
-            let had = models.view.clone();
-            for watch in [&mut lasting, &mut settings, &mut models] {
-                watch.reopen(store).await?;
-            }
-            // Between those readings a model may have come or gone, or the store been wiped.
-            if !models.has_keys_of(&had) {
-                settings.reopen(store).await?;
-            }
+        if watches[which].borrow().entries != *read[which] || watches[0].borrow().read_at != read_at
+        {
+            return Some(());
         }
     }
 }
@@ -156,88 +126,79 @@ impl Records {
 
     /// Whether it is the one for requests that name no model.
     pub fn is_oldest(&self, model: &Model) -> bool {
-        Model::oldest(self.models.values()).is_some_and(|it| it.name == model.name)
-            && self.damaged.values().all(|rank| *rank > model.rank)
+        self.oldest.as_ref() == Some(&model.name)
     }
 
-    fn adopt(&mut self, models: &Entries, settings: &Entries, lasting: &Entries) {
-        let mut fresh_models = parse_all(models, warning(Model::parse));
-        let mut fresh_settings = parse_all(settings, warning(Settings::parse));
-        let kept = Lasting::parse(lasting);
-        // Any other file among the records is a stray, and no model.
-        let ranks = models.keys().filter_map(|name| Some((name.clone(), kept.rank_of(name)?)));
-        self.damaged = ranks.collect();
-        self.reconcile(kept, &mut fresh_models, &mut fresh_settings);
+    /// Whether we have it from another store than the one that is there now.
+    pub fn is_foreign(&self, model: &str) -> bool {
+        self.origins.get(model).is_some_and(|origin| *origin != self.store)
+    }
 
-        self.damaged.extend(fresh_models.iter().map(|(name, it)| (name.clone(), it.rank)));
-        self.damaged.retain(|name, _| {
-            let lacks_settings = settings.contains_key(name) && !fresh_settings.contains_key(name);
-            !self.models.contains_key(name) && (lacks_settings || !fresh_models.contains_key(name))
+    /// Its live versions, but for those that a push has ended.
+    pub fn standing<'a>(&'a self, model: &'a Model) -> impl Iterator<Item = &'a Version> {
+        model.live().filter(|version| !self.pushed.has_ended(&model.name, &version.digest))
+    }
+
+    /// The one that this node goes by.
+    pub fn epoch(&self) -> Epoch {
+        let own = || Epoch { number: self.number, ..Epoch::default() };
+        let mut epoch = self.pushed.epoch.clone().unwrap_or_else(own);
+        for (name, model) in &self.models {
+            let terms = || Terms::of(model, self.settings_of(model).defaults);
+            epoch.models.entry(name.clone()).or_insert_with(terms);
+        }
+        epoch
+    }
+
+    fn adopt(&mut self, fresh: &Contents) {
+        fresh.damage.values().for_each(|why| tracing::warn!("{why}"));
+        self.store = fresh.key.as_ref().map(StoreKey::id);
+        self.key = fresh.key.clone().or(self.key.take());
+        self.number = fresh.epoch().number;
+
+        self.models.retain(|name, _| !fresh.was_undeployed(name));
+        self.origins.retain(|name, _| self.models.contains_key(name));
+        for (name, model) in &fresh.models {
+            let is_whole = self.models.contains_key(name) || !fresh.damage.contains_key(name);
+            if is_whole && (!self.is_foreign(name) || self.is_continued_by(model, fresh)) {
+                let ours = self.models.get(name).filter(|_| fresh.unranked.contains(name));
+                let rank = ours.unwrap_or(model).rank;
+                self.models.insert(name.clone(), Model { rank, ..model.clone() });
+                self.origins.insert(name.clone(), self.store);
+            }
+        }
+        let mut kept = std::mem::replace(&mut self.settings, fresh.settings.clone());
+        kept.retain(|name, _| {
+            let is_lost = !fresh.models.contains_key(name) || fresh.damage.contains_key(name);
+            self.models.contains_key(name)
+                && (self.is_foreign(name) && fresh.has_record(name)
+                    || is_lost && fresh.settings.get(name).is_none_or(|it| it.epoch == 0))
         });
-        fresh_models.retain(|name, _| !self.damaged.contains_key(name));
+        self.settings.extend(kept);
 
-        self.recall_key = RecallKey::parse(lasting.get(RecallKey::KEY)).or(self.recall_key.take());
-
-        let is_orphan =
-            |name: &String| self.models.contains_key(name) && !models.contains_key(name);
-        self.settings.retain(|name, _| settings.contains_key(name) || is_orphan(name));
-        let undeployed = |name: &String| fresh_settings.get(name).is_some_and(|it| it.undeployed);
-        self.models.retain(|name, _| models.contains_key(name) || !undeployed(name));
-        self.settings.extend(fresh_settings);
-        self.models.extend(fresh_models);
+        // Any other file among the records is a stray, and no model.
+        let damaged = fresh.damage.keys().filter(|name| !self.models.contains_key(*name));
+        self.damaged =
+            damaged.filter_map(|name| Some((name.clone(), fresh.lasting.rank_of(name)?))).collect();
+        if !self.oldest.as_ref().is_some_and(|name| self.is_foreign(name)) {
+            let is_first = |model: &&Model| self.damaged.values().all(|rank| *rank > model.rank);
+            let oldest = Model::oldest(self.models.values()).filter(is_first);
+            self.oldest = oldest.map(|model| model.name.clone());
+        }
     }
 
-    /// While a store that was lost is filled again, one watch may have a model that the other
-    /// lacks. It does not then go last, as a new one would, if its record has the rank that we know.
-    fn reconcile(
-        &self,
-        mut lasting: Lasting,
-        models: &mut BTreeMap<String, Model>,
-        settings: &mut BTreeMap<String, Settings>,
-    ) {
-        let keeps_rank = |Model { name, rank, .. }: &&Model| {
-            !lasting.has_deployment(name)
-                && !settings.get(name).is_some_and(|it| it.undeployed)
-                && self.models.get(name).is_some_and(|known| known.rank == *rank)
-        };
-        let kept = Vec::from_iter(models.values().filter(keeps_rank).cloned());
-        lasting.reconcile(models, settings);
-        models.extend(kept.into_iter().map(|model| (model.name.clone(), model)));
-    }
-}
-
-fn warning<T>(parse: fn(&str, &str) -> Result<T>) -> impl Fn(&str, &str) -> Result<T> {
-    move |name, json| parse(name, json).inspect_err(|error| tracing::warn!("{error}"))
-}
-
-/// One section, as its watch has told it so far.
-struct Watch {
-    section: Section,
-    changes: watch::Receiver<View>,
-    view: View,
-}
-
-impl Watch {
-    async fn open(store: &dyn Store, section: Section) -> Option<Self> {
-        let mut watch = Self { section, changes: store.watch(section), view: View::default() };
-        watch.next().await.and(Some(watch))
-    }
-
-    /// Reads it afresh, and says whether any key has gone.
-    async fn reopen(&mut self, store: &dyn Store) -> Option<bool> {
-        self.changes = store.watch(self.section);
-        self.next().await
-    }
-
-    fn has_keys_of(&self, other: &View) -> bool {
-        self.view.entries.keys().eq(other.entries.keys())
-    }
-
-    /// Waits for a change, and says whether it took any key away.
-    async fn next(&mut self) -> Option<bool> {
-        self.changes.changed().await.ok()?;
-        let before = std::mem::replace(&mut self.view, self.changes.borrow_and_update().clone());
-        Some(before.entries.keys().any(|key| !self.view.entries.contains_key(key)))
+    /// Whether to follow another store's record of a model changes only what an order has asked for.
+    fn is_continued_by(&self, model: &Model, fresh: &Contents) -> bool {
+        let (name, ours) = (&model.name, &self.models[&model.name]);
+        let served = [&model.current].into_iter().chain(model.predecessors());
+        let served =
+            served.filter_map(|it| model.versions.get(it)).chain([model.default_version()]);
+        let keeps_version = { served }.any(|it| it.digest == ours.default_version().digest);
+        let keeps_settings = self.settings_of(ours).summary().is_none()
+            || fresh.settings.get(name).is_some_and(|it| it.epoch > 0);
+        let keeps_rank =
+            !self.is_oldest(ours) || Model::oldest(fresh.models.values()) == Some(model);
+        keeps_version && keeps_settings && keeps_rank || fresh.lasting.is_imposed(name)
     }
 }
 

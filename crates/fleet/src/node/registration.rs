@@ -1,4 +1,4 @@
-//! Keeps a node's keys in the store, under one lease, and its trace under none.
+//! Keeps a node's keys in the store, under one lease, and its process's record under none.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,26 +11,44 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::contact::{Contact, Standing};
 use super::follower::State;
-use crate::absent::Trace;
 use crate::backoff::{Backoff, jittered};
-use crate::process::Process;
+use crate::epoch::Bundles;
+use crate::processes::trace::Trace;
+use crate::processes::{Record, read_round};
 use crate::store::{Lease, Section, Store};
 use crate::{Findings, Member, Report};
 
 /// Leases only tidy up after the dead. Stalls are noticed from traffic, a thousand times sooner.
-const LEASE: Duration = Duration::from_secs(12);
+pub const LEASE: Duration = Duration::from_secs(12);
 const RENEW_EVERY: Duration = Duration::from_secs(4);
-const RETRACE_EVERY: Duration = Duration::from_secs(600);
+const REWRITE_RECORD_EVERY: Duration = Duration::from_secs(600);
+
+/// What the store is certain to hold of this process.
+#[derive(Clone, Default)]
+pub struct Registered {
+    /// Its report is there until then.
+    pub until: Option<Instant>,
+    /// The last round of the roll that we read before we found the report there.
+    pub round: u64,
+    /// Its record has at least these.
+    pub bundles: Option<Bundles>,
+}
+
+impl Registered {
+    pub fn covers(&self, bundles: &Bundles) -> bool {
+        self.bundles.as_ref().is_some_and(|stored| {
+            bundles.iter().all(|(name, all)| stored.get(name).is_some_and(|it| it.is_superset(all)))
+        })
+    }
+}
 
 /// A lease, and what is known to be stored under it.
 struct Registration {
     lease: Lease,
     renew_at: Instant,
     written: BTreeMap<Section, String>,
-    /// When the [`Trace`] is next to be written.
-    trace_at: Instant,
-    /// What it is to say of [them](Trace::has_older_servers).
-    has_older_servers: bool,
+    /// When the [`Record`] is next to be written.
+    record_at: Instant,
 }
 
 impl Registration {
@@ -38,37 +56,42 @@ impl Registration {
         self.written.values_mut().for_each(String::clear);
     }
 
-    /// A node that says goodbye takes its trace with it.
-    async fn leave_trace(&mut self, store: &dyn Store, me: &Member) -> Result<()> {
-        let lease = if me.leaving { self.lease } else { Lease::NONE };
-        let (process, has_older_servers) = (Some(Process::ours()), self.has_older_servers);
-        let trace =
-            Trace { last_seen: me.clone(), process, nonce: rand::random(), has_older_servers };
-        store
-            .put(Section::Reports, &Trace::key_of(me), &serde_json::to_string(&trace)?, lease)
-            .await?;
-        self.trace_at = Instant::now() + jittered(RETRACE_EVERY);
+    /// A process that says goodbye takes its record with it.
+    async fn write_record(
+        &mut self,
+        store: &dyn Store,
+        record: &Record,
+        joined: bool,
+    ) -> Result<()> {
+        let lease = if record.node.leaving { self.lease } else { Lease::NONE };
+        let record = Record { nonce: rand::random(), ..record.clone() };
+        let (key, json) = (Record::key_of(&record.node), serde_json::to_string(&record)?);
+        store.put(Section::Reports, &key, &json, lease).await?;
+        Trace::write(store, &record, joined && !record.node.leaving, lease).await?;
+        self.record_at = Instant::now() + jittered(REWRITE_RECORD_EVERY);
         Ok(())
     }
 
     /// A lease outlives its keys if they are deleted, or if the process that had our name before
     /// says its goodbye after our hello. And a member of etcd that was paused may carry out an old
     /// write of ours after a newer one. A key that a living namesake holds is left to it.
-    async fn find_lost_keys(&mut self, store: &dyn Store, me: &Member) -> Result<()> {
+    ///
+    /// Says whether our report is there.
+    async fn find_lost_keys(&mut self, store: &dyn Store, me: &Member) -> Result<bool> {
+        let mut is_listed = false;
         for (&section, written) in &mut self.written {
-            let stored = read(store, section, me).await?;
+            let stored = store.get(section, &me.key()).await?;
+            let holder = stored.as_deref().and_then(member_in);
+            is_listed |=
+                section == Section::Reports && holder.is_some_and(|it| it.process == me.process);
             let is_void = |it: Member| it.leaving || it.address == me.address;
             if stored.is_none_or(|json| json != *written && member_in(&json).is_some_and(is_void)) {
                 written.clear();
-                self.trace_at = Instant::now();
+                self.record_at = Instant::now();
             }
         }
-        Ok(())
+        Ok(is_listed)
     }
-}
-
-async fn read(store: &dyn Store, section: Section, me: &Member) -> Result<Option<String>> {
-    Ok(store.list_some(section, &me.key(), 1).await?.remove(&me.key()))
 }
 
 /// A report has all of a member's fields too.
@@ -78,20 +101,8 @@ fn member_in(json: &str) -> Option<Member> {
 
 /// Whether another process has taken our name, so that our goodbye would pass for its own.
 async fn is_replaced(store: &dyn Store, me: &Member) -> Result<bool> {
-    let holder = read(store, Section::Members, me).await?.and_then(|json| member_in(&json));
+    let holder = store.get(Section::Members, &me.key()).await?.and_then(|json| member_in(&json));
     Ok(holder.is_some_and(|holder| holder.address != me.address))
-}
-
-/// Whether the trace of our name is another node's. That one may be cut off and serve on, and we do
-/// not take its place until we have joined.
-async fn is_traced_elsewhere(store: &dyn Store, me: &Member) -> Result<bool> {
-    let key = Trace::key_of(me);
-    let stored = store.list_some(Section::Reports, &key, 1).await?.remove(&key);
-    let trace = stored.and_then(|json| serde_json::from_str::<Trace>(&json).ok());
-    Ok(trace.is_some_and(|Trace { last_seen, process, .. }| {
-        let is_distant = process.is_some_and(|it| it.is_on_another_host_than(&Process::ours()));
-        !last_seen.leaving && (is_distant || last_seen.address != me.address)
-    }))
 }
 
 /// All that a node's keys are made of.
@@ -101,18 +112,18 @@ pub struct News {
     pub findings: watch::Receiver<Findings>,
     pub suspects: watch::Receiver<Vec<Suspect>>,
     pub is_leaving: watch::Receiver<bool>,
-    pub has_older_servers: watch::Receiver<bool>,
+    pub bundles: watch::Receiver<Bundles>,
 }
 
-pub async fn keep(store: Arc<dyn Store>, news: News, standing: watch::Sender<Standing>) {
-    let News {
-        mut states,
-        mut contact,
-        mut findings,
-        mut suspects,
-        mut is_leaving,
-        mut has_older_servers,
-    } = news;
+pub async fn keep(
+    store: Arc<dyn Store>,
+    mut record: Record,
+    news: News,
+    standing: watch::Sender<Standing>,
+    registered: watch::Sender<Registered>,
+) {
+    let News { mut states, mut contact, mut findings, mut suspects, mut is_leaving, mut bundles } =
+        news;
     let (mut registration, mut backoff, mut cut_off) = (None, Backoff::default(), false);
     let mut written_after = None;
     loop {
@@ -125,9 +136,10 @@ pub async fn keep(store: Arc<dyn Store>, news: News, standing: watch::Sender<Sta
         report.member.leaving = *is_leaving.borrow_and_update();
         report.findings = findings.borrow_and_update().clone();
         let suspected = suspects.borrow_and_update().clone();
-        let has_older = *has_older_servers.borrow_and_update();
-        let renew_at = match write(&*store, &mut registration, &report, &suspected, has_older).await
-        {
+        record.node.leaving = report.member.leaving;
+        record.bundles = Some(bundles.borrow_and_update().clone());
+        let written = write(&*store, &mut registration, &report, &suspected, &record, &registered);
+        let renew_at = match written.await {
             Ok(renew_at) => renew_at,
             Err(error) => {
                 if !std::mem::replace(&mut cut_off, true) {
@@ -153,7 +165,7 @@ pub async fn keep(store: Arc<dyn Store>, news: News, standing: watch::Sender<Sta
             Ok(()) = findings.changed() => {}
             Ok(()) = suspects.changed() => {}
             Ok(()) = is_leaving.changed() => {}
-            Ok(()) = has_older_servers.changed() => {}
+            Ok(()) = bundles.changed() => {}
         }
     }
 }
@@ -164,16 +176,28 @@ async fn write(
     registration: &mut Option<Registration>,
     report: &Report,
     suspects: &[Suspect],
-    has_older_servers: bool,
+    record: &Record,
+    registered: &watch::Sender<Registered>,
 ) -> Result<Instant> {
-    let next_renewal = || Instant::now() + jittered(RENEW_EVERY);
-    if report.member.leaving && is_replaced(store, &report.member).await? {
-        return Ok(next_renewal());
+    let (me, next_renewal) = (&report.member, || Instant::now() + jittered(RENEW_EVERY));
+    // A write that fails may still have happened.
+    registered.send_if_modified(|it| {
+        it.bundles.take_if(|it| record.bundles.as_ref() != Some(it)).is_some()
+    });
+    let confirm = |(began, round): (Instant, u64)| {
+        registered.send_modify(|it| (it.until, it.round) = (Some(began + LEASE), round));
+    };
+    let mut unconfirmed = None;
+    if registration.as_ref().is_none_or(|held| held.renew_at <= Instant::now()) {
+        unconfirmed = Some((Instant::now(), read_round(store).await?));
     }
-    if let Some(held) = registration.as_mut().filter(|held| held.renew_at <= Instant::now()) {
+    if let Some(held) = registration.as_mut().filter(|_| unconfirmed.is_some()) {
         if store.renew(held.lease).await? {
             held.renew_at = next_renewal();
-            held.find_lost_keys(store, &report.member).await?;
+            if held.find_lost_keys(store, me).await? {
+                unconfirmed.into_iter().for_each(confirm);
+            }
+            unconfirmed = None;
         } else {
             tracing::warn!("this node's lease expired; registering again");
             *registration = None;
@@ -183,18 +207,23 @@ async fn write(
         Some(held) => held,
         None => {
             let (lease, written) = (store.grant(LEASE).await?, BTreeMap::new());
-            let (renew_at, trace_at) = (next_renewal(), Instant::now());
-            registration.insert(Registration {
-                lease,
-                renew_at,
-                written,
-                trace_at,
-                has_older_servers,
-            })
+            let (renew_at, record_at) = (next_renewal(), Instant::now());
+            registration.insert(Registration { lease, renew_at, written, record_at })
         }
     };
-    if std::mem::replace(&mut held.has_older_servers, has_older_servers) != has_older_servers {
-        held.trace_at = Instant::now();
+    // Whatever has lost or changed our key among the members has done the same to our record.
+    let member = serde_json::to_string(me)?;
+    let is_stale = !report.joining && held.written.get(&Section::Members) != Some(&member);
+    if is_stale
+        || me.leaving
+        || held.record_at <= Instant::now()
+        || registered.borrow().bundles.is_none()
+    {
+        held.write_record(store, record, !report.joining).await?;
+        registered.send_modify(|it| it.bundles.clone_from(&record.bundles));
+    }
+    if me.leaving && is_replaced(store, me).await? {
+        return Ok(held.renew_at);
     }
 
     // The report is there from the start, so that `status` can say why a node has not joined. A
@@ -202,7 +231,7 @@ async fn write(
     let has_had_suspects = !suspects.is_empty() || held.written.contains_key(&Section::Suspects);
     for (section, is_due, value) in [
         (Section::Reports, true, serde_json::to_string(report)?),
-        (Section::Members, !report.joining, serde_json::to_string(&report.member)?),
+        (Section::Members, !report.joining, member),
         (Section::Suspects, has_had_suspects, serde_json::to_string(suspects)?),
     ] {
         if is_due && held.written.get(&section) != Some(&value) {
@@ -210,16 +239,8 @@ async fn write(
             held.written.insert(section, String::new());
             store.put(section, &report.member.key(), &value, held.lease).await?;
             held.written.insert(section, value);
-            // Whatever lost or changed the one key has done the same to the other.
-            if section == Section::Members || report.joining {
-                held.trace_at = Instant::now();
-            }
         }
     }
-    if held.trace_at <= Instant::now()
-        && !(report.joining && is_traced_elsewhere(store, &report.member).await?)
-    {
-        held.leave_trace(store, &report.member).await?;
-    }
+    unconfirmed.into_iter().for_each(confirm);
     Ok(held.renew_at)
 }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::registration::LEASE;
 use crate::store::Entries;
 use crate::{Kind, Member};
 
@@ -17,6 +18,8 @@ const FORGET_MANY_AFTER: Duration = Duration::from_secs(3600);
 pub struct Roster {
     /// By key, with the time at which its lease was seen to end.
     known: BTreeMap<String, (Member, Option<Instant>)>,
+    /// When each that is known was first seen, unless it was there at the start.
+    arrivals: BTreeMap<String, Instant>,
 }
 
 impl Roster {
@@ -24,6 +27,10 @@ impl Roster {
     pub fn update(&mut self, entries: &Entries, now: Instant) {
         for (_, expired) in self.known.values_mut() {
             expired.get_or_insert(now);
+        }
+        if !self.known.is_empty() {
+            let new = entries.keys().filter(|key| !self.known.contains_key(*key));
+            self.arrivals.extend(new.map(|key| (key.clone(), now)));
         }
         for (key, json) in entries {
             match serde_json::from_str::<Member>(json) {
@@ -33,16 +40,26 @@ impl Roster {
             }
         }
         for kind in [Kind::Server, Kind::Frontend] {
-            let (registered, known) = (self.registered(kind).count(), self.members(kind).count());
+            let registered = self.registered(kind).count();
             let grace = match registered {
                 0 => continue,
-                _ if 2 * registered >= known => FORGET_AFTER,
+                _ if registered >= self.unreplaced(kind) => FORGET_AFTER,
                 _ => FORGET_MANY_AFTER,
             };
             self.known.retain(|_, (member, expired)| {
                 member.kind != kind || expired.is_none_or(|expired| now - expired < grace)
             });
         }
+        self.arrivals.retain(|key, _| self.known.contains_key(key));
+    }
+
+    /// By how many the expired outnumber those that have come since the first of them fell silent.
+    fn unreplaced(&self, kind: Kind) -> usize {
+        let known = self.known.iter().filter(|(_, (member, _))| member.kind == kind);
+        let expiries = known.clone().filter_map(|(_, (_, expired))| *expired);
+        let Some(first) = expiries.clone().min() else { return 0 };
+        let arrivals = known.filter_map(|(key, _)| self.arrivals.get(key));
+        expiries.count().saturating_sub(arrivals.filter(|came| **came + LEASE >= first).count())
     }
 
     pub fn has_expired_members(&self) -> bool {
@@ -111,6 +128,18 @@ mod tests {
         assert_eq!(count(&mut roster, [], now + 2 * FORGET_AFTER), 10);
         assert_eq!(count(&mut roster, [server(0)], now + 3 * FORGET_AFTER), 10);
         assert_eq!(count(&mut roster, [server(0)], now + FORGET_MANY_AFTER), 1);
+    }
+
+    #[test]
+    fn servers_that_were_replaced_are_forgotten_however_many_they_are() {
+        let (mut roster, start) = (Roster::default(), Instant::now());
+        // Of four, one is replaced every second, and its lease lasts ten more.
+        for second in 0..=40 {
+            let stored = (second.max(10) - 10..second.min(30) + 4).map(server);
+            count(&mut roster, stored, start + Duration::from_secs(second as u64));
+        }
+        let later = start + Duration::from_secs(40) + FORGET_AFTER;
+        assert_eq!(count(&mut roster, (30..34).map(server), later), 4);
     }
 
     #[test]

@@ -10,11 +10,11 @@ use anyhow::Result;
 use fences::FenceStatus;
 use serde::Serialize;
 
-use crate::lasting::Lasting;
-use crate::reading::parse_all;
+use crate::contents::Contents;
+use crate::processes::{Record, Roll};
 use crate::rollout::{Counts, Phase, Progress, Rollout};
 use crate::store::{Entries, Section, Store};
-use crate::{Model, Outcome, Report, Settings};
+use crate::{Member, Model, Outcome, Report, Settings};
 
 #[derive(Debug, Serialize)]
 pub struct Status {
@@ -26,6 +26,30 @@ pub struct Status {
     pub fences: Vec<FenceStatus>,
     pub warnings: Vec<String>,
     pub nodes: Vec<Report>,
+    pub absent: Vec<Absent>,
+}
+
+/// A node that has gone from the store, and could be answering though an order has said otherwise.
+#[derive(Debug, Serialize)]
+pub struct Absent {
+    #[serde(flatten)]
+    pub node: Member,
+    /// Each `MODEL/VERSION` that it knew as live. The previous release does not say.
+    pub versions: BTreeSet<String>,
+}
+
+impl Absent {
+    fn new(Record { node, bundles, .. }: &Record, stored: &Contents) -> Self {
+        let mut versions = BTreeSet::new();
+        for (model, digests) in bundles.iter().flatten() {
+            for digest in digests {
+                let name =
+                    stored.versions(model).find(|it| it.1 == digest).map_or(digest, |it| it.0);
+                versions.insert(format!("{model}/{name}"));
+            }
+        }
+        Self { node: node.clone(), versions }
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -45,41 +69,25 @@ pub struct ModelStatus {
 
 impl Status {
     pub async fn read(store: &dyn Store) -> Result<Self> {
-        let lasting = Lasting::parse(&store.list(Section::Lasting).await?);
-        let (models, settings) = (store.list(Section::Models), store.list(Section::Settings));
         let suspects = store.list(Section::Suspects).await?;
-        Ok(Self::new(
-            &models.await?,
-            &settings.await?,
-            &suspects,
-            lasting,
-            Report::list(store).await?,
-        ))
+        Ok(Self::new(&Contents::read(store).await?, &Roll::read(store).await?, &suspects))
     }
 
-    fn new(
-        records: &Entries,
-        settings: &Entries,
-        suspects: &Entries,
-        mut lasting: Lasting,
-        nodes: Vec<Report>,
-    ) -> Self {
+    fn new(stored: &Contents, roll: &Roll, suspects: &Entries) -> Self {
+        let nodes = Vec::from_iter(roll.reports().cloned());
+        let absent =
+            Vec::from_iter(roll.unchecked().iter().map(|it| Absent::new(&it.record, stored)));
         let mut racks = BTreeMap::<String, usize>::new();
         for server in nodes.iter().filter(|node| node.is_server()) {
             *racks.entry(server.member.rack.clone()).or_default() += 1;
         }
         let servers = racks.values().sum();
-        let (mut models, mut warnings) = (Vec::new(), Vec::new());
-        for (name, json) in records {
-            let own = || Settings::parse(name, settings.get(name)?).err();
-            warnings.extend(Model::parse(name, json).err().or_else(own).map(|it| it.to_string()));
-        }
-        let mut readable = parse_all(records, Model::parse);
-        let mut settings = parse_all(settings, Settings::parse);
-        lasting.reconcile(&mut readable, &mut settings);
-        for (name, model) in readable {
-            let settings = settings.remove(&name).unwrap_or_default();
-            models.push(ModelStatus { settings, ..ModelStatus::new(model, &nodes) });
+        let (mut models, mut warnings) =
+            (Vec::new(), Vec::from_iter(stored.damage.values().cloned()));
+        for (name, model) in &stored.models {
+            let settings = stored.settings.get(name).cloned().unwrap_or_default();
+            models.push(ModelStatus { settings, ..ModelStatus::new(model.clone(), &nodes) });
+            warnings.extend(warnings::foreign(model, &nodes));
         }
         for status @ ModelStatus { model, .. } in &models {
             warnings.extend(warnings::bad_canary(status));
@@ -101,9 +109,18 @@ impl Status {
         warnings.extend(warnings::unreached(&nodes));
         warnings.extend(warnings::too_old(tailcut_bundle::manifest::FORMAT, &nodes));
         warnings.extend(warnings::behind(&models, &nodes));
-        warnings.extend(warnings::strays(&nodes));
-        warnings.extend(warnings::orphans(records, &nodes));
-        Self { servers, frontends: nodes.len() - servers, racks, models, fences, warnings, nodes }
+        warnings.extend(warnings::absent(&absent));
+        warnings.extend(warnings::orphans(stored, &nodes));
+        Self {
+            servers,
+            frontends: nodes.len() - servers,
+            racks,
+            models,
+            fences,
+            warnings,
+            nodes,
+            absent,
+        }
     }
 }
 
@@ -198,6 +215,14 @@ impl fmt::Display for Status {
             if let Some(summary) = status.trial.summary() {
                 writeln!(f, "  {summary}")?;
             }
+        }
+        if !self.absent.is_empty() {
+            writeln!(f, "\nabsent, and may still be serving")?;
+        }
+        for Absent { node, versions } in &self.absent {
+            let versions = Vec::from_iter(versions.iter().map(String::as_str)).join(", ");
+            let kind = node.kind.keys().trim_end_matches('-');
+            writeln!(f, "  {kind} {}  {}  {versions}", node.name, node.address)?;
         }
         self.warnings.iter().try_for_each(|warning| writeln!(f, "\nwarning: {warning}"))
     }

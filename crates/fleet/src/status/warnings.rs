@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::ModelStatus;
-use crate::store::Entries;
+use super::{Absent, ModelStatus};
+use crate::contents::Contents;
 use crate::{Member, Model, Report};
 
 /// How many nodes a warning names.
@@ -102,13 +102,26 @@ pub fn bad_canary(ModelStatus { model, trial, .. }: &ModelStatus) -> Option<Stri
     })
 }
 
-/// A frontend that is cut off from the store cannot report, but its servers can.
-pub fn strays(nodes: &[Report]) -> Option<String> {
-    let digest = nodes.iter().find_map(|node| node.findings.strays.first())?;
-    let names = names(nodes.iter().filter(|node| node.findings.strays.contains(digest)))?;
+/// Nodes that do not follow this store's record of a model, as they have another store's.
+pub fn foreign(model: &Model, nodes: &[Report]) -> Option<String> {
+    let Model { name, current, .. } = model;
+    let foreign = nodes.iter().filter(|node| node.foreign.contains(name));
+    let theirs = &foreign.clone().find_map(|node| node.memories.get(name))?.serving;
     Some(format!(
-        "a frontend has not caught up with the store, and is likely cut off from it: it still \
-         sends {names} queries for the bundle {digest:.12}, which no longer serves"
+        "the store was wiped or replaced, and version `{theirs}` of `{name}` goes on serving as it \
+         did before on {}, since this store would change its version, its settings or the model of \
+         `/classify`. To keep it, deploy it, give its settings again, and run `tailcut rollout start \
+         {theirs} --model {name}`. To follow this store at once, run `tailcut rollout start {current} \
+         --model {name} --hold-s 0`",
+        names(foreign)?
+    ))
+}
+
+pub fn absent(nodes: &[Absent]) -> Option<String> {
+    let names = names_of(nodes.iter().map(|it| &it.node))?;
+    Some(format!(
+        "gone from the store without a goodbye, and may still be serving: {names}; stop them or let \
+         them reach it, or if they are down for good, pass `--forget-absent` with your next order"
     ))
 }
 
@@ -174,10 +187,10 @@ pub fn behind(models: &[ModelStatus], nodes: &[Report]) -> Option<String> {
 }
 
 /// Models that the store has lost, which running nodes go on serving.
-pub fn orphans(records: &Entries, nodes: &[Report]) -> impl Iterator<Item = String> {
+pub fn orphans(stored: &Contents, nodes: &[Report]) -> impl Iterator<Item = String> {
     let mut orphans = BTreeMap::<_, Vec<_>>::new();
     for node in nodes {
-        for model in node.epochs.keys().filter(|model| !records.contains_key(*model)) {
+        for model in node.epochs.keys().filter(|model| !stored.has_record(model)) {
             orphans.entry(model).or_default().push(node);
         }
     }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use async_trait::async_trait;
 use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, Error, EventType, GetOptions,
-    Identity, KeyValue, PutOptions, TlsOptions, Txn, TxnOp, WatchOptions,
+    Identity, KeyValue, PutOptions, TlsOptions, Txn, TxnOp, TxnOpResponse, WatchOptions,
 };
 use futures::future::join_all;
 use tailcut_secure::{Pems, Reloading};
@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Code;
 
 use super::etcd_release::{self, Needs};
-use super::{Credentials, Entries, Entry, Lease, Section, Store, View};
+use super::{Credentials, Entries, Entry, Lease, Section, Snapshot, Store, View};
 use crate::backoff::{Backoff, jittered};
 
 /// The etcd user whose password is the admin token. Without the token, the user is the common name
@@ -32,7 +32,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const PROVE_EVERY: Duration = Duration::from_secs(5);
 /// A section of ten thousand nodes is over gRPC's default of 4 MB.
 const LARGEST_REPLY: usize = 64 << 20;
-const LONGEST_HISTORY: usize = 32;
 
 #[derive(Clone)]
 pub struct Etcd(Arc<Shared>);
@@ -305,25 +304,21 @@ impl Store for Etcd {
         Ok(reply.await?.succeeded())
     }
 
-    async fn history(&self, section: Section, key: &str) -> Result<Vec<String>> {
-        let (key, mut values, mut revision) = (&*(self.prefix(section) + key), Vec::new(), 0);
-        let read_at = |revision| {
-            self.call(move |mut client| async move {
-                match client.get(key, Some(GetOptions::new().with_revision(revision))).await {
-                    // It has been compacted away.
-                    Err(Error::GRpcStatus(it)) if it.code() == Code::OutOfRange => Ok(None),
-                    reply => Ok(reply?.take_kvs().pop()),
-                }
-            })
-        };
-        while let Some(pair) = read_at(revision).await? {
-            values.push(String::from_utf8_lossy(pair.value()).into_owned());
-            if pair.version() == 1 || values.len() == LONGEST_HISTORY {
-                break;
+    async fn snapshot(&self) -> Result<Snapshot> {
+        let prefixes = Snapshot::SECTIONS.map(|section| self.prefix(section));
+        let get = |prefix| TxnOp::get(prefix, Some(GetOptions::new().with_prefix()));
+        let read = &Txn::new().and_then(prefixes.clone().map(get));
+        let reply = self.call(|client| async move {
+            client.kv_client().max_decoding_message_size(LARGEST_REPLY).txn(read.clone()).await
+        });
+        let mut replies = reply.await?.op_responses().into_iter();
+        let [models, settings, lasting] = prefixes.map(|prefix| match replies.next() {
+            Some(TxnOpResponse::Get(got)) => {
+                Ok(got.kvs().iter().map(|pair| entry(&prefix, pair)).collect())
             }
-            revision = pair.mod_revision() - 1;
-        }
-        Ok(values)
+            _ => Err(anyhow!("etcd did not send `{prefix}`")),
+        });
+        Ok(Snapshot { models: models?, settings: settings?, lasting: lasting? })
     }
 
     fn admin_token(&self) -> Option<&str> {

@@ -89,6 +89,10 @@ impl Record {
         Ok(Some(Self { value, term }))
     }
 
+    fn is_live(&self) -> bool {
+        self.term.is_none_or(|term| term.left().is_some())
+    }
+
     /// Whether it holds what tailcut stores: a JSON object or list, after the first line.
     fn is_ours(&self) -> bool {
         let json = serde_json::from_str::<serde_json::Value>(&self.value);
@@ -155,7 +159,7 @@ impl Folder {
     fn records(&self, section: Section, start: &str) -> Result<Vec<(String, Record)>> {
         let dir = self.dir.join(section.name());
         let keys = match names_in(&dir) {
-            // A backup may leave out empty folders, and an older release knows fewer sections.
+            // A backup may leave out empty folders.
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.dir.is_dir() => vec![],
             keys => keys.with_context(|| format!("reading `{}`", dir.display()))?,
         };
@@ -170,7 +174,7 @@ impl Folder {
     /// The live keys that begin with `start`, and how soon one of them can expire.
     fn scan(&self, section: Section, start: &str) -> Result<(Entries, Option<Duration>)> {
         let mut live = self.records(section, start)?;
-        live.retain(|(_, record)| record.term.is_none_or(|term| term.left().is_some()));
+        live.retain(|(_, record)| record.is_live());
         let soonest = live.iter().filter_map(|(_, record)| record.term?.left()).min();
         Ok((live.into_iter().map(|(key, record)| (key, record.value)).collect(), soonest))
     }
@@ -229,6 +233,11 @@ impl Folder {
 impl Store for Folder {
     async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries> {
         Ok(self.scan(section, start)?.0.into_iter().take(most).collect())
+    }
+
+    async fn get(&self, section: Section, key: &str) -> Result<Option<String>> {
+        let record = Record::read(&self.path(section, key)?)?;
+        Ok(record.filter(Record::is_live).map(|record| record.value))
     }
 
     async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {

@@ -25,8 +25,7 @@ pub enum Section {
     Models,
     /// Each model's defaults and placement, and what was undeployed. Durable, and watched likewise.
     Settings,
-    /// What an older release would drop from the two above as it rewrites them. Durable, and watched
-    /// likewise. A store that such a release made has no such section.
+    /// The models' order, and the store's key. Durable, and watched likewise.
     Lasting,
     /// Who is in the fleet. Leased, and watched by frontends only.
     Members,
@@ -60,6 +59,23 @@ impl Section {
 
 /// A section's keys and their values.
 pub type Entries = BTreeMap<String, String>;
+
+/// The durable sections, as they were at one moment.
+#[derive(Default, PartialEq)]
+pub struct Snapshot {
+    pub models: Entries,
+    pub settings: Entries,
+    pub lasting: Entries,
+}
+
+impl Snapshot {
+    pub(crate) const SECTIONS: [Section; 3] =
+        [Section::Models, Section::Settings, Section::Lasting];
+
+    pub(crate) fn sections(&self) -> [&Entries; 3] {
+        [&self.models, &self.settings, &self.lasting]
+    }
+}
 
 /// A durable key, and what it holds or is to hold. `None` is no such key.
 pub type Entry<'a> = (Section, &'a str, Option<&'a str>);
@@ -97,6 +113,24 @@ pub trait Store: Send + Sync {
     /// The same, but only the first `most` of the keys that begin with `start`.
     async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries>;
 
+    async fn get(&self, section: Section, key: &str) -> Result<Option<String>> {
+        Ok(self.list_some(section, key, 1).await?.remove(key))
+    }
+
+    /// As fresh as a [`list`](Self::list).
+    async fn snapshot(&self) -> Result<Snapshot> {
+        let mut last = None;
+        loop {
+            let lasting = self.list(Section::Lasting).await?;
+            let models = self.list(Section::Models).await?;
+            let read = Snapshot { models, settings: self.list(Section::Settings).await?, lasting };
+            if last.as_ref() == Some(&read) {
+                return Ok(read);
+            }
+            last = Some(read);
+        }
+    }
+
     /// Durably makes the `writes`, each to a key of its own, if all that was `read` still holds, and
     /// says whether it did. No other writer comes in between. But on a folder a reader may see only
     /// the first few of them, and a crash may leave only those, so their order matters.
@@ -111,11 +145,6 @@ pub trait Store: Send + Sync {
         new: &str,
     ) -> Result<bool> {
         self.write_if(&[(section, key, old)], &[(section, key, Some(new))]).await
-    }
-
-    /// Some of what a durable key has held since it was made, latest first, if the store keeps that.
-    async fn history(&self, _section: Section, _key: &str) -> Result<Vec<String>> {
-        Ok(Vec::new())
     }
 
     /// What gives us the right to write, if nodes that can read lack it.

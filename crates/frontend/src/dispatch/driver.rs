@@ -12,6 +12,7 @@ use tailcut_core::frontend::{
     Query, Refusal, ServerId, Shares, Suspect, Tenant,
 };
 use tailcut_core::protocol::{Job, JobId, ToServer};
+use tailcut_fleet::Announcement;
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_secure::{Dialer, Stream};
 use tailcut_transport::runtime;
@@ -22,6 +23,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use super::audit::{Audit, Written};
 use super::delay::NEGLIGIBLE;
 use super::encoder::Encoder;
+use super::offers::Offers;
 use super::pacer::{Links, Pacer};
 use super::report::Reporter;
 use super::shift::Shift;
@@ -89,6 +91,7 @@ pub struct Driver {
     pub core: Frontend<Bundle, Client>,
     links: Links,
     pacer: Pacer,
+    offers: Offers,
     peers: HashMap<LinkId, Peer>,
     dialer: Dialer,
     dials: JoinSet<(LinkId, io::Result<Stream>)>,
@@ -124,6 +127,7 @@ impl Driver {
             core,
             links,
             pacer: Pacer::default(),
+            offers: Offers::default(),
             peers: HashMap::new(),
             dialer,
             dials: JoinSet::new(),
@@ -210,6 +214,15 @@ impl Driver {
             bytes_sent,
             bytes_received,
             ..self.reporter.snapshot(self.core.status())
+        }
+    }
+
+    pub fn announce(&mut self, ours: Announcement) {
+        for link in self.offers.links().filter(|_| !ours.has_lease()) {
+            self.links.send(link.0, &ToServer::<&[u8]>::Epochs(Announcement::CUT_OFF.into()));
+        }
+        for (link, message) in self.offers.announce(ours) {
+            self.handle(Event::Message { link, message }, now());
         }
     }
 
@@ -335,7 +348,9 @@ impl Driver {
                 // The core learns the version with the server's first message.
                 Heard::Greeted(_) => {}
                 Heard::Message(link, message) => {
-                    self.handle(Event::Message { link: LinkId(link), message }, now());
+                    if let Some(message) = self.offers.filter(LinkId(link), message) {
+                        self.handle(Event::Message { link: LinkId(link), message }, now());
+                    }
                 }
                 Heard::Closed(link, why) => self.lost(LinkId(link), &why),
             }
@@ -353,6 +368,7 @@ impl Driver {
     }
 
     fn lost(&mut self, link: LinkId, why: &LinkError) {
+        self.offers.forget(link);
         let Some(Peer { address, .. }) = self.peers.remove(&link) else { return };
         match why {
             LinkError::Io(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -384,6 +400,7 @@ impl Driver {
                 }
                 Action::Disconnect(link, why) => {
                     self.links.remove(link.0);
+                    self.offers.forget(link);
                     if let Some(peer) = self.peers.remove(&link) {
                         peer.dialling.abort();
                         self.reporter.disconnected(&peer.address, why);

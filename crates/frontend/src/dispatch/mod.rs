@@ -9,6 +9,7 @@ mod demand;
 mod driver;
 mod encoder;
 mod meter;
+mod offers;
 mod pacer;
 mod placement;
 mod report;
@@ -29,6 +30,7 @@ use tailcut_core::frontend::{
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
 use tailcut_core::{Digest, Fingerprint, Output};
+use tailcut_fleet::Announcement;
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
 use tailcut_secure::Dialer;
@@ -194,6 +196,10 @@ impl Dispatcher {
             demand_s: self.meter.demand.lock().unwrap().seconds(),
             ..rest
         })
+    }
+
+    pub fn announce(&self, ours: Announcement) {
+        self.tell(|it| it.announce(ours));
     }
 
     /// Turns traces on. Call it before the first query.

@@ -1,36 +1,48 @@
 use std::sync::Mutex;
 
+use anyhow::Result;
 use async_trait::async_trait;
 use serde_json::json;
 
 use super::*;
-use crate::store::{Address, Entry, Lease};
+use crate::lasting::Lasting;
+use crate::store::{Address, Entries, Entry, Lease, Section};
 
 fn model(name: &str) -> Model {
     let version = json!({"digest": "", "group_size": 1, "tensors": ""});
     Model::new(name, "1", serde_json::from_value(version).unwrap())
 }
 
-fn oldest_after(records: &mut Records, models: &[(&str, u64)], kept: &[(&str, u64)]) -> String {
+fn oldest_after(
+    records: &mut Records,
+    key: &StoreKey,
+    models: &[(&str, u64)],
+    kept: &[(&str, u64)],
+) -> String {
     let record = |&(name, rank): &(&str, u64)| {
         (name.into(), json!(Model { rank, ..model(name) }).to_string())
     };
-    let kept = kept.iter().map(|(name, rank)| (name, json!({"rank": rank})));
-    let lasting = [(Lasting::KEY.into(), json!(BTreeMap::from_iter(kept)).to_string())];
-    records.adopt(&models.iter().map(record).collect(), &Entries::new(), &lasting.into());
-    Model::oldest(records.models.values()).unwrap().name.clone()
+    let kept = BTreeMap::from_iter(kept.iter().map(|(name, rank)| (name, json!({"rank": rank}))));
+    let lasting = [(Lasting::KEY, json!(kept)), (StoreKey::KEY, json!(key))];
+    let lasting = lasting.map(|(key, json)| (key.into(), json.to_string())).into();
+    let models = models.iter().map(record).collect();
+    records.adopt(&Contents::of(&Snapshot { models, lasting, ..Snapshot::default() }));
+    records.oldest.clone().unwrap()
 }
 
 #[test]
-fn models_keep_their_order_whichever_watch_lags_as_a_lost_store_is_filled_again() {
+fn models_keep_their_order_at_every_write_as_a_lost_store_is_filled_again() {
+    let [lost, key] = &[(); 2].map(|()| StoreKey::for_next_order(None, None).unwrap());
     let (a, b, new) = (("a", 0), ("b", 1), ("new", 2));
     let records = &mut Records::default();
-    assert_eq!(oldest_after(records, &[a, b], &[a, b]), "a");
-    assert_eq!(oldest_after(records, &[a, b], &[new]), "a");
-    assert_eq!(oldest_after(records, &[new], &[new]), "a");
-    assert_eq!(oldest_after(records, &[a, new], &[new]), "a");
+    assert_eq!(oldest_after(records, lost, &[a, b], &[a, b]), "a");
+    assert_eq!(oldest_after(&mut records.clone(), key, &[("b", 0)], &[("b", 0)]), "a");
+    assert_eq!(oldest_after(records, key, &[a, b], &[new]), "a");
+    assert_eq!(oldest_after(records, key, &[new], &[new]), "a");
+    assert_eq!(oldest_after(records, key, &[a, new], &[new]), "a");
+    assert_eq!(oldest_after(records, key, &[a, b, new], &[a, b, new]), "a");
     // It was undeployed and deployed again.
-    assert_eq!(oldest_after(records, &[("a", 3), b, new], &[("a", 3), b, new]), "b");
+    assert_eq!(oldest_after(records, key, &[("a", 3), b, new], &[("a", 3), b, new]), "b");
 }
 
 /// Its first watch of the settings hears nothing after its first reading, as if it were still cut off.
@@ -41,24 +53,24 @@ struct Lagging {
 
 #[async_trait]
 impl Store for Lagging {
-    async fn list_some(&self, _: Section, _: &str, _: usize) -> Result<Entries> {
-        unreachable!("records are only watched")
+    async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries> {
+        self.store.list_some(section, start, most).await
     }
 
     async fn write_if(&self, _: &[Entry<'_>], _: &[Entry<'_>]) -> Result<bool> {
-        unreachable!("records are only watched")
+        unreachable!("records are only read")
     }
 
     async fn grant(&self, _: Duration) -> Result<Lease> {
-        unreachable!("records are only watched")
+        unreachable!("records are only read")
     }
 
     async fn put(&self, _: Section, _: &str, _: &str, _: Lease) -> Result<()> {
-        unreachable!("records are only watched")
+        unreachable!("records are only read")
     }
 
     async fn renew(&self, _: Lease) -> Result<bool> {
-        unreachable!("records are only watched")
+        unreachable!("records are only read")
     }
 
     fn watch(&self, section: Section) -> watch::Receiver<View> {
@@ -75,7 +87,10 @@ async fn a_model_comes_with_the_settings_that_were_given_before_it_though_their_
     first_reading.send_replace(View::default());
     let lagging = Arc::new(Lagging { store: store.clone(), stuck: Some(stuck).into() });
     let (sender, mut records) = watch::channel(Records::default());
-    tokio::spawn(follow(lagging, Recalled::default(), sender));
+    let bundles = Some([("a".into(), [String::new()].into())].into());
+    let registered = Registered { bundles, ..Registered::default() };
+    let (prompt, declared) = Default::default();
+    tokio::spawn(follow(lagging, sender, prompt, declared, watch::channel(registered).1));
     records.changed().await.unwrap();
 
     Settings::update(&*store, "a", |it| it.defaults.min_confidence = 0.5).await.unwrap();

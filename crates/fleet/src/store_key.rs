@@ -1,9 +1,11 @@
-//! Shows a server that a recall comes from somebody who may change its store, and is not an old one.
+//! A store's identity, and the key which shows a server that an epoch comes from somebody who may
+//! change that store.
 //!
 //! Every member can read the store, so the key that signs is made from the admin token too. Where
 //! there is no such token, whoever can read the store can also write it.
 
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::Result;
@@ -13,22 +15,28 @@ use serde::{Deserialize, Serialize};
 use tailcut_core::Digest;
 use tailcut_core::protocol::Recall;
 
+use crate::epoch::Epoch;
+
 /// A member could try guesses at the token against the public key, so each is made slow.
 const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
-/// A shorter token might be guessed all the same, and that would give away far more than recalls.
+/// A shorter token might be guessed all the same, and that would give away far more than this key.
 const SHORTEST_TOKEN: usize = 24;
+const SIGNATURE_BYTES: usize = 64;
+
+/// Drawn at random by the first command that writes to a store. A backup has it, and a wiped store not.
+pub type StoreId = [u8; 16];
 
 /// It lies in the section `lasting`, and every command writes it along with its order.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct RecallKey {
-    salt: [u8; 16],
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct StoreKey {
+    salt: StoreId,
     public: Vec<u8>,
-    /// Grows with every order, since one may bring back what was recalled. It keeps up with the
+    /// Grows with every order, since one may bring back what was withdrawn. It keeps up with the
     /// clock, so that it also grows past those that a restored store has forgotten.
-    order: u64,
+    pub order: u64,
 }
 
-impl RecallKey {
+impl StoreKey {
     pub const KEY: &str = "recalls";
 
     pub fn parse(json: Option<&String>) -> Option<Self> {
@@ -42,22 +50,49 @@ impl RecallKey {
         Ok(Self { salt, public, order: now_ms.max(last.saturating_add(1)) })
     }
 
-    /// Without the token that the key was made from, no server will heed them.
-    pub fn sign(&self, bundles: &[Digest], admin_token: Option<&str>) -> Result<Vec<Recall>> {
-        let mut signer = pair(&self.salt, admin_token)?;
-        if signer.public_key().as_ref() != self.public {
-            signer = pair(&self.salt, None)?;
+    pub fn id(&self) -> StoreId {
+        self.salt
+    }
+
+    /// Without the token that the key was made from, no server will heed what it signs.
+    pub fn signer(&self, admin_token: Option<&str>) -> Result<Signer> {
+        let mut keys = pair(&self.salt, admin_token)?;
+        if keys.public_key().as_ref() != self.public {
+            keys = pair(&self.salt, None)?;
         }
-        let sign = |&bundle: &Digest| {
-            let signature = signer.sign(&text(bundle, self.order)).as_ref().try_into()?;
-            Ok(Recall { bundle, order: self.order, signature })
-        };
-        bundles.iter().map(sign).collect()
+        Ok(Signer { keys, order: self.order })
+    }
+
+    pub(crate) fn verify(&self, signed: &[u8]) -> Option<Epoch> {
+        let (signature, json) = signed.split_at_checked(SIGNATURE_BYTES)?;
+        self.has_signed(json, signature).then(|| serde_json::from_slice(json).ok())?
     }
 
     pub fn vouches_for(&self, Recall { bundle, order, signature }: &Recall) -> bool {
-        let public = UnparsedPublicKey::new(&ED25519, &self.public);
-        *order >= self.order && public.verify(&text(*bundle, *order), signature).is_ok()
+        *order >= self.order && self.has_signed(&text(*bundle, *order), signature)
+    }
+
+    fn has_signed(&self, text: &[u8], signature: &[u8]) -> bool {
+        UnparsedPublicKey::new(&ED25519, &self.public).verify(text, signature).is_ok()
+    }
+}
+
+pub struct Signer {
+    keys: Ed25519KeyPair,
+    order: u64,
+}
+
+impl Signer {
+    pub(crate) fn sign(&self, epoch: &Epoch) -> Result<Arc<[u8]>> {
+        let json = serde_json::to_vec(epoch)?;
+        Ok([self.keys.sign(&json).as_ref(), &json].concat().into())
+    }
+
+    /// How the previous release is told that one bundle has ended.
+    pub fn recall(&self, bundle: Digest) -> Recall {
+        let mut signature = [0; SIGNATURE_BYTES];
+        signature.copy_from_slice(self.keys.sign(&text(bundle, self.order)).as_ref());
+        Recall { bundle, order: self.order, signature }
     }
 }
 
@@ -79,21 +114,23 @@ mod tests {
 
     const ADMIN: Option<&str> = Some("an admin token that is long enough");
 
-    fn recall(key: &RecallKey, token: Option<&str>) -> Recall {
-        key.sign(&[Digest([1; 32])], token).unwrap()[0]
+    fn recall(key: &StoreKey, token: Option<&str>) -> Recall {
+        key.signer(token).unwrap().recall(Digest([1; 32]))
     }
 
     #[test]
     fn a_member_that_has_read_the_store_cannot_recall_without_the_admin_token() {
-        let key = RecallKey::for_next_order(None, ADMIN).unwrap();
+        let key = StoreKey::for_next_order(None, ADMIN).unwrap();
         assert!(key.vouches_for(&recall(&key, ADMIN)));
         assert!(!key.vouches_for(&recall(&key, None)));
         assert!(!key.vouches_for(&recall(&key, Some("a guess that is just as long as that"))));
+        let epoch = |token| key.signer(token).unwrap().sign(&Epoch::default()).unwrap();
+        assert!(key.verify(&epoch(ADMIN)).is_some() && key.verify(&epoch(None)).is_none());
     }
 
     #[test]
     fn the_key_gives_no_way_to_test_guesses_at_a_short_token() {
-        let key = RecallKey::for_next_order(None, Some("hunter2")).unwrap();
+        let key = StoreKey::for_next_order(None, Some("hunter2")).unwrap();
         for guess in ["hunter1", "hunter2"] {
             assert_eq!(pair(&key.salt, Some(guess)).unwrap().public_key().as_ref(), key.public);
         }
@@ -102,8 +139,8 @@ mod tests {
 
     #[test]
     fn a_recall_is_good_for_no_other_bundle_and_after_no_later_order() {
-        let key = RecallKey::for_next_order(None, None).unwrap();
-        let later = RecallKey::for_next_order(Some(key.clone()), None).unwrap();
+        let key = StoreKey::for_next_order(None, None).unwrap();
+        let later = StoreKey::for_next_order(Some(key.clone()), None).unwrap();
         let heard = recall(&key, None);
         assert!(key.vouches_for(&heard) && key.vouches_for(&recall(&later, None)));
         assert!(!key.vouches_for(&Recall { bundle: Digest([2; 32]), ..heard }));

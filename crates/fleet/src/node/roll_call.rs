@@ -1,0 +1,132 @@
+//! The nodes' part in keeping [the roll](crate::processes) short, with no command running.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tailcut_secure::Dialer;
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, spawn_blocking};
+use tokio::time::{Instant, sleep};
+
+use super::membership::Peers;
+use crate::backoff::{Backoff, jittered};
+use crate::processes::exit::Handles;
+use crate::processes::{ENDED_KEYS, ROUND, Record, Roll, read_round, remove};
+use crate::server_link::{Reply, push, watch_for_end};
+use crate::store::{Lease, Section, Store};
+use crate::{Kind, Member};
+
+/// How often the roll is read while no lease is seen to end.
+const SWEEP_EVERY: Duration = Duration::from_secs(120);
+/// About this many frontends watch each server, and more in a small fleet.
+const WATCHERS: usize = 6;
+const LEAST_WATCHED: usize = 32;
+
+/// The first frontend by name calls the roll.
+pub async fn call(store: Arc<dyn Store>, dialer: Dialer, mut peers: watch::Receiver<Peers>) {
+    let mut due = Instant::now();
+    while peers.wait_for(|it| it.rank == Some(0)).await.is_ok() {
+        let round = read_round(&*store).await.ok();
+        sleep(ROUND).await;
+        if due <= Instant::now() || peers.borrow().have_expired {
+            match call_once(&*store, &dialer, round).await {
+                Ok(true) => due = Instant::now() + SWEEP_EVERY,
+                Ok(false) => due = Instant::now(),
+                Err(error) => tracing::debug!("cannot call the roll: {error:#}"),
+            }
+        }
+    }
+}
+
+/// Ends the `round` if it is still under way, and says whether the roll is settled.
+async fn call_once(store: &dyn Store, dialer: &Dialer, round: Option<u64>) -> Result<bool> {
+    let roll = Roll::read(store).await?;
+    let servers = roll.absent().filter(|it| it.is_server()).map(|it| &it.record.node);
+    let replies = push(store, dialer, &Vec::from_iter(servers)).await?;
+    // If many servers have only lost the store, the frontends may be next, and will need them then.
+    let cut_off = replies.iter().filter(|it| **it != Reply::None).count();
+    let are_few = 4 * cut_off <= roll.reports().filter(|it| it.is_server()).count();
+    if !roll.is_settled() && are_few && round == Some(roll.round) {
+        roll.call(store).await?;
+    }
+    roll.sweep(store, Kind::Frontend.keys()).await?;
+    // Where we lack the right to this, a server does it.
+    let _ = roll.sweep(store, Kind::Server.keys()).await;
+    Ok(roll.is_settled())
+}
+
+/// The first server by name sweeps the servers' records.
+pub async fn sweep_servers(store: Arc<dyn Store>, me: Member) {
+    loop {
+        sleep(jittered(SWEEP_EVERY)).await;
+        let first = store.list_some(Section::Members, me.kind.keys(), 1).await;
+        if first.is_ok_and(|it| it.contains_key(&me.key()))
+            && let Ok(roll) = Roll::read(&*store).await
+        {
+            let _ = roll.sweep(&*store, me.kind.keys()).await;
+        }
+    }
+}
+
+/// Removes the records of the processes that had our cache before us, and have ended.
+pub async fn retire_predecessors(store: Arc<dyn Store>, ours: Handles) -> Result<()> {
+    let locks = spawn_blocking(move || ours.left_behind()).await?;
+    sleep(ROUND).await;
+    for lock in locks {
+        let key = lock.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        if retire(&*store, key).await.unwrap_or(false) {
+            let _ = tokio::fs::remove_file(lock).await;
+        }
+    }
+    Ok(())
+}
+
+async fn retire(store: &dyn Store, key: String) -> Result<bool> {
+    let Some(json) = store.get(Section::Reports, &key).await? else { return Ok(true) };
+    let Record { node, .. } = serde_json::from_str(&json)?;
+    // If it still has a lease, our disk is only a copy of its own.
+    let report = store.get(Section::Reports, &node.key()).await?;
+    let holder = report.and_then(|json| serde_json::from_str::<Member>(&json).ok());
+    Ok(holder.is_some_and(|it| it.process == node.process)
+        || remove(store, &[(&key, &json)]).await?)
+}
+
+/// Each frontend watches some of the servers, and tells the store of those that it sees end.
+pub async fn watch_servers(
+    store: Arc<dyn Store>,
+    dialer: Dialer,
+    mut peers: watch::Receiver<Peers>,
+) {
+    let (order, mut watches) = (RandomState::new(), BTreeMap::<_, AbortHandle>::new());
+    while peers.changed().await.is_ok() {
+        let Peers { mut servers, frontends, .. } = peers.borrow_and_update().clone();
+        servers.retain(|it| it.process.is_some());
+        servers.sort_by_cached_key(|it| order.hash_one(&it.name));
+        servers.truncate((WATCHERS * servers.len() / frontends.max(1)).max(LEAST_WATCHED));
+        let mut before = std::mem::take(&mut watches);
+        for server in servers {
+            let process = server.process.clone();
+            let begin =
+                || tokio::spawn(watch(store.clone(), dialer.clone(), server)).abort_handle();
+            let watch = before.remove(&process).unwrap_or_else(begin);
+            watches.insert(process, watch);
+        }
+        before.values().for_each(AbortHandle::abort);
+    }
+}
+
+async fn watch(store: Arc<dyn Store>, dialer: Dialer, server: Member) -> Result<()> {
+    let mut backoff = Backoff::default();
+    loop {
+        match watch_for_end(&dialer, &server).await {
+            Ok(true) => break,
+            Ok(false) => return Ok(()),
+            Err(_) => sleep(backoff.next()).await,
+        }
+    }
+    let key = format!("{ENDED_KEYS}{}", server.process.unwrap_or_default());
+    store.put(Section::Reports, &key, "{}", Lease::NONE).await
+}

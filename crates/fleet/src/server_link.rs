@@ -1,0 +1,168 @@
+//! The control plane's own connections to servers: to push an epoch, and to see a process end.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, stream};
+use tailcut_core::protocol::{Recall, ToFrontend, ToServer, Update};
+use tailcut_core::{Digest, Output};
+use tailcut_secure::{Dialer, Stream};
+use tailcut_wire::{Link, LinkError, prepare_socket};
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::Member;
+use crate::contents::Contents;
+use crate::epoch::{Announcement, Epoch};
+use crate::store::Store;
+
+/// How long a server gives its store to contradict what was pushed.
+pub const TIME_TO_CONTRADICT: Duration = Duration::from_secs(2);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// It covers that time, and the server's [grace](crate::epoch::GRACE).
+const PUSH_TIMEOUT: Duration = Duration::from_secs(8);
+const PUSH_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// Each takes two descriptors, and a command may have only 1,024.
+const PUSHES_AT_ONCE: usize = 256;
+
+struct ServerLink {
+    /// A duplicate of the link's socket, to wait on.
+    socket: TcpStream,
+    link: Link<Stream>,
+    announcement: Option<Announcement>,
+    offered: Option<Vec<Digest>>,
+}
+
+impl ServerLink {
+    /// Fails unless this very process answers at its address.
+    async fn open(dialer: &Dialer, server: &Member) -> Result<Self> {
+        let open = async {
+            let stream = dialer.dial(&server.address).await?;
+            prepare_socket(stream.socket())?;
+            let socket = TcpStream::from_std(stream.socket().try_clone()?)?;
+            let link = Link::dialled(stream);
+            let mut new = Self { socket, link, announcement: None, offered: None };
+            while new.offered.is_none() {
+                new.hear().await?;
+            }
+            anyhow::Ok(new)
+        };
+        let new = timeout(DIAL_TIMEOUT, open).await??;
+        let process = new.announcement.as_ref().map(|it| &it.process);
+        ensure!(process == server.process.as_ref(), "another process has its address");
+        Ok(new)
+    }
+
+    /// Sends what is queued, and waits for the server to send anything.
+    async fn hear(&mut self) -> Result<(), LinkError> {
+        self.link.flush()?;
+        self.socket.readable().await?;
+        let note = |message: ToFrontend<Output>| match message.update {
+            Update::Epochs(bytes) => self.announcement = Announcement::decode(&bytes),
+            Update::Serving { bundles, .. } => self.offered = Some(bundles),
+            _ => {}
+        };
+        let receive = || match self.link.receive(&mut [0; 1 << 14], note) {
+            Ok(0) => Err(ErrorKind::WouldBlock.into()),
+            received => Ok(received.map(drop)),
+        };
+        self.socket.try_io(Interest::READABLE, receive).unwrap_or(Ok(()))
+    }
+}
+
+/// Holds an idle link to a server until that closes it, and says whether this proves its end.
+///
+/// A server never closes such a link while it runs, and a firewall resets or drops it. A proxy in
+/// between could close it, but the server would then have seen it come from another address.
+pub async fn watch_for_end(dialer: &Dialer, server: &Member) -> Result<bool> {
+    let mut link = ServerLink::open(dialer, server).await?;
+    let ours = link.socket.local_addr()?;
+    let theirs = link.announcement.as_ref().and_then(|it| it.peer);
+    if theirs.is_none_or(|it| (it.ip().to_canonical(), it.port()) != (ours.ip(), ours.port())) {
+        return Ok(false);
+    }
+    loop {
+        match link.hear().await {
+            Err(LinkError::Closed) => return Ok(true),
+            heard => heard?,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reply {
+    None,
+    /// The process is alive, and has not taken the epoch in.
+    Ignored,
+    Acknowledged,
+}
+
+/// Tells these servers of the store's epoch on their own ports.
+pub async fn push(store: &dyn Store, dialer: &Dialer, servers: &[&Member]) -> Result<Vec<Reply>> {
+    if servers.is_empty() {
+        return Ok(Vec::new());
+    }
+    let push = Push::new(&Contents::read(store).await?, store.admin_token())?;
+    let pushes = Vec::from_iter(servers.iter().map(|server| push.send_to(dialer, server)));
+    Ok(stream::iter(pushes).buffered(PUSHES_AT_ONCE).collect().await)
+}
+
+struct Push {
+    epoch: Epoch,
+    signed: Arc<[u8]>,
+    /// For servers of the previous release, one for each bundle that has ended.
+    recalls: Vec<Recall>,
+}
+
+impl Push {
+    fn new(contents: &Contents, admin_token: Option<&str>) -> Result<Self> {
+        let epoch = contents.epoch();
+        let signer = contents.key.clone().unwrap_or_default().signer(admin_token)?;
+        let mut recalls = Vec::new();
+        for model in epoch.models.keys() {
+            let ended = contents.versions(model).filter(|(_, it)| epoch.has_ended(model, it));
+            let ended = ended.filter_map(|(_, it)| hex::FromHex::from_hex(it).ok());
+            recalls.extend(ended.map(|digest| signer.recall(Digest(digest))));
+        }
+        Ok(Self { signed: signer.sign(&epoch)?, recalls, epoch })
+    }
+
+    async fn send_to(&self, dialer: &Dialer, server: &Member) -> Reply {
+        let Ok(link) = ServerLink::open(dialer, server).await else { return Reply::None };
+        match timeout(PUSH_TIMEOUT, self.repeat_on(link)).await {
+            Ok(Ok(())) => Reply::Acknowledged,
+            Ok(Err(_)) => Reply::None,
+            Err(_) => Reply::Ignored,
+        }
+    }
+
+    async fn repeat_on(&self, mut server: ServerLink) -> Result<()> {
+        let (began, live) = (Instant::now(), self.epoch.bundles());
+        let is_live = |bundle: &Digest| live.values().any(|it| it.contains(&bundle.to_string()));
+        let mut due = began;
+        loop {
+            let is_done = match &server.announcement {
+                Some(announcement) => announcement.epoch.acknowledges(&self.epoch),
+                // The previous release acknowledges nothing, but has acted on a recall by then.
+                None => {
+                    began.elapsed() > TIME_TO_CONTRADICT + PUSH_AGAIN_AFTER
+                        && server.offered.iter().flatten().all(is_live)
+                }
+            };
+            if is_done {
+                return Ok(());
+            }
+            if due <= Instant::now() {
+                due = Instant::now() + PUSH_AGAIN_AFTER;
+                server.link.send(&ToServer::<&[u8]>::Epochs(self.signed.clone()))?;
+                for &recall in self.recalls.iter().filter(|_| server.announcement.is_none()) {
+                    server.link.send(&ToServer::<&[u8]>::Recall(recall))?;
+                }
+            }
+            timeout_at(due, server.hear()).await.unwrap_or(Ok(()))?;
+        }
+    }
+}

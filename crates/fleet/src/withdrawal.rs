@@ -1,0 +1,203 @@
+//! Sees an order through: waits for the nodes to hear of it, pushes it to the servers that do not, and
+//! finds out who could still answer against it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tailcut_secure::Dialer;
+use tokio::time::{Instant, sleep};
+
+use crate::contents::Contents;
+use crate::epoch::GRACE;
+use crate::processes::{Process, ROUND, Roll, with_partners};
+use crate::server_link::{Reply, push};
+use crate::status::warnings;
+use crate::store::Store;
+use crate::{Kind, Member, Report};
+
+/// How long the nodes have to hear of it from the store.
+const PATIENCE: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A server looks for what it should let go a few times in each [`GRACE`].
+const LETTING_GO: Duration = Duration::from_millis(500);
+
+/// What an order has put an end to, of one model.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Ended<'a> {
+    /// Whichever are not live now.
+    Versions,
+    Version(&'a str),
+    /// The defaults or the shares on which its live versions served.
+    Terms,
+}
+
+/// An order's effect on one model, as the store has it.
+struct Order<'a> {
+    model: &'a str,
+    ended: Ended<'a>,
+    contents: Contents,
+}
+
+impl Order<'_> {
+    fn is_known_to(&self, node: &Report) -> bool {
+        let Self { model, contents, .. } = self;
+        let settings = contents.settings.get(*model).filter(|_| self.ended == Ended::Terms);
+        match contents.models.get(*model) {
+            Some(record) => {
+                node.has_seen(model, record.epoch)
+                    && settings.is_none_or(|it| node.settings_epoch(model) >= it.epoch)
+            }
+            None => !node.epochs.contains_key(*model) && !node.is_blank(),
+        }
+    }
+
+    fn concerns(&self, model: &str, digest: &str) -> bool {
+        let record = self.contents.models.get(model);
+        let is_live = record.is_some_and(|it| it.live().any(|it| it.digest == digest));
+        let is_named =
+            |name| self.contents.versions(model).any(|it| it.0 == name && it.1 == digest);
+        model == self.model
+            && match self.ended {
+                Ended::Versions => !is_live,
+                Ended::Version(name) => !is_live && is_named(name),
+                Ended::Terms => is_live,
+            }
+    }
+
+    fn concerns_process(&self, process: &Process) -> bool {
+        process.record.bundles.as_ref().is_none_or(|bundles| {
+            bundles.get(self.model).into_iter().flatten().any(|it| self.concerns(self.model, it))
+        })
+    }
+
+    /// Those of the `unheard` that nothing stops.
+    fn holdouts<'a>(&self, roll: &Roll, unheard: &[&'a Process]) -> Vec<&'a Process> {
+        let paired = with_partners(unheard, |model, digest| self.concerns(model, digest));
+        let unbound = roll.unbound_frontends().filter(|_| self.ended == Ended::Terms);
+        let keys = BTreeSet::from_iter(paired.into_iter().chain(unbound).map(|it| &it.key));
+        // While one has a lease, it also serves with those whose records were swept.
+        let may_have_partner = |it: &Process| it.report.is_some() && roll.round > 0;
+        unheard
+            .iter()
+            .copied()
+            .filter(|it| keys.contains(&it.key) || may_have_partner(it))
+            .collect()
+    }
+}
+
+/// The nodes that have not confirmed an order.
+pub struct Holdouts {
+    /// These may still be answering against it.
+    answering: Vec<Member>,
+    /// These have a lease, and may still have what was withdrawn.
+    behind: Vec<Member>,
+}
+
+impl Holdouts {
+    fn names(&self) -> Option<String> {
+        let names = |kind| warnings::names_of(self.answering.iter().filter(|it| it.kind == kind));
+        let both = [Kind::Frontend, Kind::Server].into_iter().filter_map(names);
+        both.reduce(|frontends, servers| format!("{frontends}, with {servers},"))
+    }
+
+    /// Fails if any may be answering. `how` says in what way their answers would be out of date.
+    pub fn ensure_none(&self, how: &str) -> Result<()> {
+        let Some(names) = self.names() else {
+            if let Some(names) = warnings::names_of(self.behind.iter()) {
+                eprintln!(
+                    "warning: for all we know it still runs on {names}, which cannot answer from it \
+                     alone; a node lets go once it reaches the store"
+                );
+            }
+            return Ok(());
+        };
+        bail!(
+            "the order is stored and the rest of the fleet follows it, but {names} may go on \
+             answering {how}: they have not confirmed it, and may be cut off, frozen or behind a \
+             firewall\n\
+             hint: stop them, or let them reach the store; `tailcut status` lists them. If they are \
+             down for good, the work is done: run this again with `--forget-absent`"
+        )
+    }
+}
+
+/// For an order that is stored. If the operator says that the absent `are_down`, they are forgotten.
+pub async fn confirm(
+    store: &dyn Store,
+    dialer: &Dialer,
+    model: &str,
+    ended: Ended<'_>,
+    are_down: bool,
+) -> Result<Holdouts> {
+    let read = async || anyhow::Ok(Order { model, ended, contents: Contents::read(store).await? });
+    let (given, began) = (read().await?, Instant::now());
+    // By their records' keys, once the order has been pushed.
+    let mut acknowledged = None::<BTreeSet<String>>;
+    loop {
+        // A later order may have brought a version back.
+        let (now, mut roll) = (read().await?, Roll::read(store).await?);
+        let has_heard = |node: &Report| given.is_known_to(node) || now.is_known_to(node);
+        let is_unheard =
+            |it: &&Process| now.concerns_process(it) && !it.report.as_ref().is_some_and(has_heard);
+        let is_present = |it: &&Process| it.report.is_some();
+        let Some(acknowledged) = &acknowledged else {
+            let unheard = Vec::from_iter(roll.running().filter(is_unheard));
+            if unheard.iter().any(is_present) && began.elapsed() < PATIENCE {
+                sleep(LOOK_EVERY).await;
+            } else {
+                acknowledged = Some(tell_servers(store, dialer, unheard, are_down).await?);
+            }
+            continue;
+        };
+        let relies_on_servers = roll.running().filter(is_unheard).any(|it| !it.is_server());
+        if are_down {
+            roll.write_off_absent();
+        }
+        let unheard = roll.running().filter(is_unheard);
+        let unheard = Vec::from_iter(unheard.filter(|it| !acknowledged.contains(&it.key)));
+        let holdouts = now.holdouts(&roll, &unheard);
+        // One that has only just died may be no cause for doubt once its lease has ended.
+        if holdouts.iter().any(is_present) && began.elapsed() < ROUND {
+            sleep(LOOK_EVERY).await;
+            continue;
+        }
+        match roll.sweep(store, "").await {
+            Err(error) if are_down => return Err(error),
+            Err(error) => tracing::debug!("cannot sweep the records of the dead: {error:#}"),
+            Ok(()) => {}
+        }
+        if relies_on_servers && holdouts.is_empty() {
+            sleep(GRACE + LETTING_GO).await;
+        }
+        let node = |it: &Process| it.record.node.clone();
+        let behind = unheard.into_iter().filter(|it| is_present(it) && ended != Ended::Terms);
+        let answering = holdouts.into_iter().map(node).collect();
+        return Ok(Holdouts { answering, behind: behind.map(node).collect() });
+    }
+}
+
+/// Returns the keys of those that acknowledged it.
+async fn tell_servers(
+    store: &dyn Store,
+    dialer: &Dialer,
+    mut unheard: Vec<&Process>,
+    are_down: bool,
+) -> Result<BTreeSet<String>> {
+    unheard.retain(|it| it.is_server());
+    let servers = Vec::from_iter(unheard.iter().map(|it| &it.record.node));
+    let mut acknowledged = BTreeSet::new();
+    for (reply, server) in push(store, dialer, &servers).await?.into_iter().zip(unheard) {
+        let Member { name, address, .. } = &server.record.node;
+        match reply {
+            Reply::Acknowledged => _ = acknowledged.insert(server.key.clone()),
+            Reply::Ignored if are_down && server.report.is_none() => bail!(
+                "no node was forgotten: {name} is not down, since it answers at {address}, and it \
+                 does not follow the order\n\
+                 hint: stop it, or let it reach the store"
+            ),
+            Reply::Ignored | Reply::None => {}
+        }
+    }
+    Ok(acknowledged)
+}
