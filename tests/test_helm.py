@@ -167,15 +167,16 @@ def test_frontends_scale_on_their_own_demand():
     assert [r["metadata"]["name"] for r in unset] == [scaler["scaleTargetRef"]["name"]]
 
 
-def run_job(nodes, version: int) -> str:
+def run_job(nodes, version: int, serving=None, env=None, **changes) -> str:
     """Plays the kubelet, with folders for volumes."""
     bundle = BUNDLE | {"path": str(version), "version": version, "store": f"{nodes.folder}/s3"}
-    job = only(INSECURE | {"bundle": bundle | {"rolloutFlags": {"hold-s": 0}}}, "Job")
+    bundle |= {"rolloutFlags": {"hold-s": 0}} | changes
+    job = only(INSECURE | {"bundle": bundle, "env": env or {}}, "Job")
     spec = job["spec"]["template"]["spec"]
     for container in spec["initContainers"] + spec["containers"]:
         nodes.run(*[it.replace("/source", str(DEMO_BUNDLE.parent)) for it in container["args"]])
     [model] = json.loads(nodes.run("status", "--json").stdout)["models"]
-    assert (model["current"], model["rollout"]) == (str(version), None)
+    assert (model["current"], model["rollout"]) == (str(serving or version), None)
     return job["metadata"]["name"]
 
 
@@ -185,13 +186,31 @@ def test_the_job_deploys_a_first_version_and_then_rolls_out_another(nodes):
     assert run_job(nodes, 2) != first == run_job(nodes, 1)
 
 
-@pytest.mark.parametrize("version", [1, 2])
-def test_the_job_has_the_last_word_over_a_canary(nodes, tmp_path, version):
+@pytest.mark.parametrize(("version", "by_a_job"), [(1, ["--once=1"]), (2, ["--once=1"]), (2, [])])
+def test_the_job_has_the_last_word_over_a_canary(nodes, tmp_path, version, by_a_job):
     run_job(nodes, 1)
     nodes.server().ready()
     nodes.run("deploy", copy_of(DEMO_BUNDLE, tmp_path / "third", version="3"))
-    nodes.run("rollout", "start", "3", "--manual")
+    nodes.run("rollout", "start", "3", "--manual", *by_a_job)
     run_job(nodes, version)
+
+
+def test_only_another_attempt_brings_back_a_version_that_was_rolled_back(nodes):
+    run_job(nodes, 1)
+    nodes.server().ready()
+    job = run_job(nodes, 2)
+    nodes.run("rollout", "rollback")
+    assert run_job(nodes, 2, serving=1, env={"TZ": "UTC"}) != job
+    assert run_job(nodes, 2, attempt=2) != job
+    nodes.run("undeploy", "fashion/2", "--force")
+    run_job(nodes, 2, serving=1, attempt=2)
+
+
+@pytest.mark.parametrize("mistake", [{"path": "2"}, {"model": "shoes"}])
+def test_the_job_refuses_a_bundle_that_the_values_do_not_name(nodes, mistake):
+    run_job(nodes, 1)
+    with pytest.raises(AssertionError, match="of `fashion`, not version `1` of"):
+        run_job(nodes, 1, **mistake)
 
 
 def test_a_frontend_has_time_to_drain():

@@ -49,7 +49,7 @@ fn word(choice: &impl ValueEnum) -> String {
     choice.to_possible_value().expect("none is hidden").get_name().to_owned()
 }
 
-/// What versions offer whose records do not say, by digest. An older release wrote those last.
+/// What versions offer whose records do not say, by digest.
 #[derive(Default)]
 pub struct Interfaces(BTreeMap<String, BTreeSet<String>>);
 

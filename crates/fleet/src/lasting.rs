@@ -1,4 +1,5 @@
-//! The models' order, in a single key, so that two which are deployed at once still get one.
+//! What only commands write of each model, such as its rank. It has a single key, so that two models
+//! which are deployed at once still get an order.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +22,9 @@ struct Kept {
     /// An operator wants this store's record followed, whatever nodes have from another store.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     imposed: bool,
+    /// The version and the key of the last `rollout start --once`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_order: Option<String>,
     /// Another release's fields.
     #[serde(flatten)]
     unknown: serde_json::Map<String, serde_json::Value>,
@@ -75,6 +79,14 @@ impl Lasting {
 
     pub fn is_imposed(&self, model: &str) -> bool {
         self.0.get(model).is_some_and(|kept| kept.imposed)
+    }
+
+    pub fn remember_order(&mut self, model: &str, order: &str) {
+        self.0.entry(model.to_owned()).or_default().last_order = Some(order.to_owned());
+    }
+
+    pub fn last_order(&self, model: &str) -> Option<&str> {
+        self.0.get(model)?.last_order.as_deref()
     }
 
     pub fn rank_of(&self, model: &str) -> Option<u64> {

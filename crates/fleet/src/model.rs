@@ -42,7 +42,7 @@ pub struct Version {
     pub group_size: usize,
     /// What clients send and get, in words, such as `image UINT8 [1, 28, 28] -> scores [10]`.
     pub tensors: String,
-    /// The rest that clients may rely on, in words. An older release leaves it out.
+    /// The rest that clients may rely on, in words. A version that was stored long ago has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     // Some records have a shorter list, under the field's own name.
     #[serde(rename = "interface")]

@@ -88,6 +88,15 @@ impl<'a> Reading<'a> {
         self.lasting.impose(self.name);
     }
 
+    /// The last order for this model that was to be carried out only once.
+    pub fn last_order(&self) -> Option<&str> {
+        self.lasting.last_order(self.name)
+    }
+
+    pub fn remember_order(&mut self, order: &str) {
+        self.lasting.remember_order(self.name, order);
+    }
+
     /// Returns the model as it was stored, or `None` if anyone else wrote first.
     ///
     /// Even an unchanged record is written: whoever wrote it may have died before syncing.

@@ -128,7 +128,7 @@ caller:
       requests: { cpu: 200m, memory: 32Mi }
       limits: { memory: 512Mi }
 
-# A bundle to deploy and roll out. A Job does that whenever these values change.
+# A bundle to deploy and roll out. A Job does that whenever `version` or `attempt` changes.
 bundle:
   # Where it is, as a pod's volume: { persistentVolumeClaim: { claimName: models } }, for one.
   volume: {}
@@ -137,6 +137,8 @@ bundle:
   # As its manifest names them.
   model: ""
   version: ""
+  # Raise this to try again a version that was rolled back, or whose rollout failed.
+  attempt: 1
   # Where nodes fetch it from, as s3://BUCKET/PREFIX. If empty, `bundleClaim`.
   store: ""
   # Any flags of `tailcut rollout start`, as `hold-s: 300`.

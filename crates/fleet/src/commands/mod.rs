@@ -3,6 +3,7 @@
 pub mod configure;
 pub mod deploy;
 mod lost;
+mod once;
 pub mod rollout;
 pub mod undeploy;
 pub mod unfence;

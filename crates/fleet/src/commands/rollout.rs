@@ -1,6 +1,6 @@
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{FROM_WITHDRAWN, lost, share};
+use super::{FROM_WITHDRAWN, lost, once, share};
 use crate::interface::Interfaces;
 use crate::processes::Roll;
 use crate::reading::Reading;
@@ -14,7 +14,7 @@ use crate::{Model, Outcome, Report, Settings};
 const LEAST_AGREEMENT: f64 = 0.8;
 const OTHER_TENSORS: &str =
     "deploy it under another model name, or pass `--new-tensors` if no client minds";
-const GONE: &str = "the model has gone from the store";
+pub(super) const GONE: &str = "the model has gone from the store";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -98,11 +98,22 @@ struct Start {
     // where one tool gives all orders, as the chart's Job does. Nothing was measured (journal 238).
     #[arg(long)]
     replace: bool,
+    /// Change nothing if the last order with this flag had the same version and key, so that a
+    /// version which was rolled back since stays so. Another key tries again
+    // Makes an order safe to repeat. Off, as a person who repeats one means to try again. Use it
+    // where a tool may repeat it unasked, as the chart's Job does. Nothing was measured (journal 1244).
+    #[arg(long, value_name = "KEY")]
+    once: Option<String>,
     #[command(flatten)]
     target: Target,
 }
 
 impl Start {
+    /// What tells it from other orders, if it is to be carried out only once.
+    fn identity(&self) -> Option<String> {
+        self.once.as_ref().map(|key| format!("{}/{key}", self.version))
+    }
+
     fn plan(&self) -> Plan {
         Plan {
             canary_share: if self.mirror.is_some() { 0.0 } else { self.canary },
@@ -218,6 +229,12 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let mut fleet = Report::list(store).await?;
     let servers = super::servers_for_rollout(store, &name, &fleet).await;
 
+    if let Order::Start(start @ Start { version, .. }) = order
+        && let Some(identity) = start.identity()
+        && let Some(model) = once::find_repeat(store, &name, version, &identity).await?
+    {
+        return once::repeat(store, model, version, &fleet).await;
+    }
     if let Some(version) = order.held_version(&before) {
         check_that_shares_hold(store, target, &before, version).await?;
     }
@@ -242,9 +259,13 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let model = loop {
         let mut reading = Reading::of(store, &name).await?;
         let now = reading.model()?.context(GONE)?;
-        if matches!(order, Order::Start(it) if it.version == now.current && !it.plan().has_trial())
-        {
-            reading.impose();
+        if let Order::Start(start) = order {
+            if start.version == now.current && !start.plan().has_trial() {
+                reading.impose();
+            }
+            if let Some(identity) = start.identity() {
+                reading.remember_order(&identity);
+            }
         }
         let next = order.carry_out(now, servers, &known, judged)?;
         if let Some(stored) = reading.write_model(next).await? {

@@ -36,6 +36,11 @@ initContainers:
     args:
       - deploy
       - {{ printf "/source/%s" $bundle.path | clean | quote }}
+      # A bundle whose manifest says otherwise is refused.
+      - --name
+      - {{ include "tailcut.text" $bundle.model }}
+      - --version
+      - {{ include "tailcut.text" $bundle.version }}
       - {{ required "set bundle.store to s3://BUCKET/PREFIX, or set bundleClaim" $store | printf "--bundle-store=%s" | quote }}
     {{- include "tailcut.bundle.container" . | nindent 4 }}
 containers:
@@ -46,8 +51,11 @@ containers:
       - start
       - {{ required "set bundle.version to the one in its manifest" $bundle.version | include "tailcut.text" }}
       - {{ required "set bundle.model to the one in its manifest" $bundle.model | printf "--model=%s" | quote }}
-      # The values have the last word, also over a rollout that an earlier Job began.
+      # A new version in the values has the last word, also over a rollout that an earlier Job began.
       - --replace
+      # Any change to this pod makes a new Job, which must not bring back what was rolled back.
+      - --once
+      - {{ $bundle.attempt | default 1 | include "tailcut.text" }}
       {{- include "tailcut.flags" $bundle.rolloutFlags | indent 6 }}
     {{- include "tailcut.bundle.container" . | nindent 4 }}
 volumes:

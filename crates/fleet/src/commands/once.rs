@@ -1,0 +1,64 @@
+//! Keeps a tool that repeats its order, as the chart's Job does, from undoing what has happened since.
+
+use anyhow::{Context, Result, ensure};
+
+use super::rollout::{GONE, follow};
+use crate::reading::Reading;
+use crate::status::ModelStatus;
+use crate::store::Store;
+use crate::{Model, Outcome, Report};
+
+/// The model, if `order` has been given already.
+pub async fn find_repeat(
+    store: &dyn Store,
+    name: &str,
+    version: &str,
+    order: &str,
+) -> Result<Option<Model>> {
+    loop {
+        let mut reading = Reading::of(store, name).await?;
+        let model = reading.model()?.context(GONE)?;
+        if let Some(last) = reading.last_order() {
+            return Ok((last == order).then_some(model));
+        }
+        // A tool may have given it before it began to pass `--once`.
+        if !matches!(&model.outcome, Some(Outcome::RolledBack { version: it, .. }) if it == version)
+        {
+            return Ok(None);
+        }
+        reading.remember_order(order);
+        reading.write_model(model).await?;
+    }
+}
+
+/// Changes nothing, but sees the rollout through if it is still under way.
+pub async fn repeat(
+    store: &dyn Store,
+    model: Model,
+    version: &str,
+    fleet: &[Report],
+) -> Result<()> {
+    let is_under_way = |model: &Model| {
+        model.rollout.as_ref().is_some_and(|it| it.to == version) && !model.is_rolling_back()
+    };
+    let mut status = ModelStatus::new(model, fleet);
+    if is_under_way(&status.model) {
+        status = follow(store, status).await?;
+        ensure!(
+            is_under_way(&status.model) || status.model.current == version,
+            "{}\nversion {} is still serving",
+            status.rollout_line().unwrap_or_default(),
+            status.model.current
+        );
+    }
+    let Model { name, current, .. } = &status.model;
+    if current != version {
+        eprintln!(
+            "warning: version {version} is not serving, but this order was given before and is not \
+             repeated; see `tailcut status`, and to try again, pass another `--once`, which is \
+             `bundle.attempt` in the chart"
+        );
+    }
+    println!("{name}: version {current} is serving");
+    Ok(())
+}

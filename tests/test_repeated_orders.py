@@ -1,0 +1,34 @@
+"""`rollout start --once`, by which a tool's repeated order undoes nothing."""
+
+from fleets import DEMO_BUNDLE, SECOND, copy_of
+from test_commands import models
+from test_upgrade import previous  # noqa: F401
+
+ORDER = ["rollout", "start", "2", "--hold-s=0", "--replace"]
+
+
+def deploy(nodes):
+    for bundle in [DEMO_BUNDLE, SECOND, copy_of(SECOND, nodes.folder / "3", version="3")]:
+        nodes.run("deploy", bundle)
+
+
+def test_it_sees_its_own_rollout_through_and_leaves_a_later_one_alone(nodes):
+    deploy(nodes)
+    nodes.run(*ORDER, "--once=a", "--detach")
+    nodes.server().ready()
+    assert "version 2 is serving" in nodes.run(*ORDER, "--once=a").stdout
+    nodes.run("rollout", "start", "3", "--manual")
+    nodes.run(*ORDER, "--once=a")
+    assert models(nodes)[0]["rollout"]["phase"] == "canary"
+
+
+def test_what_the_previous_release_rolled_back_stays_so(nodes, previous):  # noqa: F811
+    deploy(nodes)
+    nodes.server().ready()
+    nodes.run(*ORDER, program=previous)
+    for spent, fresh in ["ab", "bc"]:
+        nodes.run("rollout", "rollback", program=previous)
+        assert "version 2 is not serving" in nodes.run(*ORDER, f"--once={spent}").stderr
+        assert models(nodes)[0]["current"] == "1"
+        nodes.run(*ORDER, f"--once={fresh}")
+        assert models(nodes)[0]["current"] == "2"
