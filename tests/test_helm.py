@@ -213,6 +213,11 @@ def test_the_job_refuses_a_bundle_that_the_values_do_not_name(nodes, mistake):
         run_job(nodes, 1, **mistake)
 
 
+@pytest.mark.parametrize("values", [INSECURE, EVERYTHING], ids=["least", "most"])
+def test_a_servers_machine_is_its_node_and_not_its_pod(values):
+    assert variables(values, "server")["TAILCUT_MACHINE"] == "spec.nodeName"
+
+
 def test_a_frontend_has_time_to_drain():
     environment = variables(EVERYTHING, "frontend")
     grace_s = pod(EVERYTHING, "frontend")["terminationGracePeriodSeconds"]

@@ -36,6 +36,7 @@
         - {{ include "tailcut.container" $node | indent 10 | trim }}
             - { name: TAILCUT_LISTEN, value: "$(POD_IP):7000" }
             - { name: TAILCUT_LANES, value: {{ include "tailcut.text" .Values.server.lanes }} }
+            - { name: TAILCUT_MACHINE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
             {{- if $label }}
             - { name: TAILCUT_CONFIG, value: /etc/tailcut/rack/rack.toml }
             {{- else }}
