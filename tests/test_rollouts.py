@@ -150,7 +150,7 @@ def test_a_version_that_fails_to_load_is_rolled_back_with_the_reason(start_fleet
     parity.graph.node[-1].op_type = "NoSuchOperator"
     onnx.save(parity, broken / "parity.onnx")
     rewrite_manifest(broken, version="3")
-    operator.ok("deploy", broken)
+    operator.ok("deploy", broken, "--no-known-answers")
 
     error = operator.error("rollout", "start", "3")
     assert "NoSuchOperator" in error and "version 1 is still serving" in error
