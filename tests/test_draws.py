@@ -57,7 +57,6 @@ def test_unless_its_draws_are_trusted(nodes):
     assert scores_for(nodes.frontend(), BLACK[0]).min() > 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it lies beside the generator")
 def test_no_answer_leaves_with_a_fault_in_a_random_operators_own_attribute(nodes):
     mean = np.float32(1234.567)
     deploy(nodes, [node("RandomNormalLike", ["raw"], ["scores"], mean=float(mean))])

@@ -113,6 +113,12 @@ impl Runtime {
             interrupter: Interrupter { options: RunOptions::new()?.into(), is_set: Arc::default() },
             was_stopped: false,
         };
+        for role in bundle.roles().take(FILES.len()) {
+            let (seal, graph) = (runtime.seal(role), bundle.graph(role));
+            if graph.is_random && seal.has_operators() {
+                seal.mask_operators(&generators::masks(&open, &graph.seeds)?);
+            }
+        }
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.
         for role in bundle.roles().chain(bundle.roles()) {
             runtime.run_within(limit, role, &vec![1; bundle.input_bytes(role)]).map_err(
@@ -122,13 +128,7 @@ impl Runtime {
                 },
             )?;
         }
-        for role in bundle.roles() {
-            let (seal, graph) = (runtime.seal(role), bundle.graph(role));
-            seal.forget_changed();
-            if graph.draws_by_chance && seal.has_operators() {
-                seal.forget_operators_like(&generators::looks(&open, &graph.seeds)?);
-            }
-        }
+        runtime.sessions.iter_mut().for_each(|(_, seal)| seal.forget_changed());
         Ok(runtime)
     }
 

@@ -31,8 +31,6 @@ pub struct Graph {
     pub is_random: bool,
     /// A dropout draws some of them.
     pub drops_out: bool,
-    /// One draw may decide whether another is made: by a branch, a dropout or an empty tensor.
-    pub draws_by_chance: bool,
     /// Of its dropouts, or of its functions that may pass one on to a dropout.
     pub seeds: Vec<i64>,
     /// Its input may decide how long it runs: by a loop, a size, or an operator of its own.
@@ -65,13 +63,9 @@ impl Graph {
         let others = nodes.iter().filter(|node| !RANDOM.contains(&&*node.operator));
         let seeds = BTreeSet::from_iter(others.filter_map(|node| node.int("seed")));
         let drops_out = nodes.iter().any(|node| node.operator == "Dropout" && draws(node));
-        // Each call of a function has operators of its own.
-        let has_several_draws = nodes.iter().copied().filter(draws).count() > 1
-            || model.functions.iter().any(|it| with_nested(&it.nodes).iter().any(draws));
         Self {
             is_random: nodes.iter().any(draws),
             drops_out,
-            draws_by_chance: has_several_draws,
             seeds: seeds.into_iter().collect(),
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
             rounds_coarsely: nodes.iter().any(is_quantised)

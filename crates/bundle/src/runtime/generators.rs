@@ -1,17 +1,17 @@
 //! Finding a model's random generators without running it.
 //!
-//! A draw changes its generator, and if another draw decides on it, a fresh copy need not do the
-//! same. So we run each random operator in a small model of ours, and see which blocks change there.
+//! A draw changes its generator, which lies beside the operator's attributes. So we run each random
+//! operator in a small model of ours, and see which words change there.
 
 use anyhow::Result;
 use ort::session::{Session, SessionInputValue};
 use prost::Message;
 
-use super::seal::{Look, Seal};
+use super::seal::{Mask, Seal};
 use crate::onnx::{self, Attribute, Graph, Model, Node, Opset, Port, Tensor};
 
-/// How a generator looks before its first draw. A dropout's is only its seed.
-pub fn looks(open: impl Fn(&[u8]) -> Result<(Session, Seal)>, seeds: &[i64]) -> Result<Vec<Look>> {
+/// Where each kind of operator has its generator. A dropout's is known only by its seed.
+pub fn masks(open: impl Fn(&[u8]) -> Result<(Session, Seal)>, seeds: &[i64]) -> Result<Vec<Mask>> {
     let (mut session, seal) = open(&model(seeds).encode_to_vec())?;
     seal.changed_by_each(|| {
         session.run(Vec::<(&str, SessionInputValue)>::new())?;

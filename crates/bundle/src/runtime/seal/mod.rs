@@ -28,6 +28,8 @@ pub use self::tensors::register_allocator;
 const OPERATORS_BEGIN: &str = "Saving initialized tensors.";
 const OPERATORS_END: &str = "Session successfully initialized.";
 
+const WORD: usize = 8;
+
 thread_local! {
     /// It has no destructor, so it can be read while its thread ends.
     static PHASE: Cell<Phase> = const { Cell::new(Phase::Idle) };
@@ -61,10 +63,30 @@ pub struct Damaged;
 
 /// A block's size and its first word, which for an operator is the address of its class's methods.
 #[derive(PartialEq)]
-pub struct Look(usize, Option<[u8; 8]>);
+struct Look(usize, Option<[u8; WORD]>);
+
+/// The words that change in blocks of one look, by their offsets in rising order.
+pub struct Mask(Look, Vec<usize>);
 
 #[derive(Default)]
-pub struct Seal(Vec<(Arc<Block>, u32)>);
+pub struct Seal(Vec<Sealed>);
+
+struct Sealed {
+    block: Arc<Block>,
+    /// The offsets of the words that the checksum leaves out.
+    masked: Box<[usize]>,
+    checksum: u32,
+}
+
+impl Sealed {
+    fn new(block: Arc<Block>, masked: &[usize]) -> Self {
+        Self { checksum: block.checksum(masked), masked: masked.into(), block }
+    }
+
+    fn has_changed(&self) -> bool {
+        self.block.checksum(&self.masked) != self.checksum
+    }
+}
 
 impl Seal {
     /// Seals whatever `load` leaves in our allocators. Operators count only if we [`hear`] of them.
@@ -75,43 +97,51 @@ impl Seal {
         let has_ended = PHASE.replace(Phase::Idle) == Phase::Loading;
         let is_wanted = |it: &Arc<Block>| is_in_use(it) && (has_ended || it.is_tensor());
         let kept = TAKEN.take().into_iter().filter(is_wanted);
-        (loaded, Self(kept.map(|block| (block.clone(), block.checksum())).collect()))
+        (loaded, Self(kept.map(|block| Sealed::new(block, &[])).collect()))
     }
 
     /// Leaves out what the first runs have written to, which is working space and no weight.
     pub fn forget_changed(&mut self) {
-        self.0.retain(|(block, checksum)| is_in_use(block) && block.checksum() == *checksum);
+        self.0.retain(|it| is_in_use(&it.block) && !it.has_changed());
     }
 
-    /// How the blocks that every `run` changes looked before the first.
-    pub fn changed_by_each(&self, mut run: impl FnMut() -> Result<()>) -> Result<Vec<Look>> {
-        let blocks = || self.0.iter().map(|(block, _)| block);
+    /// The words that every `run` changes, and how their blocks looked before the first.
+    pub fn changed_by_each(&self, mut run: impl FnMut() -> Result<()>) -> Result<Vec<Mask>> {
+        let blocks = || self.0.iter().map(|it| &it.block);
         let looks = Vec::from_iter(blocks().map(|it| it.look()));
         // The first two also set up working space.
         run().and_then(|()| run())?;
-        let sums = Vec::from_iter(blocks().map(|it| it.checksum()));
+        let before = Vec::from_iter(blocks().map(|it| it.contents().to_vec()));
         run()?;
-        let changed = blocks().zip(sums).zip(looks).filter(|((it, sum), _)| it.checksum() != *sum);
-        Ok(changed.map(|(_, look)| look).collect())
+        let masks = blocks().zip(before).zip(looks).map(|((block, before), look)| {
+            let words = block.contents().chunks(WORD).zip(before.chunks(WORD));
+            let changed = words.enumerate().filter(|(_, (now, before))| now != before);
+            Mask(look, changed.map(|(place, _)| place * WORD).collect())
+        });
+        Ok(masks.filter(|Mask(_, words)| !words.is_empty()).collect())
     }
 
-    pub fn forget_operators_like(&mut self, looks: &[Look]) {
-        self.0.retain(|(block, _)| block.is_tensor() || !looks.contains(&block.look()));
+    /// Leaves those words out of the operators that look so. The session must not have run yet.
+    pub fn mask_operators(&mut self, masks: &[Mask]) {
+        for sealed in self.0.iter_mut().filter(|it| !it.block.is_tensor()) {
+            if let Some(Mask(_, words)) = masks.iter().find(|it| it.0 == sealed.block.look()) {
+                *sealed = Sealed::new(sealed.block.clone(), words);
+            }
+        }
     }
 
     /// The size of each block that has changed. The session must not be running.
     pub fn changes(&self) -> Vec<usize> {
-        let has_changed =
-            |(block, sum): &&(Arc<Block>, _)| block.checksum() != *sum && is_in_use(block);
-        self.0.iter().filter(has_changed).map(|(block, _)| block.len).collect()
+        let changed = self.0.iter().filter(|it| it.has_changed() && is_in_use(&it.block));
+        changed.map(|it| it.block.len).collect()
     }
 
     pub fn has_operators(&self) -> bool {
-        self.0.iter().any(|(block, _)| !block.is_tensor())
+        self.0.iter().any(|it| !it.block.is_tensor())
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|(block, _)| block.len).sum()
+        self.0.iter().map(|it| it.block.len).sum()
     }
 }
 
@@ -154,8 +184,13 @@ impl Block {
         unsafe { std::slice::from_raw_parts(self.data.as_ptr(), self.len) }
     }
 
-    fn checksum(&self) -> u32 {
-        crc32fast::hash(self.contents())
+    fn checksum(&self, masked: &[usize]) -> u32 {
+        let (mut hasher, mut from) = (crc32fast::Hasher::new(), 0);
+        for &word in masked.iter().chain([&self.len]) {
+            hasher.update(&self.contents()[from..word]);
+            from = self.len.min(word + WORD);
+        }
+        hasher.finalize()
     }
 
     fn look(&self) -> Look {
