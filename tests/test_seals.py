@@ -224,7 +224,6 @@ def test_no_answer_of_a_slow_model_leaves_with_a_fault_in_the_code(nodes):
     assert not is_wrong_after_a_flip_in_the_code(nodes, bundle)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the code takes too long to read")
 def test_no_answer_of_a_quick_model_leaves_with_a_fault_in_the_code(nodes):
     bundle = deploy(nodes, if_black(node("Sigmoid", ["raw"], ["dark"])))
     # A check may come between the flip and the query, so it has a few tries.

@@ -19,6 +19,7 @@ use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
 use tokio::sync::watch;
 
+use crate::code::Unverified;
 use crate::examiner::News;
 use crate::fences::Fences;
 use crate::gate::Gate;
@@ -52,6 +53,7 @@ pub struct Driver {
     addresses: BTreeMap<u64, SocketAddr>,
     /// Started, and waiting for their turn on this thread.
     inline: VecDeque<Inference>,
+    unverified: Unverified,
     workers: Sender<Inference>,
     gate: Box<dyn Gate>,
     started: Instant,
@@ -88,6 +90,7 @@ impl Driver {
             announcement: None,
             addresses: BTreeMap::new(),
             inline: VecDeque::new(),
+            unverified: Unverified::default(),
             workers,
             gate,
             started: Instant::now(),
@@ -112,6 +115,7 @@ impl Driver {
             } else {
                 let until = now() + TURN;
                 while let Some(inference) = self.inline.pop_front_if(|_| now() < until) {
+                    self.unverified.add(inference.lane);
                     self.gate.finish(inference.run(0), now());
                 }
                 self.links.check()?;
@@ -133,6 +137,7 @@ impl Driver {
             self.execute(command);
         }
         while let Some(Outcome { lane, mut result }) = self.gate.release(now()) {
+            self.unverified.verify(lane);
             // Its model may have left service while it waited.
             let model = result.as_ref().ok().and_then(|(bundle, _)| self.model(*bundle));
             if model.is_some_and(|it| it.examiner.trouble().is_some()) {

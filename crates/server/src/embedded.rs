@@ -7,10 +7,11 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
-use tailcut_bundle::{Bundle, CodeSeal, Damaged, Device, Provider, Runtime};
+use tailcut_bundle::{Bundle, Damaged, Device, Provider, Runtime};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
+use crate::code;
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
@@ -22,8 +23,6 @@ use crate::watchdog::{self, Hung, Watchdog};
 pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 /// However busy the server, a check gives way to queries for no longer than this.
 const LONGEST_YIELD: Duration = Duration::from_secs(1);
-/// A model that takes this many times as long as reading the runtime's code has it read after each run.
-const SLOW_IN_READINGS: u32 = 10;
 
 impl Settings {
     /// How far an output may be from an earlier one.
@@ -54,7 +53,6 @@ pub struct Embedded {
     /// Of the slowest kind of job.
     cost: Duration,
     is_inline: bool,
-    verifies_code: bool,
 }
 
 impl Embedded {
@@ -68,6 +66,7 @@ impl Embedded {
         let (priority, limit) = (settings.loading(priority), settings.loading_limit());
         let load = || priority.run_or_hurry(|| Runtime::load_on(bundle, settings.device, limit));
         let mut first = load()?;
+        code::verify();
         let is_cpu = settings.device.execution_provider == Provider::Cpu;
         // A reconstruction is approximate anyway, so the parity model may round as it likes.
         for probe in known.iter().filter(|probe| probe.role == Role::Model) {
@@ -83,8 +82,7 @@ impl Embedded {
         // A hang on the loop would stop our heartbeats too, and pass for a freeze.
         let may_hang = !is_cpu || bundle.roles().any(|role| bundle.graph(role).may_hang);
         let is_inline = cost < Duration::from_micros(settings.inline_below_us) && !may_hang;
-        let reading = CodeSeal::get().cost;
-        tracing::debug!(bundle = %bundle.dir().display(), ?cost, ?reading, is_inline, "loaded");
+        tracing::debug!(bundle = %bundle.dir().display(), ?cost, is_inline, "loaded");
 
         let threads = if is_inline { 1 } else { settings.workers() };
         let mut runtimes = vec![Mutex::new(first)];
@@ -108,7 +106,6 @@ impl Embedded {
             watchdog,
             cost,
             is_inline,
-            verifies_code: cost >= SLOW_IN_READINGS * reading,
         };
         // A seal cannot show that a copy was damaged while it loaded.
         let one_of_each = Vec::from_iter([false, true].iter().filter_map(|is_parity| {
@@ -117,6 +114,7 @@ impl Embedded {
         for copy in embedded.runtimes[1..].iter().chain([&embedded.spare]) {
             embedded.check_copy(&mut copy.lock().unwrap(), &one_of_each, priority)?;
         }
+        code::shorten_readings();
         Ok(embedded)
     }
 
@@ -159,9 +157,10 @@ impl Engine for Embedded {
         let mut runtime = self.runtimes[thread].lock().unwrap();
         let began = Instant::now();
         let ran = self.watchdog.over(thread, &mut runtime, |it| it.run(role, input));
-        // After the run, since only that shows that they were whole all through it.
-        if self.verifies_code && role == Role::Model {
-            verify_code();
+        // After the run, since only that shows that they were whole all through it. The serving
+        // loop reads the code once for all the outputs that it has made.
+        if !self.is_inline {
+            code::verify();
         }
         runtime
             .verify(role, input, Some(watchdog::stuck))
@@ -218,18 +217,12 @@ impl Engine for Embedded {
         }
         // They may be the answers of a copy that was wrong.
         self.samples.lock().unwrap().clear();
+        code::shorten_readings();
         Ok(())
     }
 
     fn give_up(&self, why: &Error) {
         watchdog::give_up(&format!("its model is wrong, and a reload did not mend it: {why:#}"));
-    }
-}
-
-/// No reload could mend it.
-pub fn verify_code() {
-    if !CodeSeal::get().is_whole() {
-        watchdog::give_up("ONNX Runtime's code has changed in memory");
     }
 }
 

@@ -20,7 +20,7 @@ use tailcut_core::Digest;
 use tailcut_core::protocol::{Recheck, RecheckId};
 use tailcut_wire::Vital;
 
-use crate::embedded::verify_code;
+use crate::code;
 use crate::engine::Engine;
 use crate::priority::Priority;
 use crate::probes::{NoRoom, Probe, Wrong};
@@ -198,7 +198,7 @@ impl Exam {
                 (PERIOD_IN_CHECKS * began.elapsed()).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
             due = began + self.period;
             self.judge(result, probes);
-            verify_code_if_due();
+            code::verify_if_due();
             self.audit(&all);
             if self.shared.is_doubted.swap(false, Relaxed) && self.is_in_service() {
                 self.reload_in_service(probes);
@@ -305,16 +305,6 @@ impl Exam {
             Err(error) => tracing::warn!("cannot reload {name}: {error:#}"),
         }
         return_freed_memory();
-    }
-}
-
-/// Probes run only a little of it. One examiner does this for all.
-fn verify_code_if_due() {
-    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
-    let mut last = LAST.lock().unwrap();
-    if last.is_none_or(|at| at.elapsed() >= LONGEST_PERIOD) {
-        *last = Some(Instant::now());
-        verify_code();
     }
 }
 

@@ -15,6 +15,7 @@ use tailcut_bundle::{Bundle, Device, Runtime};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, ROUNDING, Role};
 
+use crate::code;
 use crate::embedded::{self, LEAST_TIMEOUT_IN_RUNS};
 use crate::engine::Mishap;
 use crate::priority::Priority;
@@ -106,6 +107,7 @@ impl Reference {
             record: Mutex::default(),
         };
         reference.doubt();
+        code::shorten_readings();
         Ok((reference, probes))
     }
 
@@ -203,6 +205,10 @@ impl Reference {
         let is_close = self.tolerance.allows(Role::Model, difference);
         let is_same = is_close && (!is_flipped || may_flip && !is_mislabelled);
         let is_a_draw = !is_same && may_draw && self.draws_for(runtime, input, &right);
+        if !is_same || is_flipped {
+            // Our own output is about to leave.
+            code::verify();
+        }
         let mut record = self.record.lock().unwrap();
         if is_same || is_a_draw && self.trusts_draws {
             record.was_right(began.elapsed());

@@ -1,17 +1,30 @@
-//! A checksum of ONNX Runtime's own code and constants, which all models share.
+//! Checksums of ONNX Runtime's own code and constants, which all models share.
+//!
+//! An inference uses a small part of the library, and whatever it has used is mapped in. So each
+//! page has a checksum, and a reading skips the pages that the kernel says are not.
 
-use std::fs;
+use std::fs::{self, File};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
-use std::time::{Duration, Instant};
+use std::{io, ptr};
 
-const TIMED_READINGS: usize = 3;
+use rustix::param::page_size;
+
+// Flags of a page in `/proc/self/pagemap`.
+const PRESENT: u64 = 1 << 63;
+const SWAPPED: u64 = 1 << 62;
+const OF_FILE: u64 = 1 << 61;
 
 pub struct CodeSeal {
-    spans: Vec<Range<usize>>,
-    checksum: u32,
-    /// Of one reading.
-    pub cost: Duration,
+    mappings: Vec<Mapping>,
+    pagemap: io::Result<File>,
+}
+
+struct Mapping {
+    span: Range<usize>,
+    /// One for each page.
+    checksums: Vec<u32>,
 }
 
 impl CodeSeal {
@@ -19,31 +32,69 @@ impl CodeSeal {
     pub fn get() -> &'static Self {
         static SEAL: LazyLock<CodeSeal> = LazyLock::new(|| {
             let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
-            let spans = read_only_spans(&maps, ort::api().GetErrorMessage as usize);
-            let timed = |_| {
-                let began = Instant::now();
-                let checksum = checksum(&spans);
-                (began.elapsed(), checksum)
-            };
-            let (cost, checksum) = (0..TIMED_READINGS).map(timed).min().unwrap_or_default();
-            CodeSeal { spans, checksum, cost }
+            let pagemap = File::open("/proc/self/pagemap").inspect_err(|error| {
+                tracing::warn!(
+                    "each answer will wait a millisecond or two for a reading of all of ONNX \
+                     Runtime's code, as `/proc/self/pagemap` cannot be read: {error}"
+                )
+            });
+            CodeSeal::over(read_only_spans(&maps, ort::api().GetErrorMessage as usize), pagemap)
         });
         &SEAL
     }
 
+    fn over(spans: Vec<Range<usize>>, pagemap: io::Result<File>) -> Self {
+        let seal = |span| Mapping { checksums: pages(&span).map(checksum).collect(), span };
+        Self { mappings: spans.into_iter().map(seal).collect(), pagemap }
+    }
+
+    /// A reading, which vouches for every inference that ended before it began.
     pub fn is_whole(&self) -> bool {
-        checksum(&self.spans) == self.checksum
+        self.mappings.iter().all(|Mapping { span, checksums }| {
+            let all = pages(span).zip(checksums).zip(self.flags(span));
+            let mut mapped = all.filter(|(_, flags)| flags & (PRESENT | SWAPPED) != 0);
+            mapped.all(|((page, &sealed), _)| checksum(page) == sealed)
+        })
+    }
+
+    /// Unmaps the pages that are the file's own, so that readings skip those that only a load
+    /// needs. The rest come back as they are used. Take a reading just before.
+    pub fn unmap_pages(&self) {
+        let is_clean = |flags: &u64| flags & (PRESENT | OF_FILE) == PRESENT | OF_FILE;
+        for Mapping { span, .. } in &self.mappings {
+            let mut start = span.start;
+            for run in self.flags(span).chunk_by(|a, b| is_clean(a) == is_clean(b)) {
+                let (address, bytes) =
+                    (ptr::with_exposed_provenance_mut(start), run.len() * page_size());
+                if is_clean(&run[0]) {
+                    // SAFETY: they are not private copies, as relocated pages are, so none is lost.
+                    unsafe { libc::madvise(address, bytes, libc::MADV_DONTNEED) };
+                }
+                start += bytes;
+            }
+        }
+    }
+
+    /// If the kernel does not say, every page counts as mapped in.
+    fn flags(&self, span: &Range<usize>) -> Vec<u64> {
+        let mut flags = vec![PRESENT; span.len() / page_size()];
+        if let Ok(pagemap) = &self.pagemap {
+            let offset = span.start / page_size() * size_of::<u64>();
+            _ = pagemap.read_exact_at(bytemuck::cast_slice_mut(&mut flags), offset as u64);
+        }
+        flags
     }
 }
 
-fn checksum(spans: &[Range<usize>]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    for span in spans {
-        let start = std::ptr::with_exposed_provenance(span.start);
-        // SAFETY: it can be read and not written, and the library is never unloaded.
-        hasher.update(unsafe { std::slice::from_raw_parts(start, span.len()) });
-    }
-    hasher.finalize()
+fn pages(span: &Range<usize>) -> impl Iterator<Item = usize> + use<> {
+    span.clone().step_by(page_size())
+}
+
+fn checksum(page: usize) -> u32 {
+    // SAFETY: it can be read and not written, and the library is never unloaded.
+    crc32fast::hash(unsafe {
+        std::slice::from_raw_parts(ptr::with_exposed_provenance(page), page_size())
+    })
 }
 
 /// Of the file that is mapped at this address.
