@@ -11,6 +11,7 @@ from test_wrong_backends import PAST_PROBATION
 from variants import SLOW, constant, ending_in, node, run
 
 DATATYPES = {"float32": "FP32", "int64": "INT64", "bool": "BOOL"}
+OVER_BUDGET = "(see `--label-budget`)"
 
 
 def ids(first: int) -> list:
@@ -147,13 +148,31 @@ def test_an_engine_whose_rounding_flips_some_firm_labels_stays_in_service(nodes,
     assert "compared with the CPU's" not in server.log.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounding looks just the same")
 def test_an_old_file_that_mislabels_few_images_is_noticed_despite_a_tolerance(nodes, images):
     endings = favouring_one_class(0), favouring_one_class(-99)
     _, server, fleet = serve(nodes, *endings, "--tolerance=0.01")
     for image in images[:300, None]:
         request(fleet, INFER, json_request(image))
     assert "off by a label or a shape" in server.log.read_text()
+
+
+@pytest.mark.parametrize("by, budget, is_noticed", [(-99, 0.3, False), (3, 0, True)])
+def test_the_operator_says_how_many_labels_may_differ(nodes, images, by, budget, is_noticed):
+    endings = favouring_one_class(0), favouring_one_class(by)
+    _, server, fleet = serve(nodes, *endings, "--tolerance=0.01", f"--label-budget={budget}")
+    assert all(request(fleet, INFER, json_request(it))[0] == 200 for it in images[:300, None])
+    assert (OVER_BUDGET in server.log.read_text()) == is_noticed
+
+
+def test_the_budget_starts_again_only_when_the_backend_reloads(nodes, images, monkeypatch):
+    version, respond = {"model_version": "1"}, EveryOutput.respond
+    monkeypatch.setattr(EveryOutput, "respond", lambda *it: respond(*it) | version)
+    model, server, fleet = serve(nodes, ids(5000), ids(100), "--tolerance=0.01")
+    for some, loaded in zip(np.split(images[:90], 3), "112", strict=True):
+        version["model_version"] = loaded
+        assert_none_wrong(fleet, model, some)
+        assert server.log.read_text().count(OVER_BUDGET) == int(loaded)
+    assert "out of service" not in server.log.read_text()
 
 
 def test_one_loose_label_does_not_excuse_a_whole_output(nodes, images):

@@ -1,8 +1,8 @@
 //! A bundle on this process's own ONNX Runtime.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -53,6 +53,7 @@ pub struct Embedded {
     /// Of the slowest kind of job.
     cost: Duration,
     is_inline: bool,
+    reloads: AtomicU64,
 }
 
 impl Embedded {
@@ -106,6 +107,7 @@ impl Embedded {
             watchdog,
             cost,
             is_inline,
+            reloads: 0.into(),
         };
         // A seal cannot show that a copy was damaged while it loaded.
         let one_of_each = Vec::from_iter([false, true].iter().filter_map(|is_parity| {
@@ -183,6 +185,10 @@ impl Engine for Embedded {
         self.is_inline
     }
 
+    fn loads(&self) -> u64 {
+        self.reloads.load(Relaxed)
+    }
+
     fn probes(&self) -> &[Probe] {
         &self.probes
     }
@@ -217,6 +223,7 @@ impl Engine for Embedded {
         }
         // They may be the answers of a copy that was wrong.
         self.samples.lock().unwrap().clear();
+        self.reloads.fetch_add(1, Relaxed);
         code::shorten_readings();
         Ok(())
     }

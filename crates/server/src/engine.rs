@@ -26,6 +26,9 @@ pub trait Engine: Send + Sync {
         0
     }
 
+    /// Rises whenever the model is known to have been loaded again.
+    fn loads(&self) -> u64;
+
     fn probes(&self) -> &[Probe];
 
     /// Puts these probes to whatever runs the jobs. If that fails, the next check begins with the

@@ -20,6 +20,7 @@ mod examiner;
 mod fences;
 mod gate;
 mod handle;
+mod label_budget;
 mod mailbox;
 mod manager;
 mod meter;

@@ -60,7 +60,7 @@ impl Model {
         in_service()?;
         let reference = self.reference.as_ref().filter(|_| role == Role::Model);
         let result = match (self.engine.run(thread, role, input), reference) {
-            (Ok(output), Some(reference)) => reference.vet(input, output, self.engine.doubts()),
+            (Ok(output), Some(reference)) => reference.vet(input, output, &*self.engine),
             (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) => {
                 Err(Mishap::Dropped(reference.blame(input)))
             }

@@ -17,7 +17,8 @@ use tailcut_core::{Code, Output, ROUNDING, Role};
 
 use crate::code;
 use crate::embedded::{self, LEAST_TIMEOUT_IN_RUNS};
-use crate::engine::Mishap;
+use crate::engine::{Engine, Mishap};
+use crate::label_budget::LabelBudget;
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
 use crate::settings::Settings;
@@ -31,9 +32,8 @@ const PROBATION_TIME: Duration = Duration::from_secs(1);
 /// To be wrong beyond rounding on this many inputs, and on one in this many, is no accident.
 const WRONG_INPUTS: u32 = 3;
 const WRONG_ONE_IN: u32 = 100;
-/// With `--tolerance`, so many mislabelled answers in a row start a probation, and so many more a warning.
-const DOUBTED_LABELS: u32 = 3;
-const EXCUSED_LABELS: u32 = 10;
+/// More mislabelled answers than this beyond their share start a probation, which finds any more soon.
+const DOUBTED_LABELS: f32 = 2.5;
 /// Pairs of images that are tried around an input, to see whether it is a near tie.
 const NUDGES: usize = 2;
 const REDRAWS: usize = 8;
@@ -60,17 +60,16 @@ pub struct Reference {
 #[derive(Default)]
 struct Record {
     probation: Option<Probation>,
-    /// The engine's count of them, when we last looked.
+    /// The engine's counts, when we last looked.
     doubts: u64,
+    loads: u64,
     /// Answers that left uncompared, newest first.
     latest: VecDeque<(Bytes, Output)>,
     /// Inputs that it was wrong on. They are always compared, and count against it once.
     odd: VecDeque<Bytes>,
     next_audit: Option<Instant>,
-    /// Rises by one with each mislabelled answer, and falls by two with each right one. No probation
-    /// ends until it is back at nothing.
-    mislabels: u32,
-    has_warned: bool,
+    /// No probation ends while it is exceeded.
+    labels: LabelBudget,
 }
 
 #[derive(Default)]
@@ -95,6 +94,7 @@ impl Reference {
         let mut probes = probes::record(bundle, &mut runtime, settings, priority)?;
         probes::record_draws(bundle, &mut runtime, &mut probes, limit, priority);
         let cost = embedded::cost(&mut runtime, bundle, Role::Model, priority)?;
+        let labels = LabelBudget::new(settings.label_budget);
         let reference = Self {
             bundle: bundle.clone(),
             tolerance: settings.tolerance(),
@@ -104,7 +104,7 @@ impl Reference {
             cost,
             runtime: Mutex::new(runtime),
             watchdog: Watchdog::start(1, settings.timeout().max(cost * LEAST_TIMEOUT_IN_RUNS))?,
-            record: Mutex::default(),
+            record: Mutex::new(Record { labels, ..Record::default() }),
         };
         reference.doubt();
         code::shorten_readings();
@@ -124,12 +124,18 @@ impl Reference {
         record.probation = Some(Probation::default());
     }
 
-    /// The output that may leave, given the engine's for a query and its count of doubts.
-    pub fn vet(&self, input: &Bytes, output: Output, doubts: u64) -> Result<Output, Mishap> {
+    /// The output that may leave, given the engine's for a query.
+    pub fn vet(
+        &self,
+        input: &Bytes,
+        output: Output,
+        engine: &dyn Engine,
+    ) -> Result<Output, Mishap> {
         if self.was_seen_to_draw {
             return Ok(output);
         }
-        let must_compare = || self.record.lock().unwrap().must_compare(input, doubts);
+        let (doubts, loads) = (engine.doubts(), engine.loads());
+        let must_compare = || self.record.lock().unwrap().must_compare(input, doubts, loads);
         // Its probation may end while this answer waits for its turn.
         let turn = must_compare().then(|| self.runtime.lock().unwrap());
         if let Some(mut runtime) = turn.filter(|_| must_compare()) {
@@ -213,13 +219,15 @@ impl Reference {
         if is_same || is_a_draw && self.trusts_draws {
             record.was_right(began.elapsed());
             return Ok(if is_same && is_flipped { right } else { given });
-        } else if record.odd.contains(input) || is_close && may_flip && record.excuses_a_label() {
-            if record.mislabels >= DOUBTED_LABELS
-                && !std::mem::replace(&mut record.has_warned, true)
-            {
+        } else if record.odd.contains(input) {
+            return Ok(right);
+        } else if is_close && may_flip {
+            // A client can choose such inputs, so they never take an engine out of service.
+            if record.count_mislabel(input) {
                 tracing::warn!(
                     bundle = %self.bundle.digest(),
-                    "its labels often differ, so each answer is compared with the CPU's while they do"
+                    "too many of its outputs are off by a label or a shape, so each answer is compared \
+                     with the CPU's until it loads the model again (see `--label-budget`)"
                 );
             }
             return Ok(right);
@@ -241,9 +249,8 @@ impl Reference {
         record.doubt();
         drop(record);
         // It may be a draw that is too rare for us to have seen, which is no reason to leave.
-        // Nor are labels beside floats that `--tolerance` allows, since a client can choose them.
         let is_far_off = !may_draw
-            && (is_mislabelled && !(is_close && may_flip)
+            && (is_mislabelled
                 || difference.share > ROUNDING && !self.is_near_tie(runtime, input, &given));
         match self.record.lock().unwrap().was_wrong(input, is_far_off) {
             // Unless the probes then pass.
@@ -321,7 +328,12 @@ impl Reference {
 }
 
 impl Record {
-    fn must_compare(&mut self, input: &Bytes, doubts: u64) -> bool {
+    fn must_compare(&mut self, input: &Bytes, doubts: u64, loads: u64) -> bool {
+        if loads > self.loads {
+            self.loads = loads;
+            self.labels.reset();
+            self.doubt();
+        }
         if doubts > self.doubts {
             self.doubts = doubts;
             self.doubt();
@@ -335,29 +347,26 @@ impl Record {
         probation
     }
 
-    /// A converted engine rounds more widely than a nudge moves, but not on most inputs.
-    fn excuses_a_label(&mut self) -> bool {
-        // Beyond the excused ones, it takes a whole probation's right answers to undo.
-        let is_excused = self.mislabels < EXCUSED_LABELS;
-        let most = 2 * PROBATION_ANSWERS;
-        self.mislabels =
-            if self.mislabels == EXCUSED_LABELS { most } else { most.min(self.mislabels + 1) };
-        if self.mislabels >= DOUBTED_LABELS {
+    /// Returns whether this is the answer that exceeds the budget.
+    fn count_mislabel(&mut self, input: &Bytes) -> bool {
+        let exceeds = self.labels.count_mislabel(input);
+        if exceeds || self.labels.excess() > DOUBTED_LABELS {
             self.doubt();
         }
-        is_excused
+        exceeds
     }
 
     /// Whether it has begun to mislabel, and the next few answers will show if that goes on.
     fn is_undecided(&self) -> bool {
-        self.mislabels > 0 && self.probation.is_none()
+        self.labels.excess() > 0.0 && self.probation.is_none()
     }
 
     fn was_right(&mut self, took: Duration) {
-        self.mislabels = self.mislabels.saturating_sub(2);
+        self.labels.count_right();
         self.probation.take_if(|it| {
             (it.compared, it.right, it.spent) = (it.compared + 1, it.right + 1, it.spent + took);
-            self.mislabels == 0 && (it.right >= PROBATION_ANSWERS || it.spent >= PROBATION_TIME)
+            !self.labels.is_exceeded()
+                && (it.right >= PROBATION_ANSWERS || it.spent >= PROBATION_TIME)
         });
     }
 
@@ -386,8 +395,12 @@ mod tests {
 
     fn after(answers: impl IntoIterator<Item = bool>) -> Record {
         let mut record = Record::default();
-        for is_right in answers {
-            if is_right { record.was_right(TOOK) } else { _ = record.excuses_a_label() }
+        for (at, is_right) in answers.into_iter().enumerate() {
+            if is_right {
+                record.was_right(TOOK)
+            } else {
+                _ = record.count_mislabel(&at.to_string().into())
+            }
         }
         record
     }
@@ -395,30 +408,45 @@ mod tests {
     #[test]
     fn a_few_mislabels_together_start_a_probation_and_rare_ones_do_not() {
         assert!(after([false; 3]).probation.is_some());
-        assert!(after((0..1000).map(|at| at % 10 > 0)).probation.is_none());
+        assert!(after((0..1000).map(|at| at % 20 > 0)).probation.is_none());
     }
 
     #[test]
-    fn a_run_of_right_answers_ends_it_only_once_it_outweighs_the_mislabels() {
-        assert!(wrong_then_right(999).probation.is_some());
-        assert!(wrong_then_right(1000).probation.is_none());
+    fn mislabels_beyond_the_budget_start_one_however_far_apart() {
+        assert!(after((0..1000).map(|at| at % 16 > 0)).probation.is_some());
     }
 
     #[test]
-    fn rare_flips_do_not_keep_it_going_after_a_burst() {
-        assert!(after((0..1500).map(|at| at >= 30 && at % 33 > 0)).probation.is_none());
+    fn rare_flips_do_not_keep_it_going_after_a_burst_within_the_budget() {
+        assert!(after((0..1500).map(|at| at >= 8 && at % 33 > 0)).probation.is_none());
     }
 
     #[test]
-    #[should_panic(expected = "it was let off")]
-    fn known_issue_nor_does_a_shorter_run_after_fewer_mislabels() {
+    fn no_run_of_right_answers_lets_a_wrong_file_off() {
+        assert!(wrong_then_right(2000).probation.is_some(), "it was let off");
+    }
+
+    #[test]
+    fn nor_does_a_shorter_run_after_fewer_mislabels() {
         assert!(after((0..200).map(|at| at >= 9)).probation.is_some(), "it was let off");
     }
 
     #[test]
-    #[should_panic(expected = "it was let off")]
-    fn known_issue_no_run_of_right_answers_lets_a_wrong_file_off() {
-        assert!(wrong_then_right(2000).probation.is_some(), "it was let off");
+    fn a_load_does_and_a_mere_doubt_does_not() {
+        let (mut record, input) = (wrong_then_right(0), Bytes::new());
+        let is_compared = [(1, 0), (1, 1)].map(|(doubts, loads)| {
+            assert!(record.must_compare(&input, doubts, loads));
+            (0..15).for_each(|_| record.was_right(TOOK));
+            record.must_compare(&input, doubts, loads)
+        });
+        assert_eq!(is_compared, [true, false]);
+    }
+
+    #[test]
+    fn one_popular_input_does_not_spend_the_budget() {
+        let mut record = Record::default();
+        assert!(!(0..100).any(|_| record.count_mislabel(&Bytes::new())));
+        assert!(record.probation.is_none());
     }
 
     fn wrong_then_right(right: u32) -> Record {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tailcut_bundle::{Device, NumericClass, Provider};
 
+use crate::label_budget;
 use crate::tolerance::Tolerance;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -44,8 +45,14 @@ pub struct Settings {
     // be as far off as it allows. Set it for reduced precision, or for a fleet of mixed processors.
     // Its gain was not measured (journals 246 and 703).
     #[arg(long, aliases = ["backend-tolerance", "provider-tolerance"], value_name = "SHARE")]
-    #[arg(value_parser = tolerance)]
+    #[arg(value_parser = share)]
     pub tolerance: Option<f32>,
+    /// With `--tolerance`, the share of answers whose whole numbers, flags or texts may differ from the
+    /// model's own. Past it, each answer is compared with the CPU's until the backend loads the model
+    /// again. Give it about three times the share that your engine changes.
+    #[arg(long, value_name = "SHARE", default_value_t = label_budget::DEFAULT_SHARE)]
+    #[arg(value_parser = share, requires = "tolerance")]
+    pub label_budget: f32,
     /// Let the backend or the execution provider run these models, though they draw random numbers.
     /// An error that is smaller than their noise then goes unseen [default: they run on the CPU]
     // Gives a random model the backend's speed, a gain that was not measured. Off, as an error of
@@ -92,7 +99,7 @@ pub struct BackendArgs {
     pub(crate) backend_never_batches: bool,
 }
 
-fn tolerance(text: &str) -> Result<f32, &'static str> {
+fn share(text: &str) -> Result<f32, &'static str> {
     let share = text.parse().ok().filter(|share| (0.0..1.0).contains(share));
     share.ok_or("pass a share below 1, such as 0.001")
 }

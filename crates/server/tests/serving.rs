@@ -25,6 +25,7 @@ fn bundle(version: u32) -> Arc<Bundle> {
 
 fn one_lane() -> Settings {
     Settings {
+        label_budget: 0.0,
         lanes: Some(1),
         inline_below_us: 500,
         device: tailcut_bundle::Device::ONE_CORE,

@@ -38,10 +38,14 @@ impl Unreachable {
         matches!(self.error, ureq::Error::Timeout(_))
     }
 
+    pub fn is_refused(&self) -> bool {
+        matches!(&self.error, ureq::Error::Io(it) if it.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
     /// Whether the backend may have had the request.
     pub fn was_sent(&self) -> bool {
         match &self.error {
-            ureq::Error::Io(error) => error.kind() != io::ErrorKind::ConnectionRefused,
+            ureq::Error::Io(_) => !self.is_refused(),
             ureq::Error::Timeout(step) => *step != ureq::Timeout::Connect,
             ureq::Error::ConnectionFailed | ureq::Error::HostNotFound => false,
             _ => true,

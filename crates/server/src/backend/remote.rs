@@ -39,6 +39,8 @@ pub struct Remote {
     extensions: Mutex<Extensions>,
     /// Whether it passed its last check. If not, it may since have restarted, with no models.
     is_known: AtomicBool,
+    /// Our uploads, and the times that nothing listened at the backend's port.
+    fresh_starts: AtomicU64,
 }
 
 struct Model {
@@ -90,6 +92,7 @@ impl Remote {
             probes,
             extensions: Mutex::default(),
             is_known: false.into(),
+            fresh_starts: 0.into(),
         }
     }
 
@@ -99,6 +102,7 @@ impl Remote {
             client.upload(name, config, &self.bundle.read_verified(file)?).with_context(|| {
                 format!("cannot upload `{name}`; does Triton have `--model-control-mode=explicit`?")
             })?;
+            self.fresh_starts.fetch_add(1, SeqCst);
         }
         Ok(())
     }
@@ -251,6 +255,9 @@ impl Remote {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
+            if error.downcast_ref().is_some_and(Unreachable::is_refused) {
+                self.fresh_starts.fetch_add(1, SeqCst);
+            }
             let is_full = is_full(&error);
             if is_full || error.is::<Crowded>() || error.is::<Reloaded>() {
                 if began.elapsed() > self.backend.settings.timeout() {
@@ -285,6 +292,10 @@ impl Engine for Remote {
 
     fn doubts(&self) -> u64 {
         self.breaks() + self.backend.client.connections.doubts()
+    }
+
+    fn loads(&self) -> u64 {
+        self.model(Role::Model).loads.count() + self.fresh_starts.load(SeqCst)
     }
 
     fn is_inline(&self) -> bool {

@@ -18,6 +18,10 @@ impl Engine for Panicking {
         unreachable!("it gets no jobs")
     }
 
+    fn loads(&self) -> u64 {
+        0
+    }
+
     fn is_inline(&self) -> bool {
         false
     }
