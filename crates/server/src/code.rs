@@ -3,8 +3,9 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use tailcut_bundle::CodeSeal;
+use tailcut_bundle::{Bundle, CodeSeal, Runtime};
 
+use crate::priority::Priority;
 use crate::watchdog;
 
 const IDLE_PERIOD: Duration = Duration::from_secs(3);
@@ -26,10 +27,27 @@ pub fn verify_if_due() {
     }
 }
 
+/// It takes eighteen runs of each of the two models.
+pub fn learn_used_pages(
+    bundle: &Bundle,
+    runtime: &mut Runtime,
+    limit: Duration,
+    priority: Priority,
+) {
+    CodeSeal::get().learn_used_pages(|| {
+        for role in bundle.roles().take(2) {
+            let input = vec![1; bundle.input_bytes(role)];
+            _ = priority.run_or_hurry(|| runtime.run_verified(limit, role, &input));
+        }
+        // Another model may be using a page that is about to be unmapped.
+        verify();
+    });
+}
+
 /// For the end of a load, which maps in far more of the code than inferences use.
 pub fn shorten_readings() {
     verify();
-    CodeSeal::get().unmap_pages();
+    CodeSeal::get().unmap_unused_pages();
 }
 
 /// The lanes whose inferences the serving loop has run since it last read the code.

@@ -23,6 +23,8 @@ use crate::watchdog::{self, Hung, Watchdog};
 pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 /// However busy the server, a check gives way to queries for no longer than this.
 const LONGEST_YIELD: Duration = Duration::from_secs(1);
+/// Beside a slower model, even a long reading of the runtime's code is about a hundredth of a job.
+const SLOWEST_TO_LEARN_PAGES: Duration = Duration::from_millis(50);
 
 impl Settings {
     /// How far an output may be from an earlier one.
@@ -84,6 +86,9 @@ impl Embedded {
         let may_hang = !is_cpu || bundle.roles().any(|role| bundle.graph(role).may_hang);
         let is_inline = cost < Duration::from_micros(settings.inline_below_us) && !may_hang;
         tracing::debug!(bundle = %bundle.dir().display(), ?cost, is_inline, "loaded");
+        if is_cpu && cost < SLOWEST_TO_LEARN_PAGES {
+            code::learn_used_pages(bundle, &mut first, limit, priority);
+        }
 
         let threads = if is_inline { 1 } else { settings.workers() };
         let mut runtimes = vec![Mutex::new(first)];

@@ -3,10 +3,11 @@
 //! An inference uses a small part of the library, and whatever it has used is mapped in. So each
 //! page has a checksum, and a reading skips the pages that the kernel says are not.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex};
 use std::{io, ptr};
 
 use rustix::param::page_size;
@@ -15,10 +16,14 @@ use rustix::param::page_size;
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const OF_FILE: u64 = 1 << 61;
+/// Linux maps in this many pages around one that is touched.
+const FAULT_AROUND: usize = 16;
 
 pub struct CodeSeal {
     mappings: Vec<Mapping>,
     pagemap: io::Result<File>,
+    /// The pages that inferences were seen to use. Only a reading's length depends on them.
+    used: Mutex<BTreeSet<usize>>,
 }
 
 struct Mapping {
@@ -45,7 +50,7 @@ impl CodeSeal {
 
     fn over(spans: Vec<Range<usize>>, pagemap: io::Result<File>) -> Self {
         let seal = |span| Mapping { checksums: pages(&span).map(checksum).collect(), span };
-        Self { mappings: spans.into_iter().map(seal).collect(), pagemap }
+        Self { mappings: spans.into_iter().map(seal).collect(), pagemap, used: Mutex::default() }
     }
 
     /// A reading, which vouches for every inference that ended before it began.
@@ -57,22 +62,32 @@ impl CodeSeal {
         })
     }
 
-    /// Unmaps the pages that are the file's own, so that readings skip those that only a load
-    /// needs. The rest come back as they are used. Take a reading just before.
-    pub fn unmap_pages(&self) {
-        let is_clean = |flags: &u64| flags & (PRESENT | OF_FILE) == PRESENT | OF_FILE;
-        for Mapping { span, .. } in &self.mappings {
-            let mut start = span.start;
-            for run in self.flags(span).chunk_by(|a, b| is_clean(a) == is_clean(b)) {
-                let (address, bytes) =
-                    (ptr::with_exposed_provenance_mut(start), run.len() * page_size());
-                if is_clean(&run[0]) {
-                    // SAFETY: they are not private copies, as relocated pages are, so none is lost.
-                    unsafe { libc::madvise(address, bytes, libc::MADV_DONTNEED) };
-                }
-                start += bytes;
-            }
+    /// Tells the pages that `run` uses from those that are only mapped in around them. It unmaps one
+    /// page of each such group at a time, and sees whether another run brings it back.
+    pub fn learn_used_pages(&self, mut run: impl FnMut()) {
+        run();
+        self.unmap_unused_pages();
+        run();
+        for place in 0..FAULT_AROUND {
+            let is_tried = |page: &usize| page / page_size() % FAULT_AROUND == place;
+            unmap(&Vec::from_iter(self.unused_pages().into_iter().filter(is_tried)));
+            run();
+            let back = self.unused_pages().into_iter().filter(is_tried);
+            self.used.lock().unwrap().extend(back);
         }
+    }
+
+    /// Lets readings skip them. Any that is used after all is mapped in, and so read, again.
+    pub fn unmap_unused_pages(&self) {
+        unmap(&self.unused_pages());
+    }
+
+    /// Those that are mapped in from the file. A private copy, such as a relocated page, must stay.
+    fn unused_pages(&self) -> Vec<usize> {
+        let all = self.mappings.iter().flat_map(|it| pages(&it.span).zip(self.flags(&it.span)));
+        let of_file = all.filter(|(_, flags)| flags & (PRESENT | OF_FILE) == PRESENT | OF_FILE);
+        let used = self.used.lock().unwrap();
+        of_file.map(|(page, _)| page).filter(|page| !used.contains(page)).collect()
     }
 
     /// If the kernel does not say, every page counts as mapped in.
@@ -88,6 +103,14 @@ impl CodeSeal {
 
 fn pages(span: &Range<usize>) -> impl Iterator<Item = usize> + use<> {
     span.clone().step_by(page_size())
+}
+
+fn unmap(pages: &[usize]) {
+    for run in pages.chunk_by(|a, b| a + page_size() == *b) {
+        let start = ptr::with_exposed_provenance_mut(run[0]);
+        // SAFETY: they are read-only pages of a file, and come back from it unchanged.
+        unsafe { libc::madvise(start, run.len() * page_size(), libc::MADV_DONTNEED) };
+    }
 }
 
 fn checksum(page: usize) -> u32 {
