@@ -1,7 +1,7 @@
 """A server offers a version only once it has reproduced the outputs that `deploy` stored."""
 
-import json
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -65,6 +65,30 @@ def test_a_version_that_a_wrong_machine_deployed_serves_once_a_sound_one_has(nod
     wait_until(lambda: status(nodes)[0] == 1, "a load")
 
 
+def test_a_rollout_stops_and_names_the_server_that_misses_them(nodes):
+    nodes.run("deploy", DEMO_BUNDLE, "--no-known-answers")
+    assert nodes.server().ready() and server_on(nodes, processors.ROUNDING_UP, "--name=bad").ready()
+    nodes.frontend()
+    nodes.run("deploy", DEMO_BUNDLE.with_name("2"))
+    result = nodes.run("rollout", "start", "2", check=False)
+    assert result.returncode and "bad could not load it" in result.stderr
+    assert MISSES in result.stderr
+
+
+def test_a_machine_with_no_runtime_deploys_only_when_told_to_do_without_them(nodes):
+    missing = {"ORT_DYLIB_PATH": str(nodes.folder / "missing.so")}
+    refused = nodes.start("deploy", DEMO_BUNDLE, **missing)
+    assert refused.process.wait(PATIENCE_S) == 1
+    assert all(it in refused.log.read_text() for it in ["ONNX Runtime", "`--no-known-answers`"])
+    told = nodes.start("deploy", DEMO_BUNDLE, "--no-known-answers", **missing)
+    assert told.process.wait(PATIENCE_S) == 0
+    nodes.server().wait_for_log(HAS_NONE)
+
+
+def test_up_records_them_too(fleet):
+    assert list(fleet.state.glob(f"**/bundles/{digest_of(DEMO_BUNDLE)}/answers-*"))
+
+
 def in_int8(path: Path, images) -> Path:
     class Samples(CalibrationDataReader):
         rows = iter({"image": it} for it in images[:50, None])
@@ -84,8 +108,8 @@ def test_a_sound_server_of_another_class_is_not_locked_out(nodes, images, is_int
     servers += [server_on(nodes, it) for it in (processors.AVX2, processors.SSE)]
     assert all(server.ready() for server in servers)
     wait_until(lambda: status(nodes)[0] == len(servers), "every server to load it")
-    members = [json.loads(it.read_text()) for it in nodes.folder.glob("store/members/server-*")]
-    assert len({member["class"] for member in members}) == len(servers) - 1
+    members = "".join(it.read_text() for it in nodes.folder.glob("store/members/server-*"))
+    assert len(set(re.findall('"class":"(.*?)"', members))) == len(servers) - 1
 
 
 @pytest.mark.parametrize(

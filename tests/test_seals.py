@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import onnx
@@ -230,6 +231,30 @@ def test_no_answer_of_a_quick_model_leaves_with_a_fault_in_the_code(nodes):
     assert not any(is_wrong_after_a_flip_in_the_code(nodes, bundle) for _ in range(5))
 
 
+@pytest.mark.parametrize("below_us", [10**7, 0], ids=["on the serving loop", "on workers"])
+def test_nor_does_one_leave_a_busy_server(nodes, images, below_us):
+    bundle = deploy(nodes, [node("Sigmoid", ["raw"], ["scores"])])
+    servers = [nodes.server(f"--inline-below-us={below_us}") for _ in range(2)]
+    assert all(server.ready() for server in servers)
+    fleet, query, answers = nodes.frontend(), json_request(images[:16]), []
+
+    def keep_asking():
+        while servers[0].process.poll() is None:
+            answers.append(request(fleet, INFER, query)[1]["outputs"][0]["data"])
+
+    with ThreadPoolExecutor() as pool:
+        clients = [pool.submit(keep_asking) for _ in range(4)]
+        try:
+            wait_until(lambda: len(answers) > 50, "answers")
+            flip_the_sigmoid(servers[0])
+            servers[0].process.wait(PATIENCE_S)
+        finally:
+            servers[0].process.kill()
+    assert not any(client.exception() for client in clients)
+    right = run(bundle / "model.onnx", images[:16])["scores"].ravel()
+    assert np.abs(np.array(answers) - right).max() < 1e-4
+
+
 @pytest.mark.parametrize("is_probed", [False, True], ids=["for a query", "for the probes too"])
 def test_a_model_that_writes_to_its_own_weights_is_no_damage(nodes, images, is_probed):
     """In training, this layer keeps its running means where it found them."""
@@ -357,7 +382,8 @@ def test_a_probe_that_hangs_in_its_fresh_copy_holds_up_no_query(nodes):
     steps = hanging_in_a_fresh_copy(is_bright=True)
     steps[2] = node("ReduceMin", ["pixels"], ["light"], keepdims=0)
     before = cpu_s(pid)
-    nodes.run("deploy", ending_in(nodes.folder / "hanging.onnx", steps, ["scores"]))
+    hanging = ending_in(nodes.folder / "hanging.onnx", steps, ["scores"])
+    nodes.run("deploy", hanging, "--no-known-answers")
     wait_until(lambda: cpu_s(pid) > before + 2, "a hang")
     assert request(fleet, INFER, json_request(BLACK))[0] == 200
 
