@@ -54,5 +54,5 @@ fn another_bundles_answers_are_refused() {
 fn the_probes_are_those_that_stored_answers_were_recorded_for() {
     let bundle = demo(1);
     let inputs = probes(&bundle).flat_map(|(role, index)| stripes(&bundle, role, index));
-    assert_eq!(crc32fast::hash(&Vec::from_iter(inputs)), 0);
+    assert_eq!(crc32fast::hash(&Vec::from_iter(inputs)), 3_385_296_137);
 }
