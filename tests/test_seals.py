@@ -236,7 +236,7 @@ def test_nor_does_one_leave_a_busy_server(nodes, images, below_us):
     bundle = deploy(nodes, [node("Sigmoid", ["raw"], ["scores"])])
     servers = [nodes.server(f"--inline-below-us={below_us}") for _ in range(2)]
     assert all(server.ready() for server in servers)
-    fleet, query, answers = nodes.frontend(), json_request(images[:16]), []
+    fleet, query, answers = nodes.frontend(policy="resend"), json_request(images[:16]), []
 
     def keep_asking():
         while servers[0].process.poll() is None:
@@ -250,7 +250,7 @@ def test_nor_does_one_leave_a_busy_server(nodes, images, below_us):
             servers[0].process.wait(PATIENCE_S)
         finally:
             servers[0].process.kill()
-    assert not any(client.exception() for client in clients)
+    assert [client.exception() for client in clients] == [None] * 4
     right = run(bundle / "model.onnx", images[:16])["scores"].ravel()
     assert np.abs(np.array(answers) - right).max() < 1e-4
 
