@@ -38,6 +38,8 @@ def running_proxy(frontends: list[str], *flags, http="127.0.0.1:0", **options):
         try:
             yield Proxy(**json.loads(process.stdout.readline()), process=process)
         finally:
+            if process.poll() is not None:
+                print(f"the proxy had already exited, with status {process.returncode}")
             process.kill()
 
 
