@@ -13,3 +13,4 @@ Versions whose `input` is the same in every field still share a row, and cost no
 An input that the new version would refuse counts as a disagreement. One that we had no room for does not count.
 
 **The tests** are in `tests/test_mirrored_photos.py`. The first demands exactly the agreement that pinned clients see, by each of five routes.
+The one for tensors passed without the fix at first, since both of its means left the same channel on top. They now differ in that.

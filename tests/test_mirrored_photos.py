@@ -73,7 +73,8 @@ def test_each_version_prepares_a_mirrored_photo_in_its_own_way(nodes, images):
 def test_a_mirrored_tensor_is_not_scaled_by_the_new_versions_mean(nodes, tmp_path):
     base = mirror(tmp_path / "base")
     recipe = json.loads((base / "manifest.json").read_text())["input"]
-    for version, change in [("1", {"tensors_only": True}), ("2", {"mean": [250, 200, 0]})]:
+    # The greatest value is a blue one. By the second mean, it would be a red one.
+    for version, change in [("1", {"tensors_only": True}), ("2", {"mean": [0, 200, 250]})]:
         changes = {"format": 3, "version": version, "input": recipe | change}
         nodes.run("deploy", copy_of(base, tmp_path / version, **changes))
     with Triton(start_mirror(nodes), "grpc") as triton:
