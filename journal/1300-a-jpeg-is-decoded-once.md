@@ -43,4 +43,4 @@ A photo of 12 megapixels with a blank sky took 88 ms of CPU, and now takes 64.
 - Any part that comes exactly twice looked like damage. Sound photos have such repeats of 52 and 60 bytes, from two neighbouring units that are alike, so the least is 80.
 - We first counted the surplus blocks only if every code was valid. Where a hole ends, the codes are out of step and one may be invalid, so one such place is allowed.
 - zune-jpeg cannot decode colour sampled at a third. Those rare files go to `jpeg-decoder`, which cannot say what it left unread, so they are checked only for an early end and for zeros.
-- The review expected this to delete 230 lines. Accepting stray bytes by default takes more code than refusing them, and the checks grew by about 200.
+- The review expected this to delete 230 lines. Accepting stray bytes by default takes more code than refusing them, and the checks grew by about 260.
