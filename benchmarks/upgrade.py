@@ -6,6 +6,9 @@
 A fleet on etcd goes through `--releases` in turn. In each roll every node gets SIGTERM, and comes
 back on the next release at the same address. Half way, both releases' frontends use both releases'
 servers. Every exact answer is checked, and so is each node's log for a link that was cut.
+
+With `--photos`, JPEGs are uploaded through the first release's proxy, and must keep the answers
+that they got before the first roll. With `--bundle`, its model takes the place of the delay.
 """
 
 import argparse
@@ -19,15 +22,19 @@ import re
 import tempfile
 import time
 from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 import numpy as np
 import onnxruntime
 
+from clients import request
 from etcd import ALLOW_ETCD, Etcd, own_host
 from fleets import PATIENCE_S, wait_until
 from monitoring import is_ready
 from nodes import Nodes
+from proxies import running_proxy
 from tailcut.client import AsyncClient, Refused
 
 VENV = Path(__file__).parent.parent / ".venv"
@@ -49,8 +56,7 @@ class Fleet(Nodes):
     def boot(self, release: str):
         self.environment |= ALLOW_ETCD
         self.environment["TAILCUT_STORE"] = self.enter_context(Etcd(self.folder)).address
-        for version in ["1", "2"]:
-            bundle = DEMO / "bundles" / version
+        for bundle in self.args.bundle or [DEMO / "bundles/1", DEMO / "bundles/2"]:
             self.order(release, "deploy", bundle, f"--bundle-store={self.folder}/bundles")
         for kind, count in [("server", SERVERS), ("frontend", FRONTENDS)]:
             for index in range(count):
@@ -86,8 +92,9 @@ class Fleet(Nodes):
     def launch(self, release: str, kind: str, index: int):
         if kind == "server":
             metrics = f"{self.host}:{19000 + index}"
-            flags = [f"--listen={self.host}:{17000 + index}", f"--metrics={metrics}", "--lanes=10"]
-            flags += [f"--rack={index % 5}", "--inject-median-ms=32", "--inject-sigma=0.1"]
+            flags = [f"--listen={self.host}:{17000 + index}", f"--metrics={metrics}"]
+            delay = ["--lanes=10", "--inject-median-ms=32", "--inject-sigma=0.1"]
+            flags += [f"--rack={index % 5}", *(["--lanes=1"] if self.args.bundle else delay)]
             ready = metrics, "/ready"
         else:
             flags = [f"--http={self.frontends[index]}", f"--grpc={self.host}:0"]
@@ -117,19 +124,53 @@ def images_and_truths() -> tuple[np.ndarray, dict[str, np.ndarray]]:
     return images, {v: model.run(None, {"image": images})[0] for v, model in models.items()}
 
 
-async def play(fleet: Fleet, args: argparse.Namespace, seed: int):
-    (images, truths), draw = images_and_truths(), random.Random(seed)
-    deadline = args.deadline_ms / 1e3
+# Sends one query that was due at this time, checks its answer, and returns that one's kind.
+Ask = Callable[[random.Random, float], Awaitable[str]]
 
-    async def ask(image: int, due: float, counts: Counter):
+
+@asynccontextmanager
+async def sending_tensors(fleet: Fleet, args: argparse.Namespace) -> AsyncIterator[Ask]:
+    images, truths = images_and_truths()
+
+    async def ask(draw: random.Random, due: float) -> str:
+        image = draw.randrange(len(images))
         try:
             answer = await client.infer(images[image][None], since=due)
         except Refused:
-            counts["refused"] += 1
-            return
-        counts[answer.kind if time.monotonic() - due <= deadline else "late"] += 1
+            return "refused"
         if answer.kind == "exact":
             assert np.abs(answer.scores[0] - truths[answer.version][image]).max() <= 1e-4
+        return answer.kind
+
+    async with AsyncClient(fleet.frontends, "fashion", deadline=args.deadline_ms / 1e3) as client:
+        yield ask
+
+
+@asynccontextmanager
+async def sending_photos(fleet: Fleet, args: argparse.Namespace) -> AsyncIterator[Ask]:
+    files = [path.read_bytes() for path in sorted(args.photos.glob("*.jpg"))]
+
+    async def ask(draw: random.Random, _: float) -> str:
+        file, truth = draw.choice(truths)
+        status, body = await asyncio.to_thread(request, proxy, "/classify", file)
+        if status in (429, 503, 504):
+            return "refused"
+        if (body["kind"], body["digest"]) == ("exact", truth["digest"]):
+            assert (body["classes"], body["scores"]) == (truth["classes"], truth["scores"])
+        return body["kind"]
+
+    with running_proxy(fleet.frontends, executable=PROGRAMS[args.releases[0]]) as proxy:
+        patient = "/classify?exact_only=true&timeout=60000000"
+        truths = [(file, request(proxy, patient, file)[1]) for file in files]
+        yield ask
+
+
+async def play(fleet: Fleet, args: argparse.Namespace, seed: int):
+    draw, deadline = random.Random(seed), args.deadline_ms / 1e3
+
+    async def count(due: float, counts: Counter) -> None:
+        kind = await ask(draw, due)
+        counts[kind if kind == "refused" or time.monotonic() - due <= deadline else "late"] += 1
 
     async def load_during(work, *arguments):
         task = asyncio.create_task(asyncio.to_thread(work, *arguments))
@@ -138,10 +179,10 @@ async def play(fleet: Fleet, args: argparse.Namespace, seed: int):
             while not task.done():
                 due += draw.expovariate(args.qps)
                 await asyncio.sleep(due - time.monotonic())
-                calls.create_task(ask(draw.randrange(len(images)), due, counts))
+                calls.create_task(count(due, counts))
         return counts, task.result()
 
-    async with AsyncClient(fleet.frontends, "fashion", deadline=deadline) as client:
+    async with (sending_photos if args.photos else sending_tensors)(fleet, args) as ask:
         await load_during(time.sleep, 2)
         for before, after in itertools.pairwise(args.releases):
             counts, half_way = await load_during(fleet.roll, before, after)
@@ -158,12 +199,16 @@ def main():
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--qps", type=float, default=1600, help="by default, Kestrel's load")
     parser.add_argument("--deadline-ms", type=int, default=60)
+    parser.add_argument("--bundle", type=Path, nargs="+", help="versions 1 and 2 of a real model")
+    parser.add_argument("--photos", type=Path, help="a folder of .jpg files")
     parser.add_argument("--policy", default="auto")
     parser.add_argument("--pause-s", type=float, default=1, help="between two nodes")
     # Tests a rollout on mixed releases too. Off, to measure the upgrade alone, as journal 112 did.
     # Use it before a release. It changes what is measured, and gains no speed.
     parser.add_argument("--rollouts", action="store_true", help="change the model half way")
     args = parser.parse_args()
+    if args.bundle and not args.photos:
+        parser.error("--bundle needs --photos")
     # A full collection would stop the client for a good part of a deadline.
     gc.disable()
     for seed in args.seeds:
