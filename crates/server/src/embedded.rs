@@ -23,7 +23,7 @@ use crate::watchdog::{self, Hung, Watchdog};
 pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 /// However busy the server, a check gives way to queries for no longer than this.
 const LONGEST_YIELD: Duration = Duration::from_secs(1);
-/// Beside a slower model, even a long reading of the runtime's code is about a hundredth of a job.
+/// Beside a slower model, even a long reading of the runtime's code is under a fiftieth of a job.
 const SLOWEST_TO_LEARN_PAGES: Duration = Duration::from_millis(50);
 
 impl Settings {
