@@ -108,8 +108,8 @@ def doomed_server(nodes):
 
 @ONLY_X86_TRAPS
 def test_a_rollout_stops_if_its_version_keeps_killing_the_servers(nodes, images):
-    for bundle in [DEMO_BUNDLE, deadly(nodes.folder / "deadly")]:
-        nodes.run("deploy", bundle)
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", deadly(nodes.folder / "deadly"), "--no-known-answers")
     (server := doomed_server(nodes)).ready()
     fleet, rollout = nodes.frontend(), nodes.start("rollout", "start", "2")
 
@@ -128,7 +128,7 @@ def test_a_rollout_stops_if_its_version_keeps_killing_the_servers(nodes, images)
 def test_a_new_model_that_kills_its_loader_costs_no_other_model(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     (server := doomed_server(nodes)).ready()
-    nodes.run("deploy", deadly(nodes.folder / "deadly", model="deadly"), check=False)
+    nodes.run("deploy", deadly(nodes.folder / "deadly", model="deadly"), "--no-known-answers")
     report = nodes.folder / "store/reports/server-doomed"
 
     def has_tried():
