@@ -18,6 +18,7 @@ from fleets import DEMO_BUNDLE, TAILCUT
 from tailcut.train import Unusable, images, train
 from tailcut.train.confidence import calibrate, confidence
 from tailcut.train.cost import Stopwatch
+from tailcut.train.measure import Rebuilt
 from tailcut.train.model import Model
 from tailcut.train.scratch.networks import to_onnx
 
@@ -124,6 +125,14 @@ def test_time_ends_a_run_that_has_steps_left(photos, tmp_path, capsys):
     assert "step 1," in said and "more `--minutes` would help" in said
 
 
+@pytest.fixture
+def any_parity_is_kept(monkeypatch):
+    """A network of a few steps may erase a class by chance, and the machine's load decides its
+    layers. `train` would then rightly leave it out."""
+    monkeypatch.setattr(Rebuilt, "erases", False)
+
+
+@pytest.mark.usefixtures("any_parity_is_kept")
 def test_an_interrupted_run_carries_on_but_only_as_the_same_run(photos, tmp_path, capsys):
     model, out = export(tmp_path, Colours()), tmp_path / "bundle"
     flags = ["--model", model, "--data", photos, "--out", out, "--threads", "1", "--weights", "new"]

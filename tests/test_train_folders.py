@@ -11,7 +11,17 @@ import torch
 
 from fleets import TAILCUT
 from tailcut.train import Unusable, run, train
-from test_train import COLOURS, QUICK, Colours, export, manifest, photos  # noqa: F401
+from test_train import (  # noqa: F401
+    COLOURS,
+    QUICK,
+    Colours,
+    any_parity_is_kept,
+    export,
+    manifest,
+    photos,
+)
+
+pytestmark = pytest.mark.usefixtures("any_parity_is_kept")
 
 QUICK = QUICK | {"weights": "new"}
 
