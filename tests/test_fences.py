@@ -15,7 +15,7 @@ from clients import INFER, json_request, request
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
 from handmade import export
-from relays import RECHECK, RUN, Meddler, Misreader, WrongOnLabels
+from relays import OTHER_OUTPUTS, RECHECK, RUN, TAG_AT, Meddler, Misreader, WrongOnLabels
 from test_known_answers import MISSES, on, server_on
 from wrong_servers import (
     ask,
@@ -128,6 +128,10 @@ def test_so_it_does_if_the_input_has_over_4_mb(nodes, deployed, images):
             if frame[0] == RECHECK and len(frame) > 4_200_000:
                 self.by = 0
             return frame
+
+        def to_frontend(self, frame):
+            is_wrong = self.by and frame[TAG_AT:].startswith(bytes([OTHER_OUTPUTS]))
+            return frame[:-4] + np.float32(self.by).tobytes() if is_wrong else frame
 
     shape, port = [1, 3, 600, 600], helper.make_tensor_value_info
     pool = helper.make_node("MaxPool", ["image"], ["few"], kernel_shape=[1, 1], strides=[300, 300])

@@ -156,8 +156,8 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
 }
 
 impl Decode for ToServer<Bytes> {
-    /// Room for a 1,024 x 1,024 colour image in floats.
-    const MAX_BYTES: usize = 16 << 20;
+    /// Room for a 1,024 x 1,024 colour image in floats, and in a recheck for its output too.
+    const MAX_BYTES: usize = (16 << 20) + ToFrontend::<Output>::MAX_BYTES;
 
     fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;

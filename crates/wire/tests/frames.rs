@@ -7,7 +7,8 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tailcut_core::protocol::{
-    DropReason, Job, JobId, Keep, Load, Opening, Tag, ToFrontend, ToServer, Update, Version,
+    DropReason, Job, JobId, Keep, Load, Opening, Recheck, RecheckId, Tag, ToFrontend, ToServer,
+    Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -194,6 +195,16 @@ proptest! {
 fn a_huge_frame_is_refused_on_its_header() {
     let (_, end) = from_bytes::<Request>([greeting(), vec![0xff; 8]].concat(), 64);
     assert!(matches!(end, LinkError::TooLarge { .. }), "{end}");
+}
+
+#[test]
+fn a_recheck_has_room_for_the_largest_input_and_output_together() {
+    let input = vec![1; 16 << 20].into();
+    let agreed = Output { scores: vec![0.5; 1_000_000].into(), others: None };
+    let recheck = Recheck { id: RecheckId(1), bundle: Digest([2; 32]), input, agreed };
+    let mut frame = Vec::new();
+    Request::Recheck(recheck).encode(Version::V5, &mut frame);
+    assert!(frame.len() <= Request::MAX_BYTES);
 }
 
 #[test]
