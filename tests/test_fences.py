@@ -21,6 +21,7 @@ from wrong_servers import (
     ask,
     ask_until,
     ask_until_it_serves,
+    expected,
     fences,
     frontend_metric,
     kill,
@@ -212,8 +213,10 @@ def test_a_recheck_needs_no_other_server_and_gets_no_input_quarantined(nodes, de
     assert set(ask(*frontends, times=10)) == RIGHT and list(fences(nodes)) == ["bad"]
 
 
-def test_a_fleet_too_small_for_a_fence_keeps_it_out_while_any_node_remembers(nodes, deployed):
-    wrong, _ = start(nodes, "bad", Meddler(by=99)), start_sound(nodes, 2)
+def test_a_fleet_too_small_for_a_fence_keeps_it_from_that_version_through_any_restart(
+    nodes, deployed
+):
+    wrong, sound = start(nodes, "bad", Meddler(by=99)), start_sound(nodes, 2)
     frontend = nodes.frontend()
     ask_until(lambda: fences(nodes) == {"bad": "suspended"}, "a suspension", frontend)
     for _ in range(2):
@@ -226,9 +229,52 @@ def test_a_fleet_too_small_for_a_fence_keeps_it_out_while_any_node_remembers(nod
         assert set(seen + ask(frontend, times=5)) == RIGHT
 
     kill(frontend)
-    stop(wrong)
-    wait_until(lambda: fences(nodes) == {"bad": "expired"}, "the frontends' leases to end")
-    assert "machine bad may be serving wrong answers" in nodes.run("status").stdout
+    stop(wrong, *sound)
+    for lease in nodes.folder.glob("store/suspects/frontend-*"):
+        lease.unlink()
+    wrong, _ = start(nodes, "bad", Meddler(by=99)), start_sound(nodes, 2)
+    with load(frontend := nodes.frontend()) as seen:
+        seen += ask(frontend, times=5)
+    assert set(seen) == RIGHT and runs(wrong) == 0 and fences(nodes) == {"bad": "suspended"}
+
+
+def test_servers_that_contradict_each_other_at_once_are_not_all_suspended(nodes, images):
+    class Waiting(Meddler):
+        """Differs on one image, and stays in service until each has been contradicted."""
+
+        def __init__(self, scores):
+            super().__init__(by=99)
+            self.scores = scores
+
+        def to_frontend(self, frame):
+            is_odd = np.allclose(
+                np.frombuffer(frame[-40:].rjust(40), "<f4"), self.scores, atol=1e-3
+            )
+            return super().to_frontend(frame) if is_odd else frame
+
+        def to_server(self, frame):
+            if frame[0] == RECHECK:
+                told.add(self)
+                may_go_on.wait()
+            return frame
+
+    etcd, told, may_go_on = nodes.enter_context(Etcd(nodes.folder)), set(), threading.Event()
+    nodes.environment["TAILCUT_STORE"] = etcd.address
+    nodes.run("deploy", DEMO_BUNDLE, f"--bundle-store={nodes.folder / 'bundles'}")
+    servers = [start(nodes, f"m{it}", Waiting(expected("1")[it])) for it in range(3)]
+    frontends = [nodes.frontend(deadline_ms=5000) for _ in range(3)]
+    with frozen(etcd.process.pid):
+        for index, frontend in enumerate(frontends):
+            for batch in [*np.split(images[3:1002], 9), images[[index]]]:
+                assert request(frontend, INFER, json_request(batch))[0] == 200
+        wait_until(lambda: len(told) == 3, "three rechecks")
+        may_go_on.set()
+        for server in servers:
+            server.wait_for_log("lift the fence")
+
+    row = json_request(images[[3]], {"timeout": 200_000})
+    wait_until(lambda: all(request(it, INFER, row)[0] == 200 for it in frontends), "an answer")
+    assert list(fences(nodes).values()) == ["suspended", "suspended"]
 
 
 def test_a_fleet_on_one_machine_loses_only_the_wrong_server(nodes, deployed):

@@ -3,12 +3,10 @@
 //! It is all under one durable key and is changed by compare-and-swap, so frontends that race cannot
 //! fence more than a fifth of the fleet between them. It holds no input and no output.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tailcut_core::Digest;
-use tailcut_core::frontend::{FailedRecheck, FencedServer, Fences, ServerId, Suspect};
+use tailcut_core::frontend::{FailedRecheck, FencedServer, Fences, ServerId};
 use tailcut_core::protocol::RecheckId;
 
 use crate::Member;
@@ -38,28 +36,52 @@ pub struct Fence {
     pub whole_machine: bool,
     /// How many servers it kept out at first.
     pub servers: usize,
-    /// The fleet had no room for a fence. This one holds only for the bundles that the server got
-    /// wrong, and only while a running frontend remembers the failure.
+    /// The fleet had no room for a fence, so this holds only for the bundles that the server got wrong.
     pub suspension: bool,
-    rechecks: Vec<(RecheckId, Digest)>,
+    failures: Vec<Failure>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Failure {
+    id: RecheckId,
+    bundle: Digest,
+    /// Those that were recorded later have a higher one.
+    order: u64,
+    /// A server of another machine contradicted it. So all of this machine is kept from the bundle,
+    /// even if only the one server could be fenced.
+    blames_machine: bool,
 }
 
 impl Fence {
-    pub fn covers(&self, member: &Member) -> bool {
-        // The previous release names no machine, so the host in an address stands for one too.
-        let is_there = self.machine.iter().any(|it| it == machine(member) || it == host(member));
+    /// The previous release names no machine, so the host in an address stands for one too.
+    fn is_machine_of(&self, member: &Member) -> bool {
+        self.machine.iter().any(|it| it == machine(member) || it == host(member))
+    }
+
+    fn covers(&self, member: &Member) -> bool {
+        let is_there = self.is_machine_of(member);
         let is_elsewhere = !is_there && self.machine.is_some() && member.machine.is_some();
         let is_named = member.name == self.server || member.address == self.address;
         self.whole_machine && is_there || is_named && !is_elsewhere
     }
 
-    fn size(&self, fleet: &[Member]) -> usize {
-        self.servers.max(fleet.iter().filter(|it| self.covers(it)).count())
+    fn failures_against(&self, member: &Member) -> impl Iterator<Item = &Failure> {
+        let (is_covered, is_there) = (self.covers(member), self.is_machine_of(member));
+        self.failures.iter().filter(move |it| is_covered || is_there && it.blames_machine)
     }
 
-    /// `remembered` are the failures that running frontends know of.
-    pub fn holds(&self, remembered: &BTreeSet<RecheckId>) -> bool {
-        !self.suspension || self.rechecks.iter().any(|(id, _)| remembered.contains(id))
+    /// Whether it keeps the member from some bundle.
+    pub fn applies_to(&self, member: &Member) -> bool {
+        self.failures_against(member).next().is_some()
+    }
+
+    /// Whether it keeps the member from every bundle.
+    fn fences(&self, member: &Member) -> bool {
+        !self.suspension && self.covers(member)
+    }
+
+    fn size(&self, fleet: &[Member]) -> usize {
+        self.servers.max(fleet.iter().filter(|it| self.covers(it)).count())
     }
 
     /// What `tailcut unfence` knows it by.
@@ -74,11 +96,6 @@ fn machine(member: &Member) -> &str {
 
 fn host(member: &Member) -> &str {
     member.address.rsplit_once(':').map_or(&member.address, |(host, _)| host)
-}
-
-/// What each frontend shares, by its key.
-pub fn suspects(entries: &Entries) -> impl Iterator<Item = (&String, Vec<Suspect>)> {
-    entries.iter().filter_map(|(key, json)| Some((key, serde_json::from_str(json).ok()?)))
 }
 
 impl FenceList {
@@ -121,24 +138,57 @@ impl FenceList {
         }
     }
 
-    fn recorded(&self) -> impl Iterator<Item = RecheckId> {
-        self.fences.iter().flat_map(|fence| fence.rechecks.iter().map(|it| it.0))
+    fn failures(&self) -> impl Iterator<Item = &Failure> {
+        self.fences.iter().flat_map(|fence| &fence.failures)
     }
 
     /// Records a failure as widely as there is room for. Of the `fleet`'s servers, so many are
     /// `registered`, and the rest may be dead.
     pub fn record(&mut self, failed: &FailedRecheck, fleet: &[Member], registered: usize) {
         self.fence_suspended(fleet, registered);
-        if self.lifted.contains(&failed.id) || self.recorded().any(|it| it == failed.id) {
-            return;
+        if !self.lifted.contains(&failed.id) && self.failures().all(|it| it.id != failed.id) {
+            self.add(failed, fleet, registered);
         }
-        let recheck = (failed.id, failed.bundle);
+        self.weigh_witnesses(failed, fleet);
+    }
+
+    /// Servers can contradict each other at the same moment. So a failure is lifted if all of its
+    /// witnesses were out before it, and the last one to be recorded always leaves its bundle a server.
+    fn weigh_witnesses(&mut self, failed: &FailedRecheck, fleet: &[Member]) {
+        let Some(&Failure { order, .. }) = self.failures().find(|it| it.id == failed.id) else {
+            return;
+        };
+        let is_witness = |it: &&Member| failed.witnesses.contains(&ServerId::of(&it.address));
+        let was_out = |member: &&Member| {
+            self.fences.iter().any(|fence| {
+                let mut earlier = fence.failures_against(member).filter(|it| it.order < order);
+                earlier.any(|it| it.bundle == failed.bundle || fence.fences(member))
+            })
+        };
+        let (out, witnesses): (Vec<_>, Vec<_>) = fleet.iter().filter(is_witness).partition(was_out);
+        if !out.is_empty() && out.len() >= failed.witnesses.len() {
+            self.fences.iter_mut().for_each(|it| it.failures.retain(|it| it.id != failed.id));
+            self.fences.retain(|it| !it.failures.is_empty());
+            return self.note_lifted([failed.id]);
+        }
+        for fence in &mut self.fences {
+            if let Some(at) = fence.failures.iter().position(|it| it.id == failed.id) {
+                let has_outsider = witnesses.iter().any(|it| !fence.is_machine_of(it));
+                fence.failures[at].blames_machine |= has_outsider;
+            }
+        }
+    }
+
+    fn add(&mut self, failed: &FailedRecheck, fleet: &[Member], registered: usize) {
+        let order = self.failures().map(|it| it.order + 1).max().unwrap_or(0);
+        let failure =
+            Failure { id: failed.id, bundle: failed.bundle, order, blames_machine: false };
         let member = fleet.iter().find(|it| *it.address == *failed.server.address);
         let covers = |it: &&mut Fence| {
             member.map_or(*it.address == *failed.server.address, |m| it.covers(m))
         };
         if let Some(fence) = self.fences.iter_mut().find(covers) {
-            return fence.rechecks.push(recheck);
+            return fence.failures.push(failure);
         }
 
         let mut fence = Fence {
@@ -148,7 +198,7 @@ impl FenceList {
             whole_machine: member.is_some(),
             servers: 1,
             suspension: false,
-            rechecks: vec![recheck],
+            failures: vec![failure],
         };
         let (room, on_machine) = (self.room(fleet, registered), fence.size(fleet));
         fence.whole_machine &= on_machine <= room.max(1) && on_machine < fleet.len();
@@ -166,24 +216,29 @@ impl FenceList {
     pub fn lift(&mut self, name: &str) -> Vec<Fence> {
         let is_named = |it: &mut Fence| it.server == name || it.machine.as_deref() == Some(name);
         let lifted = Vec::from_iter(self.fences.extract_if(.., is_named));
-        self.lifted.extend(lifted.iter().flat_map(|fence| fence.rechecks.iter().map(|it| it.0)));
-        self.lifted.drain(..self.lifted.len().saturating_sub(MOST_REMEMBERED));
+        self.note_lifted(lifted.iter().flat_map(|fence| &fence.failures).map(|it| it.id));
         lifted
     }
 
+    fn note_lifted(&mut self, ids: impl IntoIterator<Item = RecheckId>) {
+        self.lifted.extend(ids);
+        self.lifted.drain(..self.lifted.len().saturating_sub(MOST_REMEMBERED));
+    }
+
     /// Says which of the `fleet`'s servers are kept out.
-    pub fn apply(&self, fleet: &[Member], remembered: &BTreeSet<RecheckId>) -> Fences {
+    pub fn apply(&self, fleet: &[Member]) -> Fences {
         let mut servers = Vec::new();
-        for fence in self.fences.iter().filter(|it| it.holds(remembered)) {
-            for member in fleet.iter().filter(|it| fence.covers(it)) {
-                servers.extend(fence.rechecks.iter().map(|&(id, bundle)| FencedServer {
-                    id,
+        for fence in &self.fences {
+            for member in fleet {
+                servers.extend(fence.failures_against(member).map(|failure| FencedServer {
+                    id: failure.id,
                     server: ServerId::of(&member.address),
-                    only: fence.suspension.then_some(bundle),
+                    only: (!fence.fences(member)).then_some(failure.bundle),
                 }));
             }
         }
-        Fences { servers, recorded: self.recorded().collect(), lifted: self.lifted.clone() }
+        let recorded = self.failures().map(|it| it.id).collect();
+        Fences { servers, recorded, lifted: self.lifted.clone() }
     }
 }
 

@@ -92,6 +92,8 @@ fn a_server_that_is_still_wrong_answers_no_client_however_it_comes_back() {
         h.restart(ODD);
         assert_eq!(serve(h, 500, is_odd), right_from(4), "restarted during its recheck");
         assert_eq!(h.failed.len(), 1);
+        let witnesses = &h.failed[0].witnesses;
+        assert!(witnesses.len() == 3 && !witnesses.contains(&ServerId::of(&ODD.to_string())));
         h.restart(ODD);
         assert_eq!(serve(h, 500, is_odd), right_from(4), "restarted after it");
         h.list(&[ODD]);

@@ -15,7 +15,12 @@ fn fleet(servers: usize, per_machine: usize) -> Vec<Member> {
 fn failure(Member { name, address, rack, .. }: &Member) -> FailedRecheck {
     let [name, address, rack] = [name, address, rack].map(|it| it.as_str().into());
     let server = ServerInfo { name, address, rack };
-    FailedRecheck { id: RecheckId(rand::random()), server, bundle: Digest([1; 32]) }
+    FailedRecheck {
+        id: RecheckId(rand::random()),
+        server,
+        bundle: Digest([1; 32]),
+        witnesses: Vec::new(),
+    }
 }
 
 fn after_failures(fleet: &[Member], failed: &[usize]) -> FenceList {
@@ -24,9 +29,13 @@ fn after_failures(fleet: &[Member], failed: &[usize]) -> FenceList {
     list
 }
 
-/// How many servers are kept out once every node has been restarted.
+fn witnessed(fleet: &[Member], failed: usize, by: [usize; 2]) -> FailedRecheck {
+    let witnesses = by.map(|it| ServerId::of(&fleet[it].address)).into();
+    FailedRecheck { witnesses, ..failure(&fleet[failed]) }
+}
+
 fn fenced(list: &FenceList, fleet: &[Member]) -> usize {
-    list.apply(fleet, &BTreeSet::new()).counts()[0]
+    list.apply(fleet).counts()[0]
 }
 
 #[test]
@@ -56,6 +65,39 @@ fn a_machine_with_too_many_servers_loses_only_the_one() {
     let list = after_failures(&fleet, &[3]);
     assert_eq!((fenced(&list, &fleet), fenced(&list, &fleet[3..4])), (1, 1));
     assert_eq!(fenced(&list, &[server(77, 0)]), 0);
+}
+
+#[test]
+fn but_all_of_it_is_kept_from_that_version_if_another_machine_contradicted_it() {
+    for (by, counts) in [([1, 2], [1, 0]), ([1, 3], [1, 2])] {
+        let (fleet, mut list) = (fleet(6, 3), FenceList::default());
+        list.record(&witnessed(&fleet, 0, by), &fleet, 6);
+        assert_eq!(list.apply(&fleet).counts(), counts);
+    }
+}
+
+#[test]
+fn servers_that_contradict_each_other_at_once_leave_one_whoever_records_it_first() {
+    for others_come_first in [false, true] {
+        let (fleet, mut list) = (fleet(3, 1), FenceList::default());
+        let failures = [0, 1, 2].map(|it| witnessed(&fleet, it, [(it + 1) % 3, (it + 2) % 3]));
+        let heard = failures.clone().map(|it| FailedRecheck { witnesses: Vec::new(), ..it });
+        let all = heard.iter().filter(|_| others_come_first).chain(&failures).chain(&heard);
+        all.for_each(|it| list.record(it, &fleet, 3));
+        let fences = list.apply(&fleet);
+        assert_eq!((fences.counts(), fences.lifted), ([0, 2], vec![failures[2].id]));
+    }
+}
+
+#[test]
+fn a_failure_stands_though_its_witnesses_leave_or_fail_later() {
+    let (fleet, mut list) = (fleet(5, 1), FenceList::default());
+    let first = witnessed(&fleet, 0, [1, 2]);
+    for it in [&first, &witnessed(&fleet, 1, [3, 4]), &witnessed(&fleet, 2, [3, 4]), &first] {
+        list.record(it, &fleet, 5);
+    }
+    list.record(&first, &fleet[..1], 1);
+    assert_eq!(list.apply(&fleet).counts(), [1, 2]);
 }
 
 #[test]

@@ -82,7 +82,7 @@ pub async fn follow(
         let names: BTreeSet<Arc<str>> = frontends.map(|member| (*member.name).into()).collect();
         let placements = states.borrow().placements.clone();
         let (servers, known) = (roster.servers(), fences.borrow_and_update().clone());
-        let fenced = known.map(|it| it.list.apply(&servers, &it.remembered)).unwrap_or_default();
+        let fenced = known.map(|it| it.apply(&servers)).unwrap_or_default();
         tell_servers.send_replace((servers.clone(), roster.registered(Kind::Server).count()));
         let view = (servers, names, placements.clone(), fenced);
         if routed.as_ref() != Some(&view) {

@@ -1,12 +1,10 @@
 //! The fences, as an operator sees them.
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
 use serde::Serialize;
 
 use crate::Report;
-use crate::fences::{self, FenceList};
+use crate::fences::FenceList;
 use crate::store::Entries;
 
 #[derive(Debug, Serialize)]
@@ -26,26 +24,18 @@ pub struct FenceStatus {
 pub enum FenceState {
     Fenced,
     Suspended,
-    /// A suspension that no running frontend remembers.
-    Expired,
 }
 
 impl FenceStatus {
     pub fn list(suspects: &Entries, nodes: &[Report]) -> Result<Vec<Self>> {
-        let shared = fences::suspects(suspects).flat_map(|it| it.1);
-        let remembered = BTreeSet::from_iter(shared.filter_map(|it| it.failed_recheck));
         let servers = nodes.iter().filter(|it| it.is_server()).map(|it| &it.member);
         let fences = FenceList::parse(suspects)?.fences.into_iter().map(|fence| Self {
             name: fence.name().to_owned(),
             whole_machine: fence.whole_machine,
-            state: match (fence.suspension, fence.holds(&remembered)) {
-                (false, _) => FenceState::Fenced,
-                (true, true) => FenceState::Suspended,
-                (true, false) => FenceState::Expired,
-            },
+            state: if fence.suspension { FenceState::Suspended } else { FenceState::Fenced },
             servers: servers
                 .clone()
-                .filter(|it| fence.covers(it))
+                .filter(|it| fence.applies_to(it))
                 .map(|it| it.name.clone())
                 .collect(),
             failed: fence.server,
@@ -56,21 +46,16 @@ impl FenceStatus {
     pub fn warning(&self) -> String {
         let Self { name, failed, .. } = self;
         let kind = if self.whole_machine { "machine" } else { "server" };
-        let (state, until) = match self.state {
+        let (state, scope) = match self.state {
             FenceState::Fenced => ("is fenced", ""),
             FenceState::Suspended => (
                 "is suspended",
-                "; only a fifth of the fleet can be fenced, so it serves again if it and the \
-                 frontends all restart",
-            ),
-            FenceState::Expired => (
-                "may be serving wrong answers",
-                "; only a fifth of the fleet can be fenced, and no running frontend keeps it out",
+                "; only a fifth of the fleet can be fenced, so it still serves other versions",
             ),
         };
         format!(
             "{kind} {name} {state}: {failed} still differed from its class after a fresh \
-             load{until}; repair or remove it, then run `tailcut unfence {name}`"
+             load{scope}; repair or remove it, then run `tailcut unfence {name}`"
         )
     }
 }

@@ -38,7 +38,7 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn hear_of_failure(&mut self, link: LinkId, bundle: Digest, id: RecheckId) {
         self.servers.note_contradicted(link, bundle, Some(id));
         if let Some(server) = self.servers.info(link).cloned() {
-            self.rechecks.fail(FailedRecheck { id, server, bundle });
+            self.rechecks.fail(FailedRecheck { id, server, bundle, witnesses: Vec::new() });
         }
     }
 
@@ -64,8 +64,8 @@ impl<C: Code, T> Tasks<C, T> {
         if suspects != self.shared {
             self.shared.clone_from(&suspects);
             self.actions.push_back(Action::Share(suspects));
-            self.actions.push_back(Action::Fence(self.rechecks.failed.clone()));
         }
+        self.actions.extend(self.rechecks.report().map(Action::Fence));
     }
 
     fn step_rechecks(&mut self, now: Time) {
@@ -106,7 +106,8 @@ impl<C: Code, T> Tasks<C, T> {
                 Step::Failed => {
                     let message = ToServer::Fence(bundle, id);
                     self.actions.push_back(Action::Send { link, message });
-                    self.rechecks.fail(FailedRecheck { id, server: pending.server, bundle });
+                    let (server, witnesses) = (pending.server, pending.witnesses);
+                    self.rechecks.fail(FailedRecheck { id, server, bundle, witnesses });
                     continue;
                 }
             }

@@ -12,6 +12,8 @@ pub struct FailedRecheck {
     pub id: RecheckId,
     pub server: ServerInfo,
     pub bundle: Digest,
+    /// Those that contradicted it. Only the frontend that asked them knows.
+    pub witnesses: Vec<ServerId>,
 }
 
 /// The store's record of failed rechecks, applied to the fleet's present members.

@@ -38,7 +38,8 @@ pub struct Pending<C: Code> {
     pub bundle: Digest,
     pub input: C::Input,
     pub agreed: C::Output,
-    /// The [distance](Code::distance) of the server's output from that.
+    pub witnesses: Vec<ServerId>,
+    /// The [distance](Code::distance) of the server's output from theirs.
     pub by: f32,
     class: Option<Class>,
     /// A new link may lead to a new process, so the stage holds for this one only.
@@ -139,13 +140,15 @@ pub struct Rechecks<C: Code> {
     pub pending: Vec<Pending<C>>,
     /// Those that we have seen fail, or that a server has told us of.
     pub failed: Vec<FailedRecheck>,
+    /// The same, as last given to the store.
+    reported: Vec<FailedRecheck>,
     /// Those that other frontends keep out.
     pub heard: Vec<Culprit>,
 }
 
 impl<C: Code> Rechecks<C> {
     pub fn new() -> Self {
-        Self { pending: Vec::new(), failed: Vec::new(), heard: Vec::new() }
+        Self { pending: Vec::new(), failed: Vec::new(), reported: Vec::new(), heard: Vec::new() }
     }
 
     /// `odd` is one of the case's answers, which `server` gave.
@@ -158,12 +161,14 @@ impl<C: Code> Rechecks<C> {
         agreed: &C::Output,
         now: Time,
     ) {
+        let agreeing = case.answers.iter().filter(|it| case.code.is_same(case.role, &it.1, agreed));
         let pending = Pending {
             id,
             server,
             bundle: case.code.digest(),
             input: case.code.detach(&case.input),
             agreed: agreed.clone(),
+            witnesses: agreeing.map(|it| it.0.server).collect(),
             by: case.code.distance(&odd.1, agreed),
             class: case.class(),
             link: odd.0.link,
@@ -183,8 +188,10 @@ impl<C: Code> Rechecks<C> {
         Some(pending)
     }
 
-    pub fn fail(&mut self, failed: FailedRecheck) {
-        self.pending.retain(|it| it.culprit() != culprit_of(&failed));
+    pub fn fail(&mut self, mut failed: FailedRecheck) {
+        if let Some(at) = self.pending.iter().position(|it| it.culprit() == culprit_of(&failed)) {
+            failed.witnesses = self.pending.remove(at).witnesses;
+        }
         if self.failed.iter().all(|it| it.id != failed.id) {
             push_bounded(&mut self.failed, failed);
         }
@@ -203,14 +210,19 @@ impl<C: Code> Rechecks<C> {
 
     /// What we know at first hand, for the other frontends.
     pub fn to_share(&self, fences: &Fences) -> impl Iterator<Item = Suspect> {
-        let failed = self.failed.iter().map(|it| {
-            // Its address may have passed to a server on another machine.
-            let applies = |&culprit: &Culprit| {
-                !fences.recorded.contains(&it.id) || fences.against(culprit).is_some()
-            };
-            Suspect::server(Some(culprit_of(it)).filter(applies), Some(it.id))
+        // A failed server's address may have passed to one on another machine.
+        let failed = self.failed.iter().filter(|it| {
+            !fences.recorded.contains(&it.id) || fences.against(culprit_of(it)).is_some()
         });
-        self.pending.iter().map(|it| Suspect::server(Some(it.culprit()), None)).chain(failed)
+        self.pending.iter().map(Pending::culprit).chain(failed.map(culprit_of)).map(Suspect::server)
+    }
+
+    /// The failures, if they have changed since the last call.
+    pub fn report(&mut self) -> Option<Vec<FailedRecheck>> {
+        (self.reported != self.failed).then(|| {
+            self.reported.clone_from(&self.failed);
+            self.failed.clone()
+        })
     }
 }
 

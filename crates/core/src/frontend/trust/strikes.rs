@@ -27,7 +27,7 @@ use super::answers::{Answers, FRESH_FOR};
 use super::rechecks::Culprit;
 use super::takers::{Held, Takers};
 use crate::frontend::api::Tenant;
-use crate::protocol::{LinkId, RecheckId};
+use crate::protocol::LinkId;
 use crate::{Fingerprint, Time};
 
 /// Both the servers that one query may reach, and the strikes that put its input in quarantine.
@@ -66,18 +66,15 @@ pub struct Suspect {
     /// In place of an input, a server that has been contradicted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     culprit: Option<Culprit>,
-    /// Likewise, a recheck that has failed and has not been lifted.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub failed_recheck: Option<RecheckId>,
 }
 
 impl Suspect {
     fn blank(input: Fingerprint) -> Self {
-        Self { input, strikes: 0, is_news: false, late: 0, culprit: None, failed_recheck: None }
+        Self { input, strikes: 0, is_news: false, late: 0, culprit: None }
     }
 
-    pub(crate) fn server(culprit: Option<Culprit>, failed_recheck: Option<RecheckId>) -> Self {
-        Self { culprit, failed_recheck, ..Self::blank(Fingerprint::new(0u8)) }
+    pub(crate) fn server(culprit: Culprit) -> Self {
+        Self { culprit: Some(culprit), ..Self::blank(Fingerprint::new(0u8)) }
     }
 
     pub(crate) fn culprit(&self) -> Option<Culprit> {
