@@ -148,7 +148,7 @@ fn hear(link: &mut Link<TcpStream>) -> Update<Output> {
         let read = link.receive(&mut [0], |message| heard = Some(message)).unwrap();
         assert!(read > 0, "the server said nothing");
         match heard.map(|message| message.update) {
-            None | Some(Update::Serving { .. }) => {}
+            None | Some(Update::Class(_) | Update::Epochs(_) | Update::Serving { .. }) => {}
             Some(update) => return update,
         }
     }
