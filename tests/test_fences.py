@@ -263,11 +263,16 @@ def test_servers_that_contradict_each_other_at_once_are_not_all_suspended(nodes,
     nodes.run("deploy", DEMO_BUNDLE, f"--bundle-store={nodes.folder / 'bundles'}")
     servers = [start(nodes, f"m{it}", Waiting(expected("1")[it])) for it in range(3)]
     frontends = [nodes.frontend(deadline_ms=5000) for _ in range(3)]
+
+    def is_contradicted(index: int) -> bool:
+        """Each thousandth query is checked, though only two times in three on that server."""
+        for batch in [*np.split(images[3:1002], 9), images[[index]]]:
+            assert request(frontends[index], INFER, json_request(batch))[0] == 200
+        return len(told) > index
+
     with frozen(etcd.process.pid):
-        for index, frontend in enumerate(frontends):
-            for batch in [*np.split(images[3:1002], 9), images[[index]]]:
-                assert request(frontend, INFER, json_request(batch))[0] == 200
-        wait_until(lambda: len(told) == 3, "three rechecks")
+        for index in range(3):
+            wait_until(lambda it=index: is_contradicted(it), "a recheck")
         may_go_on.set()
         for server in servers:
             server.wait_for_log("lift the fence")
