@@ -53,6 +53,8 @@ def _png_claiming(width, height) -> bytes:
 def _http_cases() -> dict:
     """For each name: the reason that it deserves, and the path, body and headers."""
     photo = (DEMO / "photo.jpg").read_bytes()
+    patient_start = b'{"parameters": {"timeout": %d}, ' % PATIENT_US
+    one_bad_row = {"shape": [3, 1, 28, 28], "data": [7] * (3 * 784 - 1) + [256]}
     bad_bodies = {
         "not json": b'{"inputs": [',
         "deep json": b'{"inputs": ' + b"[" * 20_000,
@@ -62,7 +64,7 @@ def _http_cases() -> dict:
         "negative shape": _body(shape=[-1, 1, 28, 28]),
         "no rows": _body(shape=[0, 1, 28, 28], data=[]),
         "short data": _body(data=[7] * 783),
-        "one bad row": _body(shape=[3, 1, 28, 28], data=[7] * (3 * 784 - 1) + [256]),
+        "one bad row": _body(**one_bad_row),
         "fraction": _body(data=[0.5] * 784),
         "negative timeout": _body({"timeout": -1}),
         "wild confidence": _body({"min_confidence": 1.5}),
@@ -70,8 +72,12 @@ def _http_cases() -> dict:
         "misspelt flag": _body({"exact_onyl": True}),
         "wrong unit": _body({"timeout_ms": 60}),
         "vague flag": _body({"exact_only": "perhaps"}),
+        "patient deep json": patient_start + b'"inputs": ' + b"[" * 20_000,
+        "patient one bad row": _body({"timeout": PATIENT_US}, **one_bad_row),
     }
     many_rows = {"shape": [257, 1, 28, 28], "data": [0] * 257 * 784}
+    spaces = b" " * (40 << 20)
+    cut_gzip = gzip.compress(patient_start + spaces[: 1 << 20])[:-100]
     long_head = {"Inference-Header-Content-Length": "99999"}
     return {name: ("bad_input", INFER, body, {}) for name, body in bad_bodies.items()} | {
         "head past the end": ("bad_input", INFER, _body(), long_head),
@@ -83,7 +89,9 @@ def _http_cases() -> dict:
         "huge photo": ("too_large", CLASSIFY, _png_claiming(9_000, 9_000), {}),
         "many rows": ("too_large", INFER, _body(**many_rows), {}),
         "patient many rows": ("too_large", INFER, _body({"timeout": PATIENT_US}, **many_rows), {}),
-        "gzip bomb": ("too_large", INFER, gzip.compress(b" " * (40 << 20)), GZIP),
+        "gzip bomb": ("too_large", INFER, gzip.compress(spaces), GZIP),
+        "patient gzip bomb": ("too_large", INFER, gzip.compress(patient_start + spaces), GZIP),
+        "patient cut gzip": ("bad_input", INFER, cut_gzip, GZIP),
         "encoding": ("unknown_encoding", INFER, _body(), {"Content-Encoding": "rot13"}),
         "model": ("unknown_model", "/v2/models/nobody/infer", _body(), {}),
         "version": ("unknown_version", "/v2/models/fashion/versions/0/infer", _body(), {}),

@@ -161,3 +161,11 @@ def test_what_programs_disagree_on_is_refused_with_the_fix(served, tmp_path):
         status, body = request(served[0], "/classify", file)
         assert status == 400 and fix in body["error"], body
     assert len(trained_on(grey, SQUEEZE, tmp_path)) == 0
+
+
+def test_training_passes_over_a_photo_with_unreadable_exif_only_if_a_frontend_does(
+    served, tmp_path
+):
+    (fleet, spec), file = served, saved("PNG", exif=b"Exif\0\0II+\0" + bytes(4))
+    status, _ = request(fleet, "/classify", file)
+    assert (status, len(trained_on(file, spec, tmp_path))) in [(200, 1), (400, 0)]

@@ -368,6 +368,11 @@ fn an_input_that_turns_harmful_ends_two_other_servers_or_the_contradicted_one_th
 /// Server 0 is always wrong. Jobs take their time, and any server may be lost.
 #[test]
 fn whatever_else_fails_only_the_wrong_server_is_contradicted_and_then_no_answer_is_wrong() {
+    assert_found_amid(Harness::restart);
+    assert_found_amid(|h, server| h.handle(Event::LinkDown(h.link_to(server))));
+}
+
+fn assert_found_amid(loss: impl Fn(&mut Harness, usize)) {
     for (seed, class) in (0..24).flat_map(|seed| CLASSES.map(|class| (seed, class))) {
         let (mut rng, servers) = (Pcg32::seed_from_u64(seed), 3 + seed as usize % 4);
         let policy = [Policy::Resend, Policy::Coded, Policy::Auto][seed as usize % 3];
@@ -381,7 +386,7 @@ fn whatever_else_fails_only_the_wrong_server_is_contradicted_and_then_no_answer_
             for Sent { server, link, job } in std::mem::take(&mut h.sent) {
                 let output = job.input * if server == 0 { 2 } else { 1 };
                 match rng.random_range(0..3000) {
-                    0 => h.restart(server),
+                    0 => loss(h, server),
                     1..600 => h.reply(&Sent { server, link, job }, h.versions[0].digest(), output),
                     _ => h.sent.push(Sent { server, link, job }),
                 }

@@ -9,17 +9,22 @@ use tailcut_core::frontend::Policy;
 use crate::harness::{Harness, Multiply};
 
 /// Answers each job with its true output times `factor(server)`. Returns how many jobs there were,
-/// but for the further opinions on an input whose first two outputs differed.
+/// but for the further opinions on an input whose first two outputs differed. Two of those settle it
+/// among five servers, unless they differ too.
 fn serve(h: &mut Harness, queries: i64, mut factor: impl FnMut(usize) -> f64) -> i64 {
     let mut jobs = 0;
     h.shows_checks = true;
     for input in 1000..1000 + queries {
         h.query(input);
-        let disputes = h.reloaded.len();
+        let (disputes, mut outputs) = (h.reloaded.len(), Vec::new());
         while let Some(sent) = h.sent.pop() {
             jobs += i64::from(h.reloaded.len() == disputes);
-            h.reply(&sent, sent.job.bundle, (input as f64 * factor(sent.server)) as i64);
+            let output = (input as f64 * factor(sent.server)) as i64;
+            h.reply(&sent, sent.job.bundle, output);
+            outputs.push(output);
         }
+        let right = outputs.iter().filter(|&&output| output == input).count();
+        assert!(right <= 3 && outputs.len() <= 5, "{outputs:?}");
     }
     jobs
 }
