@@ -5,6 +5,9 @@ import os
 import signal
 import socket
 from contextlib import suppress
+from pathlib import Path
+
+import pytest
 
 from clients import good_traffic
 from fleets import DEMO_BUNDLE, SECOND, copy_of, frozen, wait_until
@@ -18,6 +21,16 @@ from test_withdrawals import answer, cut_off
 def absent(nodes) -> dict:
     listed = json.loads(nodes.run("status", "--json").stdout)["absent"]
     return {(it["kind"], it["name"]): it["versions"] for it in listed}
+
+
+def members(nodes, kind: str) -> list[dict]:
+    listed = json.loads(nodes.run("status", "--json").stdout)["nodes"]
+    return [it for it in listed if it["kind"] == kind]
+
+
+def links_to(port: str) -> int:
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+    return len({row[1] for row in rows if row[2:4] == [f"0100007F:{int(port):04X}", "01"]})
 
 
 def wait_for_sweep(nodes, left: int):
@@ -54,9 +67,38 @@ def test_every_order_works_after_dozens_of_nodes_were_killed_and_replaced(nodes,
     assert [answer(it, images[:1]) for it in frontends] == ["1"] * 3
     assert "warning" not in nodes.run(*UNDEPLOY).stderr
     assert not absent(nodes)
+    wait_until(lambda: "lost" not in nodes.run("status").stdout, "the servers to be forgotten")
     wait_for_sweep(nodes, left=7)
     # Each has its report, its record and its trace, and the roll has two keys.
     wait_until(lambda: len(list(nodes.folder.glob("store/reports/[!.]*"))) <= 3 * 7 + 2, "the rest")
+
+
+@pytest.mark.parametrize("killed", ["frontend", "server"])
+def test_one_that_is_seen_to_be_killed_is_no_partner_for_one_that_falls_silent(nodes, killed):
+    server, far = island_elsewhere(nodes)
+    witness = nodes.server()
+    ports = [it["address"].split(":")[1] for it in [witness.ready(), *members(nodes, "server")]]
+    nodes.frontend()
+    wait_until(lambda: all(links_to(port) == 4 for port in ports), "them to watch each other")
+    pids = {"server": server.pid, "frontend": far.pids("frontends")[0]}
+    victim = pids.pop(killed)
+    nodes.run(*CONFIGURE)
+    with frozen(*pids.values()):
+        os.kill(victim, signal.SIGKILL)
+        nodes.run(*UNDEPLOY)
+
+
+def test_a_frontend_that_stops_watching_a_server_does_not_pass_for_dead(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    port = (server := nodes.server()).ready()["address"].split(":")[1]
+    far = frontend_elsewhere(nodes)
+    wait_until(lambda: links_to(port) == 2, "it to watch the server")
+    with frozen(server.process.pid):
+        wait_until(lambda: "servers 0" in nodes.run("status").stdout, "the server's lease to end")
+        wait_until(lambda: links_to(port) < 2, "it to stop watching")
+    wait_until(lambda: "servers 1" in nodes.run("status").stdout, "the server to be back")
+    with frozen(server.process.pid, *far.pids("frontends")):
+        assert "may go on answering" in nodes.run(*UNDEPLOY, check=False).stderr
 
 
 def test_nodes_that_lost_the_store_at_different_times_do_not_serve_together(nodes, images):

@@ -101,10 +101,6 @@ pub struct Announcement {
 }
 
 impl Announcement {
-    /// What a frontend without a lease keeps sending its servers in place of an epoch. It would not
-    /// hear that a model has moved, so they keep those that have.
-    pub const CUT_OFF: &[u8] = b"cut off";
-
     pub fn has_lease(&self) -> bool {
         self.has_lease
     }

@@ -33,6 +33,7 @@ pub use epoch::{Announcement, GRACE};
 pub use member::{Findings, Kind, Member, Report, Withdrawn};
 pub use model::{Model, Outcome, Version};
 pub use node::{Host, Node, NodeArgs, Pushes, Served};
+pub use server_link::Notice;
 pub use settings::{Defaults, Placement, Settings};
 pub use status::Status;
 

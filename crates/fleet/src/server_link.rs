@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
 use tailcut_core::protocol::{Recall, ToFrontend, ToServer, Update};
 use tailcut_core::{Digest, Output};
 use tailcut_secure::{Dialer, Stream};
@@ -27,6 +28,27 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(8);
 const PUSH_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Each takes two descriptors, and a command may have only 1,024.
 const PUSHES_AT_ONCE: usize = 256;
+
+/// What a frontend sends a server in place of an epoch.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Notice {
+    /// Repeated while it has no lease. It would not hear that a model has moved, so servers keep those
+    /// that have.
+    CutOff,
+    /// The frontend's process, whose end alone will close this link. `None` takes that back.
+    ClosesWith(Option<String>),
+}
+
+impl Notice {
+    pub fn message(&self) -> ToServer<&'static [u8]> {
+        ToServer::Epochs(serde_json::to_vec(self).expect("it has no maps").into())
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        serde_json::from_slice(bytes).ok()
+    }
+}
 
 struct ServerLink {
     /// A duplicate of the link's socket, to wait on.
@@ -73,19 +95,37 @@ impl ServerLink {
     }
 }
 
-/// Holds an idle link to a server until that closes it, and says whether this proves its end.
+/// A link whose closing tells the server that we have ended, until this is dropped.
+struct Watched(ServerLink);
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        // The link is idle, so this fails only if it is broken, and the server then sees no clean end.
+        let link = &mut self.0.link;
+        let _ = link.send(&Notice::ClosesWith(None).message()).and_then(|_| link.flush());
+    }
+}
+
+/// Holds an idle link to a server until that closes it, and says whether this proves its end. The
+/// server sees the end of our `process` in the same way.
 ///
 /// A server never closes such a link while it runs, and a firewall resets or drops it. A proxy in
 /// between could close it, but the server would then have seen it come from another address.
-pub async fn watch_for_end(dialer: &Dialer, server: &Member) -> Result<bool> {
-    let mut link = ServerLink::open(dialer, server).await?;
+pub async fn watch_for_end(
+    dialer: &Dialer,
+    server: &Member,
+    process: Option<String>,
+) -> Result<bool> {
+    let link = ServerLink::open(dialer, server).await?;
     let ours = link.socket.local_addr()?;
     let theirs = link.announcement.as_ref().and_then(|it| it.peer);
     if theirs.is_none_or(|it| (it.ip().to_canonical(), it.port()) != (ours.ip(), ours.port())) {
         return Ok(false);
     }
+    let mut watched = Watched(link);
+    watched.0.link.send(&Notice::ClosesWith(process).message())?;
     loop {
-        match link.hear().await {
+        match watched.0.hear().await {
             Err(LinkError::Closed) => return Ok(true),
             heard => heard?,
         }

@@ -13,7 +13,7 @@ use tailcut_bundle::others::MAX_OUTPUT_BYTES;
 use tailcut_core::protocol::{Class, DropReason, Load, RecheckId, ToFrontend, ToServer, Update};
 use tailcut_core::server::{Action, Event, PeerId, Rechecks, Server};
 use tailcut_core::{Digest, Output};
-use tailcut_fleet::{Announcement, Findings, Pushes, Withdrawn};
+use tailcut_fleet::{Announcement, Findings, Notice, Pushes, Withdrawn};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
@@ -51,6 +51,8 @@ pub struct Driver {
     announcement: Option<Announcement>,
     /// Where each link comes from.
     addresses: BTreeMap<u64, SocketAddr>,
+    /// By link, as in [`Notice::ClosesWith`].
+    processes: BTreeMap<u64, Option<String>>,
     /// Started, and waiting for their turn on this thread.
     inline: VecDeque<Inference>,
     unverified: Unverified,
@@ -89,6 +91,7 @@ impl Driver {
             fences: Fences::default(),
             announcement: None,
             addresses: BTreeMap::new(),
+            processes: BTreeMap::new(),
             inline: VecDeque::new(),
             unverified: Unverified::default(),
             workers,
@@ -181,12 +184,13 @@ impl Driver {
                     self.pushes.pass_on_recall(recall);
                     continue;
                 }
-                Heard::Message(_, ToServer::Epochs(bytes)) => {
-                    match &*bytes {
-                        Announcement::CUT_OFF => {
+                Heard::Message(peer, ToServer::Epochs(bytes)) => {
+                    match Notice::decode(&bytes) {
+                        Some(Notice::CutOff) => {
                             self.models.iter().for_each(|it| it.used.store(true, Relaxed))
                         }
-                        _ => self.pushes.pass_on_epoch(bytes),
+                        Some(Notice::ClosesWith(it)) => _ = self.processes.insert(peer, it),
+                        None => self.pushes.pass_on_epoch(bytes),
                     }
                     continue;
                 }
@@ -201,6 +205,11 @@ impl Driver {
                         self.findings.send_modify(|it| it.has_no_frontend = true);
                     }
                     self.addresses.remove(&peer);
+                    if let Some(process) = self.processes.remove(&peer).flatten()
+                        && matches!(why, LinkError::Closed)
+                    {
+                        self.pushes.pass_on_end(process);
+                    }
                     Event::Disconnected(PeerId(peer))
                 }
             };

@@ -50,7 +50,7 @@ pub async fn follow(
     let (is_driver, on_duty) = watch::channel(false);
     let (tell_peers, peers) = watch::channel(Peers::default());
     tokio::spawn(vital(roll_call::call(store.clone(), dialer.clone(), peers.clone())));
-    tokio::spawn(vital(roll_call::watch_servers(store.clone(), dialer.clone(), peers)));
+    tokio::spawn(vital(roll_call::watch_servers(store.clone(), dialer.clone(), me.clone(), peers)));
     tokio::spawn(vital(drive_rollouts(store.clone(), dialer, on_duty, states.clone())));
 
     let (tell_fences, mut fences) = watch::channel(None);

@@ -217,6 +217,7 @@ impl Node {
                 )));
             } else {
                 tokio::spawn(vital(roll_call::sweep_servers(store.clone(), me)));
+                tokio::spawn(vital(roll_call::report_ends(store.clone(), pushes.ends())));
             }
             tokio::spawn(roll_call::retire_predecessors(store.clone(), handles));
             let (tell_records, records) = watch::channel(Default::default());

@@ -12,6 +12,7 @@ use crate::epoch::Epoch;
 use crate::server_link::TIME_TO_CONTRADICT;
 
 const RECALLS_WAITING: usize = 4096;
+const ENDS_WAITING: usize = 256;
 
 /// Takes what was pushed from the serving loop to the node, which judges it.
 #[derive(Clone)]
@@ -19,11 +20,16 @@ pub struct Pushes {
     /// Senders repeat theirs, so the last is enough.
     epochs: watch::Sender<Arc<[u8]>>,
     recalls: broadcast::Sender<Recall>,
+    ends: broadcast::Sender<String>,
 }
 
 impl Default for Pushes {
     fn default() -> Self {
-        Self { epochs: watch::Sender::default(), recalls: broadcast::Sender::new(RECALLS_WAITING) }
+        Self {
+            epochs: watch::Sender::default(),
+            recalls: broadcast::Sender::new(RECALLS_WAITING),
+            ends: broadcast::Sender::new(ENDS_WAITING),
+        }
     }
 }
 
@@ -35,6 +41,15 @@ impl Pushes {
     /// From a command of the previous release.
     pub fn pass_on_recall(&self, recall: Recall) {
         let _ = self.recalls.send(recall);
+    }
+
+    /// A link that [closes with](crate::Notice::ClosesWith) this process has closed cleanly.
+    pub fn pass_on_end(&self, process: String) {
+        let _ = self.ends.send(process);
+    }
+
+    pub(super) fn ends(&self) -> broadcast::Receiver<String> {
+        self.ends.subscribe()
     }
 }
 

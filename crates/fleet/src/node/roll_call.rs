@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tailcut_secure::Dialer;
-use tokio::sync::watch;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::{broadcast, watch};
 use tokio::task::{AbortHandle, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
 use super::membership::Peers;
 use crate::backoff::{Backoff, jittered};
 use crate::processes::exit::Handles;
-use crate::processes::{ENDED_KEYS, ROUND, Record, Roll, read_round, remove};
+use crate::processes::{ROUND, Record, Roll, key_of_end, read_round, remove};
 use crate::server_link::{Reply, push, watch_for_end};
 use crate::store::{Lease, Section, Store};
 use crate::{Kind, Member};
@@ -98,6 +99,7 @@ async fn retire(store: &dyn Store, key: String) -> Result<bool> {
 pub async fn watch_servers(
     store: Arc<dyn Store>,
     dialer: Dialer,
+    me: Member,
     mut peers: watch::Receiver<Peers>,
 ) {
     let (order, mut watches) = (RandomState::new(), BTreeMap::<_, AbortHandle>::new());
@@ -109,24 +111,42 @@ pub async fn watch_servers(
         let mut before = std::mem::take(&mut watches);
         for server in servers {
             let process = server.process.clone();
-            let begin =
-                || tokio::spawn(watch(store.clone(), dialer.clone(), server)).abort_handle();
-            let watch = before.remove(&process).unwrap_or_else(begin);
+            let new = watch(store.clone(), dialer.clone(), server, me.process.clone());
+            let watch = before.remove(&process).unwrap_or_else(|| tokio::spawn(new).abort_handle());
             watches.insert(process, watch);
         }
         before.values().for_each(AbortHandle::abort);
     }
 }
 
-async fn watch(store: Arc<dyn Store>, dialer: Dialer, server: Member) -> Result<()> {
+async fn watch(
+    store: Arc<dyn Store>,
+    dialer: Dialer,
+    server: Member,
+    ours: Option<String>,
+) -> Result<()> {
     let mut backoff = Backoff::default();
     loop {
-        match watch_for_end(&dialer, &server).await {
+        match watch_for_end(&dialer, &server, ours.clone()).await {
             Ok(true) => break,
             Ok(false) => return Ok(()),
             Err(_) => sleep(backoff.next()).await,
         }
     }
-    let key = format!("{ENDED_KEYS}{}", server.process.unwrap_or_default());
+    let key = key_of_end(Kind::Frontend, &server.process.unwrap_or_default());
     store.put(Section::Reports, &key, "{}", Lease::NONE).await
+}
+
+/// A server does the same for the frontends that watch it.
+pub async fn report_ends(store: Arc<dyn Store>, mut ends: broadcast::Receiver<String>) {
+    loop {
+        let key = match ends.recv().await {
+            Ok(process) if crate::check_name(&process).is_ok() => {
+                key_of_end(Kind::Server, &process)
+            }
+            Ok(_) | Err(RecvError::Lagged(_)) => continue,
+            Err(RecvError::Closed) => return,
+        };
+        let _ = store.put(Section::Reports, &key, "{}", Lease::NONE).await;
+    }
 }

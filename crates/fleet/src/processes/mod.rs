@@ -39,8 +39,12 @@ const REMOVALS_AT_ONCE: usize = 64;
 // These lie among the frontends' reports, where frontends may write.
 const ROUND_KEY: &str = "frontend-[round]";
 const MISSED_KEY: &str = "frontend-[missed]";
-/// With a process's id, it says that a frontend saw that process end.
-pub const ENDED_KEYS: &str = "frontend-[ended]";
+const ENDED: &str = "[ended]";
+
+/// The key by which a node of this kind says that it saw a process end.
+pub fn key_of_end(witness: Kind, process: &str) -> String {
+    format!("{}{ENDED}{process}", witness.keys())
+}
 
 /// It lies among the reports, under no lease.
 #[derive(Clone, Serialize, Deserialize)]
@@ -178,7 +182,11 @@ impl Roll {
             let (node, report) = (&record.node, reports.remove(&identity(&record.node)));
             let missed = missed.get(key).filter(|(nonce, _)| *nonce == record.nonce);
             let missed_in = missed.map_or(round + 1, |&(_, round)| round);
-            let was_seen_to_end = |id| entries.contains_key(&format!("{ENDED_KEYS}{id}"));
+            let was_seen_to_end = |id: &String| {
+                [Kind::Frontend, Kind::Server]
+                    .iter()
+                    .any(|&by| entries.contains_key(&key_of_end(by, id)))
+            };
             // Frontends may all advertise their load balancer, but a server's address is its own.
             let has_heir =
                 node.kind == Kind::Server && report.is_none() && taken.contains(&node.address);
@@ -285,8 +293,8 @@ impl Roll {
             BTreeSet::from_iter(some.iter().filter_map(|it| it.record.node.process.clone()))
         };
         let (kept_ids, gone_ids) = (ids(&kept), ids(&gone));
-        let is_left_over = |(key, json): &(&String, &String)| match key.strip_prefix(ENDED_KEYS) {
-            Some(id) => !kept_ids.contains(id) && !gone_ids.contains(id),
+        let is_left_over = |(key, json): &(&String, &String)| match key.split_once(ENDED) {
+            Some((_, id)) => !kept_ids.contains(id) && !gone_ids.contains(id),
             None => Trace::owner(json).is_some_and(|id| !kept_ids.contains(&id)),
         };
         let records = gone.iter().filter_map(|it| self.entries.get_key_value(&it.key));

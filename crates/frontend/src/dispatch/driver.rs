@@ -12,7 +12,7 @@ use tailcut_core::frontend::{
     Query, Refusal, ServerId, Shares, Suspect, Tenant,
 };
 use tailcut_core::protocol::{Job, JobId, ToServer};
-use tailcut_fleet::Announcement;
+use tailcut_fleet::{Announcement, Notice};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_secure::{Dialer, Stream};
 use tailcut_transport::runtime;
@@ -219,7 +219,7 @@ impl Driver {
 
     pub fn announce(&mut self, ours: Announcement) {
         for link in self.offers.links().filter(|_| !ours.has_lease()) {
-            self.links.send(link.0, &ToServer::<&[u8]>::Epochs(Announcement::CUT_OFF.into()));
+            self.links.send(link.0, &Notice::CutOff.message());
         }
         for (link, message) in self.offers.announce(ours) {
             self.handle(Event::Message { link, message }, now());
