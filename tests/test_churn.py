@@ -69,8 +69,9 @@ def test_every_order_works_after_dozens_of_nodes_were_killed_and_replaced(nodes,
     assert not absent(nodes)
     wait_until(lambda: "lost" not in nodes.run("status").stdout, "the servers to be forgotten")
     wait_for_sweep(nodes, left=7)
-    # Each has its report, its record and its trace, and the roll has two keys.
-    wait_until(lambda: len(list(nodes.folder.glob("store/reports/[!.]*"))) <= 3 * 7 + 2, "the rest")
+    # Under no lease, each has its record and its trace, and the roll has two keys.
+    lasting = "store/reports/[fs]*[[]*"
+    wait_until(lambda: len(list(nodes.folder.glob(lasting))) <= 2 * 7 + 2, "the other keys to go")
 
 
 @pytest.mark.parametrize("killed", ["frontend", "server"])

@@ -95,6 +95,10 @@ impl ServerLink {
     }
 }
 
+pub async fn answers(dialer: &Dialer, server: &Member) -> bool {
+    ServerLink::open(dialer, server).await.is_ok()
+}
+
 /// A link whose closing tells the server that we have ended, until this is dropped.
 struct Watched(ServerLink);
 

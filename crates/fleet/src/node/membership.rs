@@ -9,6 +9,7 @@ use tailcut_core::frontend::{Ring, ServerInfo};
 use tailcut_secure::Dialer;
 use tailcut_wire::vital;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
 use super::Host;
@@ -17,6 +18,7 @@ use super::roll_call;
 use super::roster::Roster;
 use super::suspects;
 use crate::rollout::Driver;
+use crate::server_link::answers;
 use crate::store::{Section, Store};
 use crate::withdrawal::{Ended, confirm};
 use crate::{Kind, Member, Placement};
@@ -51,7 +53,7 @@ pub async fn follow(
     let (tell_peers, peers) = watch::channel(Peers::default());
     tokio::spawn(vital(roll_call::call(store.clone(), dialer.clone(), peers.clone())));
     tokio::spawn(vital(roll_call::watch_servers(store.clone(), dialer.clone(), me.clone(), peers)));
-    tokio::spawn(vital(drive_rollouts(store.clone(), dialer, on_duty, states.clone())));
+    tokio::spawn(vital(drive_rollouts(store.clone(), dialer.clone(), on_duty, states.clone())));
 
     let (tell_fences, mut fences) = watch::channel(None);
     let (tell_servers, servers) = watch::channel(Default::default());
@@ -60,13 +62,24 @@ pub async fn follow(
     tokio::spawn(vital(records));
 
     let mut changes = store.watch(Section::Members);
-    let (mut roster, mut routed) = (Roster::default(), None);
+    let (mut roster, mut routed, mut calls) = (Roster::default(), None, JoinSet::new());
     // No ring is given out before the fences and the members are known.
     let Ok(()) = fences.changed().await else { return };
     let Ok(()) = changes.changed().await else { return };
     loop {
         let rebuilt = Instant::now();
         roster.update(&changes.borrow_and_update().entries, rebuilt);
+        for member in roster.take_doubtful() {
+            let dialer = dialer.clone();
+            calls.spawn(async move {
+                (member.kind == Kind::Server && answers(&dialer, &member).await, member)
+            });
+        }
+        while let Some(called) = calls.try_join_next() {
+            if let Ok((false, member)) = called {
+                roster.presume_dead(&member);
+            }
+        }
 
         let ahead = roster.registered(Kind::Frontend).filter(|other| other.name < me.name);
         let rank = ahead.count();

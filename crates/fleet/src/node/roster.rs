@@ -13,6 +13,8 @@ use crate::{Kind, Member};
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// When most leases end together, the store or the path to it is the likelier culprit.
 const FORGET_MANY_AFTER: Duration = Duration::from_secs(3600);
+/// How long after its end we may hear of a lease.
+const EXPIRY_LAG: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Roster {
@@ -20,6 +22,9 @@ pub struct Roster {
     known: BTreeMap<String, (Member, Option<Instant>)>,
     /// When each that is known was first seen, unless it was there at the start.
     arrivals: BTreeMap<String, Instant>,
+    started: Option<Instant>,
+    /// The expired that [may have died before we started](Self::take_doubtful), and whether they did.
+    doubtful: BTreeMap<String, bool>,
 }
 
 impl Roster {
@@ -28,6 +33,7 @@ impl Roster {
         for (_, expired) in self.known.values_mut() {
             expired.get_or_insert(now);
         }
+        self.started.get_or_insert(now);
         if !self.known.is_empty() {
             let new = entries.keys().filter(|key| !self.known.contains_key(*key));
             self.arrivals.extend(new.map(|key| (key.clone(), now)));
@@ -39,6 +45,7 @@ impl Roster {
                 Err(error) => tracing::warn!("ignoring member `{key}`: {error}"),
             }
         }
+        self.doubtful.retain(|key, _| self.known.get(key).is_some_and(|it| it.1.is_some()));
         for kind in [Kind::Server, Kind::Frontend] {
             let registered = self.registered(kind).count();
             let grace = match registered {
@@ -46,7 +53,9 @@ impl Roster {
                 _ if registered >= self.unreplaced(kind) => FORGET_AFTER,
                 _ => FORGET_MANY_AFTER,
             };
-            self.known.retain(|_, (member, expired)| {
+            self.known.retain(|key, (member, expired)| {
+                let grace =
+                    if self.doubtful.get(key) == Some(&true) { FORGET_AFTER } else { grace };
                 member.kind != kind || expired.is_none_or(|expired| now - expired < grace)
             });
         }
@@ -56,10 +65,26 @@ impl Roster {
     /// By how many the expired outnumber those that have come since the first of them fell silent.
     fn unreplaced(&self, kind: Kind) -> usize {
         let known = self.known.iter().filter(|(_, (member, _))| member.kind == kind);
+        let known = known.filter(|(key, _)| self.doubtful.get(*key) != Some(&true));
         let expiries = known.clone().filter_map(|(_, (_, expired))| *expired);
         let Some(first) = expiries.clone().min() else { return 0 };
         let arrivals = known.filter_map(|(key, _)| self.arrivals.get(key));
         expiries.count().saturating_sub(arrivals.filter(|came| **came + LEASE >= first).count())
+    }
+
+    /// Names, once, each whose lease ended so soon that it may have been replaced before we started.
+    pub fn take_doubtful(&mut self) -> Vec<Member> {
+        let is_early = |expired| self.started.is_some_and(|it| expired < it + LEASE + EXPIRY_LAG);
+        let early = self.known.iter().filter(|(_, (_, expired))| expired.is_some_and(is_early));
+        let new = early.filter(|(key, _)| !self.doubtful.contains_key(*key));
+        let new = Vec::from_iter(new.map(|(_, (member, _))| member.clone()));
+        self.doubtful.extend(new.iter().map(|member| (member.key(), false)));
+        new
+    }
+
+    /// For one of those that does not answer. It is no sign of trouble with the store.
+    pub fn presume_dead(&mut self, member: &Member) {
+        self.doubtful.entry(member.key()).and_modify(|is_dead| *is_dead = true);
     }
 
     pub fn has_expired_members(&self) -> bool {
@@ -140,6 +165,16 @@ mod tests {
         }
         let later = start + Duration::from_secs(40) + FORGET_AFTER;
         assert_eq!(count(&mut roster, (30..34).map(server), later), 4);
+    }
+
+    #[test]
+    fn so_are_those_that_were_replaced_before_we_started_unless_they_answer() {
+        let (mut roster, start) = ten_servers();
+        count(&mut roster, [server(0)], start + LEASE);
+        let doubtful = roster.take_doubtful();
+        assert!(doubtful.len() == 9 && roster.take_doubtful().is_empty());
+        doubtful[2..].iter().for_each(|it| roster.presume_dead(it));
+        assert_eq!(count(&mut roster, [server(0)], start + LEASE + FORGET_AFTER), 3);
     }
 
     #[test]
