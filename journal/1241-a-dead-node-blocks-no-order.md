@@ -26,4 +26,4 @@ In the three runs of this design, each of the 250 or so answers after each order
 
 **What is left.** A frontend and a server that fall silent within a minute of each other, as on one machine that loses power, cannot be told from two that serve on. They fail the orders that concern their versions until `--forget-absent`. Only the last 64 such losses are kept, so that the store does not grow for ever.
 
-**Replaced servers stayed "lost".** When most leases had ended, frontends kept those servers for an hour, and churn made the dead outnumber the living. Each arrival now cancels one expiry. That was not enough: in the runs above 15 or 16 servers were still listed after 80 s, by frontends that had started amid the churn and seen no arrivals. A frontend now dials each server whose lease ends just after its own start, and does not count one that is silent.
+**Replaced servers stayed "lost".** When most leases had ended, frontends kept those servers for an hour, and churn made the dead outnumber the living. Each arrival now cancels one expiry. That was not enough: in the runs above 15 or 16 servers were still listed after 80 s, by frontends that had started amid the churn and seen no arrivals. A frontend now dials each server whose lease ends just after its own start, and does not count one that is silent. A further run then listed none.

@@ -65,9 +65,9 @@ def test_every_order_works_after_dozens_of_nodes_were_killed_and_replaced(nodes,
         nodes.run(*CONFIGURE)
         nodes.run("undeploy", "fashion/2", "--force")
     assert [answer(it, images[:1]) for it in frontends] == ["1"] * 3
+    wait_until(lambda: "lost" not in nodes.run("status").stdout, "the servers to be forgotten")
     assert "warning" not in nodes.run(*UNDEPLOY).stderr
     assert not absent(nodes)
-    wait_until(lambda: "lost" not in nodes.run("status").stdout, "the servers to be forgotten")
     wait_for_sweep(nodes, left=7)
     # Under no lease, each has its record and its trace, and the roll has two keys.
     lasting = "store/reports/[fs]*[[]*"
