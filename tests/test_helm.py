@@ -195,6 +195,15 @@ def test_the_job_has_the_last_word_over_a_canary(nodes, tmp_path, version, by_a_
     run_job(nodes, version)
 
 
+def test_the_job_takes_flags_and_resources_for_deploy(nodes):
+    with pytest.raises(AssertionError, match="'soon' for '--answers-timeout-s"):
+        run_job(nodes, 1, deployFlags={"answers-timeout-s": "soon"})
+    run_job(nodes, 1, deployFlags={"no-known-answers": True})
+    bundle = BUNDLE | {"resources": {"requests": {"memory": "3Gi"}}}
+    spec = only(EVERYTHING | {"bundle": bundle}, "Job")["spec"]["template"]["spec"]
+    assert spec["initContainers"][0]["resources"] == {"requests": {"cpu": 1, "memory": "3Gi"}}
+
+
 def test_only_another_attempt_brings_back_a_version_that_was_rolled_back(nodes):
     run_job(nodes, 1)
     nodes.server().ready()

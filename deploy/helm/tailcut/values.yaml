@@ -141,6 +141,11 @@ bundle:
   attempt: 1
   # Where nodes fetch it from, as s3://BUCKET/PREFIX. If empty, `bundleClaim`.
   store: ""
+  # Any flags of `tailcut deploy`, as `answers-timeout-s: 1200`.
+  deployFlags: {}
+  # `deploy` loads one copy of the model, and runs it for its known answers.
+  resources:
+    requests: { cpu: 1, memory: 1Gi }
   # Any flags of `tailcut rollout start`, as `hold-s: 300`.
   rolloutFlags: {}
   # The Job writes to the bundle store, which nodes need only read.

@@ -3,7 +3,7 @@
 {{ include "tailcut.image" . }}
 securityContext:
   {{- include "tailcut.unprivileged" . | nindent 2 }}
-resources: { requests: { cpu: 100m, memory: 256Mi } }
+resources: {{ toJson $all.bundle.resources }}
 envFrom: {{ concat $all.envFrom $all.bundle.envFrom | toJson }}
 env:
   - { name: TAILCUT_STORE, value: {{ $all.store | quote }} }
@@ -42,6 +42,7 @@ initContainers:
       - --version
       - {{ include "tailcut.text" $bundle.version }}
       - {{ required "set bundle.store to s3://BUCKET/PREFIX, or set bundleClaim" $store | printf "--bundle-store=%s" | quote }}
+      {{- include "tailcut.flags" $bundle.deployFlags | indent 6 }}
     {{- include "tailcut.bundle.container" . | nindent 4 }}
 containers:
   # A model's first version serves at once, and this then has nothing to do.
