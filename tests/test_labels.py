@@ -30,6 +30,8 @@ READABLE = {
     "CSV": lines('{number},"{name}"'),
     "CSV with a heading": "id,name\n" + lines('{number},"{name}"'),
     "numbers last": lines("{name}: {number}"),
+    "numbers last, from 1": lines("{name}: {number}", range(3), first=1),
+    "YAML list": lines("  - {name}", range(3)),
     "synsets": lines("n0144076{number} {name}", range(3)),
     "Python dict": repr({x: NAMES[x] for x in (2, 0, 1)}).replace(", 0", ",\n 0"),
     "Python list": repr(NAMES)[:-1] + ",\n]",
@@ -39,6 +41,7 @@ READABLE = {
     "Keras": json.dumps({x: [f"n0144076{x}", name] for x, name in enumerate(NAMES)}),
 }
 WITH_NUMBERS = [["2", "0", "1"], ["0-2", "3-9", "10-19"], ["50 km/h", "30 km/h", "stop"]]
+WITH_NUMBERS += [["001.Cat", "002.Dog", "003.Cow"], ["Boeing 747", "Airbus 320", "ATR 72"]]
 
 
 @pytest.mark.parametrize(
@@ -62,6 +65,14 @@ def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
         (b"0: a\n1: b\n3: c", "no line has the number 2"),
         (b"0: a\nb\n2: c", 'the line "b" has none'),
         (b"1 star\n2 stars\n3 stars", "or a part of its name"),
+        (b"cat 2\ndog 0\ncow 1", "or a part of its name"),
+        (b"2-cow\n0-cat\n1-dog", "or a part of its name"),
+        (b"002.Dog\n001.Cat\n003.Cow", "or a part of its name"),
+        (b"[2] cow\n[0] cat\n[1] dog", "neither JSON nor"),
+        (b"1:1\n2:3\n3:2", "or a part of its name"),
+        (b"name,count\ncat,3\ndog,1\ncow,2", "another column"),
+        (b"count,name\n3,cat\n1,dog\n2,cow", "another column"),
+        (b",name,id\n0,cow,2\n1,cat,0\n2,dog,1", "another column"),
         (b'{"a": "b", "c": "d", "e": "f"}', "where a class's number should be"),
         (b'["a" "b" "c"]', "neither JSON nor"),
         (b'["a",\n"b",\n"c"', "neither JSON nor"),

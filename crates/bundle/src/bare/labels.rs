@@ -53,8 +53,11 @@ fn from_text(text: &str, classes: usize) -> Result<Vec<String>> {
     if lines.len() != classes {
         lines.retain(|line| !line.is_empty());
     }
+    let yaml_items = lines.iter().map(|line| line.strip_prefix("- ")).collect::<Option<_>>();
+    let lines = yaml_items.unwrap_or(lines);
     let names = match numbered(&lines, classes)? {
         Some(entries) => in_order(entries)?,
+        None if hides_another_order(&lines) => return Err(in_doubt(&lines)),
         None => lines.into_iter().map(unquoted).collect(),
     };
     let without_ids = names.iter().map(|name| after_wordnet_id(name).map(unquoted));
@@ -93,18 +96,45 @@ fn numbered(lines: &[&str], classes: usize) -> Result<Option<Vec<Numbered>>> {
             None => Ok(Some(entries)),
         }
     };
-    for split in [number_first, number_last] {
-        if let Some(entries) = read(split)? {
-            return Ok(Some(entries));
-        }
+    // Quantities and ranks can run from 1 too, but only classes are numbered from 0.
+    let has_zero = |entries: &[Numbered]| entries.iter().any(|entry| entry.0 == 0);
+    let is_plain = |entries: &[Numbered]| has_zero(entries) || entries.is_sorted();
+    let (entries, is_clear) = if let Some(entries) = read(number_first)? {
+        let has_two = lines.iter().filter_map(|line| number_last(line)).count() >= entries.len();
+        let has_heading = entries.len() < lines.len();
+        let is_clear = !has_two && (!has_heading || is_plain(&entries));
+        (entries, is_clear)
+    } else if let Some(entries) = read(number_last)? {
+        let is_clear = is_plain(&entries);
+        (entries, is_clear)
+    } else if let Some(entries) = read(spaced)? {
+        let is_clear = has_zero(&entries);
+        (entries, is_clear)
+    } else {
+        return Ok(None);
+    };
+    if is_clear { Ok(Some(entries)) } else { Err(in_doubt(lines)) }
+}
+
+/// Whether the first or the last digits in each line number the classes, and not in the lines' order.
+fn hides_another_order(lines: &[&str]) -> bool {
+    fn numbers(line: &str) -> Vec<usize> {
+        // A number that has a line to itself can only be a name.
+        let runs = line.split(|it: char| !it.is_ascii_digit()).filter(|&run| run != unquoted(line));
+        runs.filter_map(|run| run.parse().ok()).collect()
     }
-    let entries = read(spaced)?;
-    ensure!(
-        entries.as_ref().is_none_or(|entries| entries.iter().any(|entry| entry.0 == 0)),
-        "the number in a line such as {:?} could be the class's, or a part of its name",
-        lines[0]
-    );
-    Ok(entries)
+    [<[usize]>::first, <[usize]>::last].into_iter().any(|pick| {
+        let entry = |line: &&str| Some((*pick(&numbers(line))?, String::new()));
+        let entries = lines.iter().map(entry).collect::<Option<Vec<_>>>();
+        entries.is_some_and(|entries| !entries.is_sorted() && in_order(entries).is_ok())
+    })
+}
+
+fn in_doubt(lines: &[&str]) -> anyhow::Error {
+    anyhow!(
+        "a number in a line such as {:?} could be the class's, another column, or a part of its name",
+        lines[lines.len() - 1]
+    )
 }
 
 /// By their numbers, which count from 0 or from 1.
