@@ -52,6 +52,14 @@ def test_a_makers_records_may_follow_the_last_row_with_no_end_marker(fleet, opti
 
 
 @pytest.mark.parametrize("options", CODINGS)
+def test_text_does_not_stand_in_for_the_end_of_a_photo(fleet, options):
+    whole = saved("JPEG", scene(), **options)
+    for text in ["<p>502 Bad Gateway</p>\n", " ", "some text here ", "Шлюз не отвечает\r\n"]:
+        for lost in [300, len(whole) // 2]:
+            assert is_refused(fleet, whole[:-lost] + text.encode() * (20 * lost // len(text))), text
+
+
+@pytest.mark.parametrize("options", CODINGS)
 @pytest.mark.parametrize("sky", [None, "white"])
 def test_stray_bytes_may_come_before_the_end_marker(fleet, sky, options):
     whole = saved("JPEG", scene(sky), quality=90, **options)

@@ -45,8 +45,15 @@ pub fn find(file: &[u8], scans: &[Scan], unread: &[Range<usize>]) -> Option<&'st
 
     let scan = scans.last()?;
     let (stray, after) = (&file[read.end..scan.data.end], &file[scan.data.end..]);
-    if after.is_empty() && file[read].ends_with(&[0; READ_AHEAD]) {
+    let read = &file[read];
+    if after.is_empty() && read.ends_with(&[0; READ_AHEAD]) {
         return Some(ZEROS);
+    }
+    // The decoder may have read ahead into a trailer, but not this far.
+    if !after.starts_with(&END)
+        && read.last_chunk::<{ 2 * READ_AHEAD }>().is_some_and(|it| is_text(it))
+    {
+        return Some("text stands in for its end");
     }
     let has_more_intervals =
         matches!(after, [_, 0xD0..=0xD7, rest @ ..] if !rest.starts_with(&END));
@@ -67,6 +74,16 @@ pub fn find(file: &[u8], scans: &[Scan], unread: &[Range<usize>]) -> Option<&'st
 
 fn is_padding(bytes: &[u8]) -> bool {
     bytes.iter().all(|byte| [bytes[0], 0, 0xFF].contains(byte))
+}
+
+/// Whether the bytes are a piece of UTF-8 text, perhaps with zeros between its parts.
+fn is_text(bytes: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(bytes);
+    // The piece may begin and end amid a letter, of up to four bytes.
+    let whole = text.trim_matches(char::REPLACEMENT_CHARACTER);
+    let is_plain = |it: char| !it.is_control() || it.is_whitespace() || it == '\0';
+    whole.len() + 6 >= bytes.len()
+        && whole.chars().all(|it| is_plain(it) && it != char::REPLACEMENT_CHARACTER)
 }
 
 fn has_zeros(data: &[u8], more_than: usize) -> bool {
