@@ -21,6 +21,8 @@ pub mod manifest;
 mod onnx;
 pub mod others;
 mod photo;
+mod protobuf;
+pub mod python;
 mod recipe;
 mod runtime;
 mod scores;

@@ -137,8 +137,9 @@ pub struct Tensor {
 pub const FLOAT: i32 = 1;
 pub const INT64: i32 = 7;
 pub const BOOL: i32 = 9;
+pub const FLOAT16: i32 = 10;
 /// The two floats of 16 bits.
-pub const HALVES: [i32; 2] = [10, 16];
+pub const HALVES: [i32; 2] = [FLOAT16, 16];
 
 #[derive(Message)]
 pub struct Port {
@@ -155,8 +156,27 @@ impl Port {
 
     #[cfg(test)]
     pub fn new(name: &str, shape: &[i64]) -> Self {
-        let shape = Some(Shape { sides: shape.iter().map(|&length| Side { length }).collect() });
-        Self { name: name.into(), kind: Some(Kind { tensor: Some(TensorKind { shape }) }) }
+        let shape = Some(Shape {
+            sides: shape.iter().map(|&length| Side { length, name: String::new() }).collect(),
+        });
+        Self {
+            name: name.into(),
+            kind: Some(Kind { tensor: Some(TensorKind { element: FLOAT, shape }) }),
+        }
+    }
+
+    /// 0 if it is no tensor.
+    pub fn element(&self) -> i32 {
+        self.kind.as_ref().and_then(|kind| kind.tensor.as_ref()).map_or(0, |it| it.element)
+    }
+
+    /// As FP32, with no more than its first `rank` sides.
+    pub fn into_floats(mut self, rank: usize) -> Self {
+        if let Some(Kind { tensor: Some(tensor) }) = &mut self.kind {
+            tensor.element = FLOAT;
+            tensor.shape.iter_mut().for_each(|shape| shape.sides.truncate(rank));
+        }
+        self
     }
 
     /// `None` if it declares no shape. A side that is left open is 0.
@@ -174,6 +194,8 @@ struct Kind {
 
 #[derive(Message)]
 struct TensorKind {
+    #[prost(int32, tag = "1")]
+    element: i32,
     #[prost(message, optional, tag = "2")]
     shape: Option<Shape>,
 }
@@ -188,4 +210,6 @@ struct Shape {
 struct Side {
     #[prost(int64, tag = "1")]
     length: i64,
+    #[prost(string, tag = "2")]
+    name: String,
 }

@@ -23,6 +23,14 @@ pub struct TensorSpec {
     pub shape: Vec<i64>,
 }
 
+impl TensorSpec {
+    /// Whether it is one row of floats for each image, as an embedding is.
+    pub fn is_vector(&self) -> bool {
+        self.datatype.is_float()
+            && matches!(&self.shape[..], [1 | ANY_SIZE, _, rest @ ..] if rest.iter().all(|&it| it == 1))
+    }
+}
+
 /// The protocol's datatypes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "UPPERCASE")]

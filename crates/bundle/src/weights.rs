@@ -9,13 +9,13 @@ use std::path::{Component, Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
-use prost::encoding::{self, DecodeContext, WireType};
+use prost::encoding::WireType;
 
 use crate::onnx::Entry;
+use crate::protobuf::{Field, MOST_DEPTH, fields, put};
 
-/// Protobuf reads no larger message, and none that is nested more deeply.
+/// Protobuf reads no larger message.
 const MOST_BYTES: u64 = i32::MAX as u64;
-const MOST_DEPTH: usize = 100;
 
 /// A file is judged to be text by this many bytes, if it has this many different ones.
 const MOST_SNIFFED: u64 = 16 << 10;
@@ -93,8 +93,7 @@ pub fn as_one_file(model: Vec<u8>, path: &Path) -> Result<(Vec<u8>, BTreeSet<Str
     Ok((whole, files))
 }
 
-/// Replaces each tensor whose values are elsewhere, and gives `None` if there is none. It goes field
-/// by field, since decoding a message would drop the fields that we do not know.
+/// Replaces each tensor whose values are elsewhere, and gives `None` if there is none.
 fn rewrite(
     message: &[u8],
     part: Part,
@@ -215,34 +214,4 @@ fn is_text(file: &File) -> Result<bool> {
     let is_text = is_text || has_mark && odd <= start.len() / ODD_ONE_IN;
     // A few numbers, or many that are much the same, may look like text by chance.
     Ok(is_text && BTreeSet::from_iter(start).len() >= FEWEST_LETTERS)
-}
-
-struct Field<'a> {
-    tag: u32,
-    kind: WireType,
-    whole: &'a [u8],
-    /// What follows its key, and its length if it has one.
-    value: &'a [u8],
-}
-
-fn fields(mut rest: &[u8]) -> Result<Vec<Field<'_>>> {
-    let mut fields = Vec::new();
-    while !rest.is_empty() {
-        let whole = rest;
-        let (tag, kind) = encoding::decode_key(&mut rest)?;
-        let mut value = rest;
-        encoding::skip_field(kind, tag, &mut rest, DecodeContext::default())?;
-        if kind == WireType::LengthDelimited {
-            encoding::decode_varint(&mut value)?;
-        }
-        let [whole, value] = [whole, value].map(|bytes| &bytes[..bytes.len() - rest.len()]);
-        fields.push(Field { tag, kind, whole, value });
-    }
-    Ok(fields)
-}
-
-fn put(message: &mut Vec<u8>, tag: u32, value: &[u8]) {
-    encoding::encode_key(tag, WireType::LengthDelimited, message);
-    encoding::encode_varint(value.len() as u64, message);
-    message.extend_from_slice(value);
 }

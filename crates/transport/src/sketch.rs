@@ -60,11 +60,12 @@ impl<'a> Sketch<'a> {
         }
     }
 
-    /// The model that it asks for an inference. That of `/classify` has an empty name.
+    /// The model that it asks for an inference. That of `/classify` or `/embed` has an empty name.
     pub fn model(&self) -> Option<&'a str> {
-        let infers = is_infer(self.path) || self.path.ends_with("/classify");
+        const FOR_PHOTOS: [&str; 2] = ["/classify", "/embed"];
+        let infers = is_infer(self.path) || FOR_PHOTOS.iter().any(|end| self.path.ends_with(end));
         let named = self.path.strip_prefix("/v2/models/").filter(|_| infers);
-        named.and_then(|it| it.split('/').next()).or((self.path == "/classify").then_some(""))
+        named.and_then(|it| it.split('/').next()).or(FOR_PHOTOS.contains(&self.path).then_some(""))
     }
 
     /// The one header that says whose it is.

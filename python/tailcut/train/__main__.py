@@ -27,7 +27,7 @@ parser = argparse.ArgumentParser(
     argument_default=argparse.SUPPRESS,
 )
 add = parser.add_argument
-add("--model", required=True, metavar="M.onnx", help="the model")
+add("--model", required=True, metavar="M.onnx", help="the model, its folder or hf://OWNER/NAME")
 add("--data", required=True, metavar="DIR", help="images like those you serve; needs no labels")
 add("--out", required=True, metavar="BUNDLE", help="the folder to write")
 # On `storm`, `slots` missed 0.005% where `parity` missed 0.018%. It is off, as it is no erasure

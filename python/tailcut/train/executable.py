@@ -17,6 +17,19 @@ from .errors import Unusable
 Fields = dict[str, Any]
 
 
+def find_model(model: str | Path) -> tuple[Path, str | None]:
+    """Its ONNX file. For a model on the hub or in a folder, also the name that it has there."""
+    found = json.loads(_run("find-model", "--", model))
+    return (Path(found["file"]), found["name"]) if found else (Path(model), None)
+
+
+def adapt_ports(model: bytes, output: str | None, form: str | None) -> tuple[bytes, list[str]]:
+    """The model with an input and class scores that a bundle can have, and notes for the user."""
+    adapted = _run("adapt-ports", *_words({"output": output, "form": form}), input=model)
+    notes, _, content = adapted.partition(b"\n")
+    return (content, json.loads(notes)) if adapted else (model, [])
+
+
 def read_input(model: Path, port: Fields, flags: Fields) -> tuple[Fields, int, list[str]]:
     """The manifest's `input` and `format`, and notes for the user."""
     words = _words(flags | {"port": json.dumps(port)})
@@ -54,11 +67,13 @@ def _words(flags: Fields) -> Iterator[str]:
             yield f"{flag}={separator.join(map(str, np.ravel(value)))}"
 
 
-def _run(step: str, *arguments: str | Path) -> bytes:
+def _run(step: str, *arguments: str | Path, input: bytes = b"") -> bytes:
     command = [os.environ.get("TAILCUT") or program(), "train", step, *arguments]
     environment = os.environ | {"TAILCUT_LOG_FORMAT": "text"}
     # In a session of its own, it is spared the Ctrl-C after which training saves its work.
-    done = subprocess.run(command, capture_output=True, env=environment, start_new_session=True)
+    done = subprocess.run(
+        command, input=input, capture_output=True, env=environment, start_new_session=True
+    )
     if done.returncode:
         said = done.stderr.decode(errors="replace").strip().removeprefix("error: ")
         problem, _, hint = said.split("\n\n")[0].partition("\nhint: ")

@@ -47,7 +47,7 @@ class Model:
         """The keywords are the flags of `tailcut train` for what the file does not say."""
         self.path, self._input_flags = path, input_flags
         try:
-            self.bytes = as_one_file(path)
+            self.bytes, port_notes = executable.adapt_ports(as_one_file(path), output, form)
             self.session = open_session(self.bytes, gpu=True)
         except Exception as error:
             raise Unusable(
@@ -60,7 +60,7 @@ class Model:
             graph, self.session, samples, output=output, form=form, threshold=threshold
         )
         self.output_name, self.classes, self.form = found.name, found.classes, found.form
-        self.notes += found.notes
+        self.notes += port_notes + found.notes
 
     def __str__(self) -> str:
         colour = "colour" if self.channels == 3 else "grey"

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import onnx
 
-from . import bundle, folder, normalisation, report
+from . import bundle, executable, folder, normalisation, report
 from .codes import CODES, GRIDS, Stacked
 from .console import say
 from .cost import Stopwatch, multiply_adds
@@ -77,7 +77,8 @@ def train(
     used raises `Unusable` before training starts. After an interruption, call it again to resume.
     """
     started, out, version = time.monotonic(), Path(out), str(version)
-    name = name or re.sub(r"[^A-Za-z0-9_-]+", "-", Path(model).stem)
+    model, own_name = executable.find_model(model)
+    name = name or own_name or re.sub(r"[^A-Za-z0-9_-]+", "-", model.stem)
     threads = len(os.sched_getaffinity(0)) if threads is None else threads
     _check_settings(code, k, weights, serve, seed=seed, steps=steps)
     _check_positive(minutes=minutes, threads=threads, parity_cost=parity_cost)
@@ -88,7 +89,7 @@ def train(
     folder.check_free(out)
 
     model = Model(
-        Path(model),
+        model,
         output=output,
         form=form,
         threshold=threshold,

@@ -5,7 +5,9 @@ mod config;
 mod input;
 mod labels;
 mod outputs;
+mod ports;
 mod recipe;
+mod source;
 pub mod training;
 mod triton;
 
@@ -26,7 +28,7 @@ use crate::{MAX_INPUT_BYTES, library, onnx, weights};
 #[group(skip)]
 #[command(next_help_heading = "For an ONNX file")]
 pub struct Args {
-    /// The name that clients ask for [default: the file's, or its Triton model folder's]
+    /// The name that clients ask for [default: that of the file, the folder or the hub's model]
     #[arg(long)]
     name: Option<String>,
     /// The version's name [default: 1, or its Triton version folder's]
@@ -50,7 +52,7 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum FormFlag {
+pub enum FormFlag {
     Scores(Form),
     Embedding,
 }
@@ -65,7 +67,8 @@ impl FormFlag {
     }
 }
 
-/// Opens a bundle, or makes one in the folder `scratch` of an ONNX file or a Triton model folder.
+/// Opens a bundle, or makes one in the folder `scratch` of an ONNX file, a Triton model folder, a
+/// name on the hub or a folder with a configuration.
 /// Also returns what the user should know of how the model was read.
 pub fn open(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec<String>)> {
     let (bundle, notes) = open_or_make(path, args, scratch)?;
@@ -92,10 +95,13 @@ fn check_servable(bundle: &Bundle) -> Result<()> {
 
 fn open_or_make(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec<String>)> {
     if path.is_file() || path.extension().is_some_and(|kind| kind == "onnx") && !path.is_dir() {
-        return write(path, args, scratch);
+        return write(path, None, args, scratch);
     }
     if let Some(file) = triton::model_file(path)? {
-        return write(&file, args, scratch);
+        return write(&file, None, args, scratch);
+    }
+    if let Some(source) = source::find(path)? {
+        return write(&source.file, Some(source.name), args, scratch);
     }
     let Args { name, version, .. } = args;
     ensure!(
@@ -118,11 +124,19 @@ fn open_or_make(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec
     Ok((bundle, Vec::new()))
 }
 
-/// Writes the bundle into the folder `out`, and proves that it runs.
-fn write(path: &Path, args: &Args, out: &Path) -> Result<(Bundle, Vec<String>)> {
+/// Writes the bundle into the folder `out`, and proves that it runs. `name` replaces the file's.
+fn write(
+    path: &Path,
+    name: Option<String>,
+    args: &Args,
+    out: &Path,
+) -> Result<(Bundle, Vec<String>)> {
     let write = || {
         let (model, files) = weights::as_one_file(fs::read(path)?, path).context(NOT_ONNX)?;
-        let (manifest, mut notes) = describe(path, &model, args)?;
+        let mut notes = Vec::new();
+        let adapted = ports::adapt(&model, args.output.as_deref(), args.form, &mut notes);
+        let model = adapted.context(NOT_ONNX)?.unwrap_or(model);
+        let manifest = describe(path, name, &model, args, &mut notes)?;
         if !files.is_empty() {
             notes.push(format!("took in the weights in {:?}", Vec::from_iter(files)));
         }
@@ -138,34 +152,42 @@ fn write(path: &Path, args: &Args, out: &Path) -> Result<(Bundle, Vec<String>)> 
 
 const NOT_ONNX: &str = "it is not a whole ONNX model that ONNX Runtime can run";
 
-fn describe(path: &Path, model: &[u8], args: &Args) -> Result<(Manifest, Vec<String>)> {
+fn describe(
+    path: &Path,
+    name: Option<String>,
+    model: &[u8],
+    args: &Args,
+    notes: &mut Vec<String>,
+) -> Result<Manifest> {
     let mut session = Device::ONE_CORE.open(library::environment()?, model).context(NOT_ONNX)?;
     let graph = onnx::Model::decode(model)?.graph.context(NOT_ONNX)?;
-    let mut notes = Vec::new();
     let config = args.input.config(path)?;
-    let input = input::describe(&Port::of(&session)?, &args.input, &config, &mut notes)?;
+    let input = input::describe(&Port::of(&session)?, &args.input, &config, notes)?;
     if input.tensors_only {
         notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
     }
-    let mut output = outputs::scores(&mut session, &graph, &input, args, &mut notes)?;
+    let mut output = outputs::scores(&mut session, &graph, &input, args, notes)?;
     if !output.is_absent() {
         output.labels = labels::choose(args.labels.as_deref(), &config, output.classes)?;
     }
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-    let (name, version) = triton::names(path).unwrap_or_else(|| (stem.into(), "1".into()));
-    let is_odd = |c: char| !c.is_ascii_alphanumeric() && !"._".contains(c);
-    let manifest = Manifest {
+    let (name, version) =
+        triton::names(path).unwrap_or_else(|| (name.unwrap_or(stem.into()), "1".into()));
+    Ok(Manifest {
         format: input.format(),
-        model: args.name.clone().unwrap_or_else(|| name.replace(is_odd, "-")),
+        model: args.name.clone().unwrap_or_else(|| model_name(&name)),
         version: args.version.clone().unwrap_or(version),
         input,
-        other_outputs: outputs::others(&session, &output, args, &mut notes)?,
+        other_outputs: outputs::others(&session, &output, args, notes)?,
         output,
         code: Default::default(),
         files: [(MODEL_FILE.into(), sha256(model).to_string())].into(),
         measured: Default::default(),
-    };
-    Ok((manifest, notes))
+    })
+}
+
+fn model_name(text: &str) -> String {
+    text.replace(|c: char| !c.is_ascii_alphanumeric() && !"._".contains(c), "-")
 }
 
 /// Without the byte-order mark that Windows editors put first.

@@ -2,7 +2,7 @@
 //! photos just as `deploy` and a frontend do. Its side is `python/tailcut/train/executable.py`.
 
 use std::fs;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
@@ -10,12 +10,23 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use super::input::{self, Port};
-use super::labels;
+use super::{FormFlag, labels, ports, source};
 use crate::Photo;
 use crate::manifest::InputSpec;
 
 #[derive(clap::Subcommand)]
 pub enum Step {
+    /// Prints the ONNX file and the name of a model on the hub or in a folder, and otherwise null.
+    #[command(hide = true)]
+    FindModel { model: PathBuf },
+    /// Reads a model. If it needs other ports, writes a line of notes and then the model with those.
+    #[command(hide = true)]
+    AdaptPorts {
+        #[arg(long)]
+        output: Option<String>,
+        #[arg(long, value_parser = FormFlag::parse)]
+        form: Option<FormFlag>,
+    },
     /// Prints the manifest's `input` and `format`, and notes for the user.
     #[command(hide = true)]
     ReadInput {
@@ -53,6 +64,15 @@ impl Step {
     pub fn run(self) -> Result<()> {
         let mut out = io::stdout().lock();
         match self {
+            Self::FindModel { model } => serde_json::to_writer(&mut out, &source::find(&model)?)?,
+            Self::AdaptPorts { output, form } => {
+                let (mut model, mut notes) = (Vec::new(), Vec::new());
+                io::stdin().read_to_end(&mut model)?;
+                if let Some(model) = ports::adapt(&model, output.as_deref(), form, &mut notes)? {
+                    writeln!(out, "{}", json!(notes))?;
+                    out.write_all(&model)?;
+                }
+            }
             Self::ReadInput { model, port, flags } => {
                 let mut notes = Vec::new();
                 let input = input::describe(&port, &flags, &flags.config(&model)?, &mut notes)?;

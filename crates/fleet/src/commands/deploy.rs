@@ -19,7 +19,7 @@ const FIRST_LOAD: Duration = Duration::from_secs(8);
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// A folder written by `tailcut train`, whose manifest names the model and the version. Or an
-    /// ONNX file or a Triton model folder, which is served with no parity
+    /// ONNX file, `hf://OWNER/NAME` or a model's folder, which is served with no parity
     #[arg(value_name = "BUNDLE|MODEL.onnx")]
     bundle: PathBuf,
     #[command(flatten)]

@@ -2,9 +2,11 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tailcut_bundle::{bare, demo_dir};
+use tailcut_bundle::{Bundle, Runtime, bare, demo_dir};
+use tailcut_core::Role;
 use tailcut_core::frontend::Policy;
 use tailcut_fleet::Model;
 use tailcut_fleet::store::Address;
@@ -32,11 +34,14 @@ pub struct Args {
     /// The folder for the fleet's store, for its logs, and for `fleet.json`, which appears once the fleet is ready.
     #[arg(long, value_name = "DIR", default_value = "runs/fleet")]
     state: PathBuf,
+    /// The deadline of a request that sets no `timeout` [default: the workload's, or 60].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=60_000))]
+    deadline_ms: Option<u32>,
     /// How the frontends spend the spare servers.
     #[arg(long, default_value_t)]
     policy: Policy,
-    /// A bundle, an ONNX file or a Triton model folder to serve [default: the demo's bundle]. Repeat
-    /// it to add versions for rollouts.
+    /// A bundle, an ONNX file, `hf://OWNER/NAME` or a model's folder to serve [default: the demo's
+    /// bundle]. Repeat it to add versions for rollouts.
     #[arg(long = "bundle", value_name = "PATH")]
     models: Vec<PathBuf>,
     #[command(flatten)]
@@ -52,6 +57,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut workload =
         args.workload.as_ref().map_or_else(|| SMALL_FLEET.parse(), Workload::load)?;
     workload.rollouts.clear();
+    workload.deadline_ms = args.deadline_ms.map_or(workload.deadline_ms, Into::into);
     let scratch = tempfile::tempdir()?;
     let open = |path: &PathBuf| {
         let (bundle, notes) =
@@ -89,6 +95,10 @@ pub fn run(args: Args) -> Result<()> {
     // `/classify` stays with the model that came first, which may be the demo's.
     let is_first = stored.first().is_none_or(|first| first.name == model);
     let path = if is_first { String::new() } else { format!("/v2/models/{model}") };
+    let request = match bundles.first().filter(|_| !args.models.is_empty()) {
+        Some(bundle) => request_to_try(bundle, workload.deadline_ms)?,
+        None => "/classify".into(),
+    };
     let fleet_file = args.state.join("fleet.json");
     // One left by a runner that was killed would tell a waiting script that we are ready.
     let _ = fs::remove_file(&fleet_file);
@@ -125,7 +135,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     eprintln!(
         "{} servers are ready, and `{}` lists them. Ctrl-C stops the fleet. Try:\n  \
-         curl --data-binary @{} http://{}{path}/classify\n  \
+         curl --data-binary @{} http://{}{path}{request}\n  \
          tailcut status --store {}",
         setup.servers(),
         fleet_file.display(),
@@ -147,6 +157,34 @@ fn describes_a_fleet(path: &Path) -> bool {
     let Ok(text) = fs::read(path) else { return false };
     let fleet: serde_json::Value = serde_json::from_slice(&text).unwrap_or_default();
     text.is_empty() || fleet["store"].is_string() && fleet["servers"][0]["pid"].is_u64()
+}
+
+/// The end of the URL for a first photo, with a `timeout` if the deadline is too short for the model.
+fn request_to_try(bundle: &Bundle, deadline_ms: f64) -> Result<String> {
+    let manifest = bundle.manifest();
+    let embeds =
+        manifest.output.is_absent() && manifest.other_outputs.iter().any(|it| it.is_vector());
+    let route = if embeds { "/embed" } else { "/classify" };
+
+    let (mut runtime, input) = (Runtime::load(bundle)?, vec![1; bundle.input_bytes(Role::Model)]);
+    let mut least = Duration::MAX;
+    for _ in 0..3 {
+        let start = Instant::now();
+        runtime.run(Role::Model, &input)?;
+        least = least.min(start.elapsed());
+    }
+    // A query whose server stalls needs time to run again.
+    let takes_ms = least.as_secs_f64() * 1e3;
+    if 2.0 * takes_ms <= deadline_ms {
+        return Ok(route.into());
+    }
+    let enough_ms = (4.0 * takes_ms / 10.0).ceil() * 10.0;
+    eprintln!(
+        "note: one inference takes {takes_ms:.0} ms here, so many will miss the deadline of \
+         {deadline_ms} ms\nhint: pass `--deadline-ms {enough_ms}`, or make the model quicker with \
+         `tailcut train --serve int8`"
+    );
+    Ok(format!("{route}\\?timeout={}", (enough_ms * 1e3).clamp(1e6, 6e7)))
 }
 
 fn photo_to_try() -> PathBuf {

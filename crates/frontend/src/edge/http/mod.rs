@@ -1,7 +1,9 @@
 //! The HTTP routes.
 
 mod decode;
+mod embedding;
 mod encode;
+mod labels;
 mod parameters;
 mod photo;
 mod values;
@@ -24,6 +26,7 @@ use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::http::{JSON_LENGTH, Response, describe, json_response, peek_timeout};
 use tailcut_transport::{Origin, Service};
 
+use self::photo::Gives;
 use super::body::Allowed;
 use super::options::{check_headers, check_misplaced};
 use super::receipt::ProxyCall;
@@ -56,7 +59,7 @@ enum Action {
     Metrics,
     Index,
     Infer,
-    Classify,
+    Photo(Gives),
 }
 
 impl<'a> Route<'a> {
@@ -76,14 +79,15 @@ impl<'a> Route<'a> {
             (None, "/metrics") => Action::Metrics,
             (None, "/v2/repository/index") => Action::Index,
             (Some(_), "infer") => Action::Infer,
-            (None, "/classify") | (Some(_), "classify") => Action::Classify,
+            (None, "/classify") | (Some(_), "classify") => Action::Photo(Gives::Labels),
+            (None, "/embed") | (Some(_), "embed") => Action::Photo(Gives::Embedding),
             _ => return None,
         };
         Some(Self { action, model, version })
     }
 
     fn infers(&self) -> bool {
-        matches!(self.action, Action::Infer | Action::Classify)
+        matches!(self.action, Action::Infer | Action::Photo(_))
     }
 
     /// Load balancers and kubelets send these without a token.
@@ -137,7 +141,7 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
         Some(model) => catalog.resolve(model, version),
         None => catalog.resolve(&catalog.oldest()?, None),
     };
-    if matches!(action, Action::Infer | Action::Classify) {
+    if matches!(action, Action::Infer | Action::Photo(_)) {
         check_headers(&head.headers)?;
     }
     let intake = || match model {
@@ -173,7 +177,7 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
             let body = edge.decompress(body, encoding()?, &caller, peek).await?;
             infer(edge, bundle, ballot, head, body, caller).await
         }
-        Action::Classify => {
+        Action::Photo(gives) => {
             let (_intake, bundle) = (intake(), resolve()?);
             let ballot = Ballot::for_request(&catalog, &bundle, version);
             let peek = |_: &Bytes| {
@@ -181,7 +185,7 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
             };
             let file = edge.decompress(body.clone(), encoding()?, &caller, peek).await?;
             drop(body);
-            Box::pin(photo::classify(edge, bundle, ballot, head, file, caller)).await
+            Box::pin(photo::answer(edge, gives, bundle, ballot, head, file, caller)).await
         }
     }
 }

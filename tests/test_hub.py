@@ -1,0 +1,134 @@
+"""Models of timm and transformers, by name or folder. They are tiny, and nothing is downloaded."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from clients import request
+from fleets import ROOT, TAILCUT
+from tailcut.export import CannotExport
+from tailcut.export.cache import exported
+from tailcut.train import train
+
+NAMES = ["cat", "dog", "owl"]
+
+
+@pytest.fixture(autouse=True)
+def offline(nodes, tmp_path, monkeypatch):
+    places = {"XDG_CACHE_HOME": tmp_path / "cache", "HF_HUB_CACHE": tmp_path / "hub"}
+    for name, value in (places | {"HF_HUB_OFFLINE": 1, "OMP_NUM_THREADS": 1}).items():
+        monkeypatch.setenv(name, str(value))
+        nodes.environment[name] = str(value)
+
+
+@pytest.fixture
+def photo(tmp_path):
+    pixels = np.random.default_rng(0).integers(0, 256, (6, 8, 3), np.uint8)
+    Image.fromarray(pixels).resize((120, 90)).save(path := tmp_path / "photo.png")
+    return path
+
+
+def in_hub_cache(tmp_path, name: str):
+    repository, commit = tmp_path / "hub" / f"models--{name.replace('/', '--')}", "0" * 40
+    (repository / "refs").mkdir(parents=True)
+    (repository / "refs/main").write_text(commit)
+    return repository / "snapshots" / commit
+
+
+def saved_dino(folder, kind: str, **fields):
+    """Returns the model's own pipeline."""
+    import torch
+    import transformers
+
+    torch.manual_seed(0)
+    sizes = {"hidden_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2, "image_size": 56}
+    config = transformers.Dinov2Config(id2label=dict(enumerate(NAMES)), **sizes, **fields)
+    model = getattr(transformers, kind)(config).eval()
+    processor = transformers.BitImageProcessor(size={"shortest_edge": 32}, crop_size=28)
+    model.save_pretrained(folder)
+    processor.save_pretrained(folder)
+    return torch.no_grad()(lambda path: model(**processor(Image.open(path), return_tensors="pt")))
+
+
+def answer_for(nodes, photo, route: str) -> dict:
+    nodes.server().ready()
+    return request(nodes.frontend(), route, photo.read_bytes())[1]
+
+
+def test_a_name_on_the_hub_gives_the_models_own_embedding(nodes, tmp_path, photo):
+    own = saved_dino(in_hub_cache(tmp_path, "owner/dino.small"), "Dinov2Model")
+    first, again = (nodes.run("deploy", f"hf://owner/dino.small{end}") for end in ("", "@main"))
+    assert "exporting" in first.stderr and "exporting" not in again.stderr
+    answer = answer_for(nodes, photo, "/v2/models/dino.small/embed")
+    np.testing.assert_allclose(answer["embedding"], own(photo).pooler_output[0], atol=1e-3)
+    assert "cannot be downloaded" in nodes.run("deploy", "hf://owner/other", check=False).stderr
+
+
+@pytest.mark.parametrize("problem", [None, "multi_label_classification"])
+def test_a_transformers_folder_gives_its_own_labels_or_tags(nodes, tmp_path, photo, problem):
+    own = saved_dino(tmp_path / "pets", "Dinov2ForImageClassification", problem_type=problem)
+    # Here, where PyTorch has been imported already.
+    exported(tmp_path / "pets")
+    nodes.run("deploy", tmp_path / "pets")
+    answer, logits = answer_for(nodes, photo, "/v2/models/pets/classify"), own(photo).logits[0]
+    expected = (logits.sigmoid() if problem else logits.softmax(0)).tolist()
+    found = dict(zip(answer["labels"], answer["scores"], strict=True))
+    np.testing.assert_allclose([found[name] for name in NAMES], expected, atol=1e-4)
+    assert ("tags" in answer) == bool(problem)
+
+
+def test_a_timm_folder_is_trained_and_gets_imagenets_labels(nodes, tmp_path, photo):
+    import timm
+    import torch
+
+    torch.manual_seed(0)
+    model, folder = timm.create_model("test_resnet").eval(), tmp_path / "tiny.in1k"
+    timm.models._hub.save_for_hf(model, folder, safe_serialization=True)
+    exported(folder)
+    (data := tmp_path / "data").mkdir()
+    for number, colour in enumerate(np.random.default_rng(0).integers(0, 256, (120, 3))):
+        Image.new("RGB", (8, 8), tuple(colour)).save(data / f"{number}.png")
+    report = train(folder, data, tmp_path / "out", k=2, steps=0, quantise=False, threads=2)
+    nodes.run("deploy", report.bundle)
+
+    answer = answer_for(nodes, photo, "/v2/models/tiny.in1k/classify?top=1000")
+    prepare = timm.data.create_transform(**timm.data.resolve_model_data_config(model))
+    expected = model(prepare(Image.open(photo))[None])[0].softmax(0).detach()
+    np.testing.assert_allclose(answer["scores"], expected[answer["classes"]], rtol=1e-4)
+    assert answer["labels"][answer["classes"].index(0)] == "tench, Tinca tinca"
+
+
+def test_no_code_that_comes_with_a_model_is_run(tmp_path):
+    saved_dino(whole := tmp_path / "whole", "Dinov2Model")
+    (whole / "theirs.py").write_text(f"open({str(tmp_path / 'ran')!r}, 'w')")
+
+    def refusal(file="config.json", **changes) -> str:
+        folder = shutil.copytree(whole, tmp_path / "changed", dirs_exist_ok=True)
+        (folder / file).write_text(json.dumps(json.loads((whole / file).read_text()) | changes))
+        with pytest.raises(CannotExport) as raised:
+            exported(folder)
+        return str(raised.value)
+
+    assert "runs none" in refusal(auto_map={"AutoModel": "theirs.Model"})
+    assert "runs none" in refusal(architectures=["pipeline"])
+    theirs = {"image_processor_type": "Own", "auto_map": {"AutoImageProcessor": "theirs.Own"}}
+    assert "custom code" in refusal("preprocessor_config.json", **theirs)
+    assert "would be random" in refusal(num_hidden_layers=2)
+    (whole / "model.safetensors").rename(whole / "pytorch_model.bin")
+    with pytest.raises(CannotExport, match="can run code"):
+        exported(whole)
+    assert not (tmp_path / "ran").exists() and not list(tmp_path.glob("cache/tailcut/exports/*"))
+
+
+def test_a_missing_extra_is_named(tmp_path):
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", tmp_path / "bare"], check=True)
+    command = [shutil.copy(TAILCUT, tmp_path / "bare/bin"), "up", "--bundle=hf://owner/name"]
+    environment = os.environ | {"PYTHONPATH": str(ROOT / "python")}
+    result = subprocess.run(command, env=environment, cwd=tmp_path, capture_output=True, text=True)
+    assert result.returncode and "pip install 'WHEEL[hub]'" in result.stderr
