@@ -8,6 +8,6 @@ See docs/client.md.
 
 from .asynchronous import AsyncClient
 from .blocking import Client
-from .outcomes import Answer, BadRequest, Refused
+from .outcomes import Answer, BadRequest, Classified, Embedded, Refused
 
-__all__ = ["Answer", "AsyncClient", "BadRequest", "Client", "Refused"]
+__all__ = ["Answer", "AsyncClient", "BadRequest", "Classified", "Client", "Embedded", "Refused"]

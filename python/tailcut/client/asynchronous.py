@@ -2,15 +2,17 @@
 
 import asyncio
 import ssl
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from time import monotonic
 from typing import Any
 
 import numpy as np
 
-from .messages import Request, decode
-from .outcomes import Answer, Refused
+from .connection import Response
+from .messages import A, Request, check_parameters, decode, model_path, tensors
+from .outcomes import Answer, Classified, Embedded, Refused
 from .owner import Owner
+from .photos import Photo, Upload, classified, embedded, file_of
 from .proxy import Proxy
 
 # The event loop's timers round up to a millisecond, so we give up that much early.
@@ -82,11 +84,7 @@ class AsyncClient:
         the frontend's: `exact_only`, `min_confidence` and `allow_partial`. Naming any of the
         model's `outputs` but its class scores implies `exact_only`.
         """
-        if not self._is_open:
-            raise RuntimeError("the client is closed; call it inside `async with`")
-        self._owner.check()
-        deadline = self.deadline if deadline is None else check_deadline(deadline)
-        give_up_at = (since or monotonic()) + deadline - TIMER_SLACK_S
+        give_up_at = self._begin(deadline, since)
         request = Request.infer(
             self.model,
             version,
@@ -97,10 +95,55 @@ class AsyncClient:
             parameters=parameters,
             token=self._token,
         )
+        return await self._call(request, tensors, give_up_at)
+
+    async def classify(self, photo: Photo, **options: Any) -> Classified:
+        """Returns the labels for a path, a file's bytes or a PIL image.
+
+        It takes `top` and the options of `infer`, but for `outputs`. Unless `since` is given, the
+        deadline counts from when the file has been read or the image encoded.
+        """
+        return await self._upload("classify", classified, photo, **options)
+
+    async def embed(self, photo: Photo, **options: Any) -> Embedded:
+        """As `classify`, for a photo's embedding. `output` names one of several."""
+        return await self._upload("embed", embedded, photo, **options)
+
+    async def _upload(
+        self,
+        route: str,
+        read: Callable[[Response, str], A],
+        photo: Photo,
+        *,
+        deadline: float | None = None,
+        since: float | None = None,
+        version: str | None = None,
+        **parameters: Any,
+    ) -> A:
+        check_parameters(parameters)
+        # A fork's child has none of the threads that would read the photo.
+        self._owner.check()
+        file = photo if isinstance(photo, bytes) else await asyncio.to_thread(file_of, photo)
+        upload = Upload(f"{model_path(self.model, version)}/{route}", self._token, parameters, file)
+        return await self._call(upload, read, self._begin(deadline, since))
+
+    def _begin(self, deadline: float | None, since: float | None) -> float:
+        """Checks that a call may begin, and returns when to give it up."""
+        if not self._is_open:
+            raise RuntimeError("the client is closed; call it inside `async with`")
+        self._owner.check()
+        deadline = self.deadline if deadline is None else check_deadline(deadline)
+        return (since or monotonic()) + deadline - TIMER_SLACK_S
+
+    async def _call(
+        self, request: Request | Upload, read: Callable[[Response, str], A], give_up_at: float
+    ) -> A:
         self._calls += 1
         self._no_calls.clear()
         try:
-            return await self._ask(request, give_up_at)
+            answer = decode(await self._ask(request, give_up_at), read)
+            time_left(give_up_at)
+            return answer
         except TimeoutError:
             raise Refused("deadline", "deadline: no frontend answered in time") from None
         except OSError as error:
@@ -110,13 +153,10 @@ class AsyncClient:
             if not self._calls:
                 self._no_calls.set()
 
-    async def _ask(self, request: Request, give_up_at: float) -> Answer:
+    async def _ask(self, request: Request | Upload, give_up_at: float) -> Response:
         async with asyncio.timeout(time_left(give_up_at)):
             connection = await self._proxy.connection()
-            response = await connection.exchange(request.encode(give_up_at - monotonic()))
-        answer = decode(response)
-        time_left(give_up_at)
-        return answer
+            return await connection.exchange(request.encode(give_up_at - monotonic()))
 
 
 def time_left(until: float) -> float:

@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from threading import Condition, RLock, Thread, current_thread
 from time import monotonic
@@ -12,12 +12,13 @@ from weakref import WeakSet
 import numpy as np
 
 from .asynchronous import AsyncClient
-from .outcomes import Answer
+from .outcomes import Answer, Classified, Embedded
 from .owner import FORKED, Owner
+from .photos import Photo, file_of
 
 T = TypeVar("T")
 
-_OUTCOMES: WeakSet[Future[Answer]] = WeakSet()
+_OUTCOMES: WeakSet[Future[Any]] = WeakSet()
 
 
 def _abandon_outcomes() -> None:
@@ -60,20 +61,38 @@ class Client:
 
     def infer(self, batch: np.ndarray, **options: Any) -> Answer:
         """As `AsyncClient.infer`."""
-        if current_thread() is self._thread:
-            raise RuntimeError(
-                "a callback would wait for itself, and hold up all calls; use `submit`"
-            )
+        self._check_may_wait()
         return self.submit(batch, **options).result()
 
     def submit(self, batch: np.ndarray, **options: Any) -> Future[Answer]:
         """`infer` without the wait. Leave `batch` unchanged until the outcome has come."""
+        return self._submit(self._client.infer, batch, options)
+
+    def classify(self, photo: Photo, **options: Any) -> Classified:
+        """As `AsyncClient.classify`."""
+        self._check_may_wait()
+        return self._submit(self._client.classify, file_of(photo), options).result()
+
+    def embed(self, photo: Photo, **options: Any) -> Embedded:
+        """As `AsyncClient.embed`."""
+        self._check_may_wait()
+        return self._submit(self._client.embed, file_of(photo), options).result()
+
+    def _check_may_wait(self) -> None:
+        if current_thread() is self._thread:
+            raise RuntimeError(
+                "a callback would wait for itself, and hold up all calls; use `submit`"
+            )
+
+    def _submit(
+        self, call: Callable[..., Coroutine[Any, Any, T]], query: object, options: dict[str, Any]
+    ) -> Future[T]:
         self._owner.check()
         options.setdefault("since", monotonic())
         with self._lock:
             if self._is_closed:
                 raise RuntimeError("the client is closed")
-            outcome = self._run(self._client.infer(batch, **options))
+            outcome = self._run(call(query, **options))
         _OUTCOMES.add(outcome)
         return outcome
 

@@ -1,9 +1,9 @@
 """Requests and responses: the Open Inference Protocol over HTTP, with binary tensors."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import quote
 
 import numpy as np
@@ -14,11 +14,13 @@ from .outcomes import Answer, BadRequest, Failure, Refused
 DATATYPES = {np.dtype("u1"): "UINT8", np.dtype("<f4"): "FP32"}
 JSON_LENGTH = "inference-header-content-length"
 
+A = TypeVar("A", bound=Answer)
+
 
 @dataclass
 class Request:
     path: str
-    headers: str
+    token: str | None
     description: dict[str, Any]
     tensor: bytes
 
@@ -36,12 +38,11 @@ class Request:
         token: str | None,
     ) -> "Request":
         if getattr(batch, "dtype", None) not in DATATYPES:
-            raise BadRequest("bad_input", "pass a NumPy array of uint8 or float32, as [rows, ...]")
-        if parameters.get("timeout") is not None:
-            raise BadRequest("bad_input", "the client sets `timeout`; pass `deadline`, in seconds")
-        path = f"/v2/models/{quote(model, safe='')}"
-        if version is not None:
-            path += f"/versions/{quote(str(version), safe='')}"
+            raise BadRequest(
+                "bad_input",
+                "pass a NumPy array of uint8 or float32, as [rows, ...], or a photo to `classify`",
+            )
+        check_parameters(parameters)
         tensor = {
             "name": name,
             "datatype": DATATYPES[batch.dtype],
@@ -56,32 +57,49 @@ class Request:
             description["outputs"] = [{"name": output} for output in outputs]
         if id is not None:
             description["id"] = id
-        headers = f"authorization: Bearer {token}\r\n" if token else ""
-        return cls(f"{path}/infer", headers, description, batch.tobytes())
+        return cls(f"{model_path(model, version)}/infer", token, description, batch.tobytes())
 
     def encode(self, seconds_left: float) -> bytes:
-        self.description["parameters"]["timeout"] = max(1, int(seconds_left * 1e6))
+        self.description["parameters"]["timeout"] = microseconds(seconds_left)
         text = json.dumps(self.description).encode()
-        head = (
-            f"POST {self.path} HTTP/1.1\r\nhost: tailcut\r\n{self.headers}"
-            f"content-length: {len(text) + len(self.tensor)}\r\n{JSON_LENGTH}: {len(text)}\r\n\r\n"
-        )
-        return b"".join([head.encode(), text, self.tensor])
+        length, more = len(text) + len(self.tensor), f"{JSON_LENGTH}: {len(text)}\r\n"
+        return b"".join([head(self.path, self.token, length, more), text, self.tensor])
 
 
-def decode(response: Response) -> Answer:
+def check_parameters(parameters: dict[str, Any]) -> None:
+    if parameters.get("timeout") is not None:
+        raise BadRequest("bad_input", "the client sets `timeout`; pass `deadline`, in seconds")
+
+
+def model_path(model: str, version: str | None) -> str:
+    path = f"/v2/models/{quote(model, safe='')}"
+    return path if version is None else f"{path}/versions/{quote(str(version), safe='')}"
+
+
+def microseconds(seconds: float) -> int:
+    return max(1, int(seconds * 1e6))
+
+
+def head(path: str, token: str | None, length: int, headers: str = "") -> bytes:
+    if token:
+        headers += f"authorization: Bearer {token}\r\n"
+    headers += f"content-length: {length}\r\n"
+    return f"POST {path} HTTP/1.1\r\nhost: tailcut\r\n{headers}\r\n".encode()
+
+
+def decode(response: Response, read: Callable[[Response, str], A]) -> A:
     """Raises the `Failure` that any other response stands for."""
     frontend = response.headers.get("tailcut-frontend", "the proxy")
     try:
         if response.status != 200:
             raise _failure(response)
-        return _answer(response, frontend)
+        return read(response, frontend)
     except (ValueError, LookupError, TypeError):
         problem = f"{frontend} answered {response.status}, but not as a tailcut frontend does"
         raise Refused("unavailable", f"unavailable: {problem}") from None
 
 
-def _answer(response: Response, frontend: str) -> Answer:
+def tensors(response: Response, frontend: str) -> Answer:
     length = int(response.headers[JSON_LENGTH])
     description = json.loads(response.body[:length])
     outputs = {}

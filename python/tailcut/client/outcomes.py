@@ -29,6 +29,22 @@ class Answer:
         return self.parameters.get("digest")
 
 
+@dataclass(frozen=True)
+class Classified(Answer):
+    """`labels`, `classes` and `scores`, which here are probabilities, run in step, best first."""
+
+    labels: list[str]
+    classes: list[int]
+    tags: list[str] | None
+    """From a tagger: every class that reaches its threshold."""
+
+
+class Embedded(Answer):
+    @property
+    def embedding(self) -> np.ndarray:
+        return self.outputs["embedding"]
+
+
 class Failure(Exception):
     def __init__(self, reason: str, message: str):
         super().__init__(reason, message)

@@ -1,0 +1,63 @@
+"""The Python client sends a photo by its path, its bytes or as a PIL image."""
+
+import asyncio
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from clients import request
+from fleets import ROOT, frozen
+from tailcut.client import AsyncClient, BadRequest, Client, Refused
+from test_client import SLOW
+from test_pixels import exif
+from variants import SIGMOID, ending_in, widened
+
+PHOTO = ROOT / "demo/photo.jpg"
+
+
+def test_each_form_of_a_photo_gets_the_frontends_answer(fleet, tmp_path):
+    Image.open(PHOTO).rotate(90, expand=True).save(path := tmp_path / "turned.png", exif=exif(6))
+    _, expected = request(fleet, "/classify?top=3", path.read_bytes())
+    forms = [path, str(path), path.read_bytes(), Image.open(path), Image.open(path).convert("RGBA")]
+
+    async def ask():
+        async with AsyncClient(fleet.http, "fashion", **SLOW) as client:
+            return await asyncio.gather(*(client.classify(photo, top=3) for photo in forms))
+
+    with Client(fleet.http, "fashion", **SLOW) as client:
+        answers = [client.classify(photo, top=3, exact_only=True, version="1") for photo in forms]
+    for answer in answers + asyncio.run(ask()):
+        assert answer.labels == expected["labels"] and answer.labels[0] == "Ankle boot"
+        assert (answer.classes, answer.tags) == (expected["classes"], None)
+        np.testing.assert_allclose(answer.scores, expected["scores"], atol=1e-3)
+        assert (answer.kind, answer.version, answer.digest) == ("exact", "1", expected["digest"])
+
+
+def test_a_bad_photo_or_parameter_says_why(fleet):
+    with Client(fleet.http, "fashion", **SLOW) as client:
+        for photo, options, phrase in [
+            (PHOTO.read_bytes()[:-200], {}, "damaged"),
+            (np.zeros((8, 8), np.uint8), {}, "PIL image"),
+            (Image.new("I;16", (8, 8)), {}, "8 bits"),
+            (PHOTO, {"timeout": 5}, "pass `deadline`"),
+            (PHOTO, {"exactonly": True}, "no parameter"),
+            (PHOTO, {"version": "9"}, "version"),
+        ]:
+            with pytest.raises(BadRequest, match=phrase):
+                client.classify(photo, **options)
+        with pytest.raises(FileNotFoundError):
+            client.classify("missing.jpg")
+
+
+def test_tags_and_an_embedding_come_by_the_deadline_or_are_refused(nodes, tmp_path):
+    steps = [*SIGMOID, *widened("raw", "embedding", 32)]
+    nodes.run("deploy", ending_in(tmp_path / "m.onnx", steps, ["scores", "embedding"]))
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    tagged, embedded = (request(fleet, x, PHOTO.read_bytes())[1] for x in ("/classify", "/embed"))
+    with Client(fleet.http, "m", **SLOW) as client:
+        assert client.classify(PHOTO).tags == tagged["tags"] != []
+        assert (client.embed(PHOTO).embedding == np.float32(embedded["embedding"])).all()
+        with frozen(*fleet.pids("frontends")), pytest.raises(Refused):
+            client.classify(PHOTO, deadline=0.2)
