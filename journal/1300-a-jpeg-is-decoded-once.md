@@ -32,9 +32,11 @@ Where the two cannot be told apart, the whole file wins.
 | 4 KiB of zeros | 0 / 0 / 0 / 0 | 0 / 0 / 0 / 0 |
 | 512 bytes missing | 0 / 0 / 43 / 2 | 0 / 0 / 42 / 1 |
 | The last 300 bytes missing | 0 / 0 / 0 / 0 | 0 / 0 / 0 / 0 |
-| **The last 300 bytes missing, and text appended** | 0 / 0 / 0 / 0 | **194 / 102 / 197 / 184** |
+| The last 300 bytes missing, and text appended | 0 / 0 / 0 / 0 | 0 / 0 / 0 / 0 |
 
-The last row is the price. Text is sound codes, so that file is a whole picture with other last blocks and a trailer, and only the missing end marker refused it before. `Content-Digest` catches it.
+The last row was at first 194 / 102 / 197 / 184, and we took that for a small price. It was not: text is sound codes, so half a photo followed by an error page was answered too.
+A file with no end marker is now refused if the last 32 bytes that were decoded are text. What remains is a file that was cut off and followed by enough binary data with no 0xFF in it.
+That is a whole picture with other blocks and a trailer, and any share of the picture can be lost in that way. `Content-Digest` catches it.
 Two whole files of 1,600 are still refused, where the stray bytes happen to read as damage. All 5,000 unchanged photos that we have are answered, as before.
 
 A photo of 12 megapixels with a blank sky took 88 ms of CPU, and now takes 64.

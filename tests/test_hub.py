@@ -62,9 +62,11 @@ def answer_for(nodes, photo, route: str) -> dict:
 
 
 def test_a_name_on_the_hub_gives_the_models_own_embedding(nodes, tmp_path, photo):
-    own = saved_dino(in_hub_cache(tmp_path, "owner/dino.small"), "Dinov2Model")
-    first, again = (nodes.run("deploy", f"hf://owner/dino.small{end}") for end in ("", "@main"))
-    assert "exporting" in first.stderr and "exporting" not in again.stderr
+    own = saved_dino(folder := in_hub_cache(tmp_path, "owner/dino.small"), "Dinov2Model")
+    # Each test exports here, where PyTorch has been imported already.
+    exported(folder)
+    for revision in ["", "@main"]:
+        assert "exporting" not in nodes.run("deploy", f"hf://owner/dino.small{revision}").stderr
     answer = answer_for(nodes, photo, "/v2/models/dino.small/embed")
     np.testing.assert_allclose(answer["embedding"], own(photo).pooler_output[0], atol=1e-3)
     assert "cannot be downloaded" in nodes.run("deploy", "hf://owner/other", check=False).stderr
@@ -73,7 +75,6 @@ def test_a_name_on_the_hub_gives_the_models_own_embedding(nodes, tmp_path, photo
 @pytest.mark.parametrize("problem", [None, "multi_label_classification"])
 def test_a_transformers_folder_gives_its_own_labels_or_tags(nodes, tmp_path, photo, problem):
     own = saved_dino(tmp_path / "pets", "Dinov2ForImageClassification", problem_type=problem)
-    # Here, where PyTorch has been imported already.
     exported(tmp_path / "pets")
     nodes.run("deploy", tmp_path / "pets")
     answer, logits = answer_for(nodes, photo, "/v2/models/pets/classify"), own(photo).logits[0]
