@@ -33,6 +33,11 @@ def links_to(port: str) -> int:
     return len({row[1] for row in rows if row[2:4] == [f"0100007F:{int(port):04X}", "01"]})
 
 
+def wait_for_round(nodes, number: int):
+    key = nodes.folder / "store/reports/frontend-[round]"
+    wait_until(lambda: key.exists() and json.loads(key.read_text())["round"] >= number, "a round")
+
+
 def wait_for_sweep(nodes, left: int):
     """A record is kept for four rounds, in case its process finds a partner."""
     key = nodes.folder / "store/reports/frontend-[round]"
@@ -102,8 +107,8 @@ def test_a_frontend_that_stops_watching_a_server_does_not_pass_for_dead(nodes):
         assert "may go on answering" in nodes.run(*UNDEPLOY, check=False).stderr
 
 
-def test_nodes_that_lost_the_store_at_different_times_do_not_serve_together(nodes, images):
-    """So no order waits for them, though neither is seen to end."""
+def test_one_that_was_given_up_for_dead_serves_only_with_servers_that_have_a_lease(nodes, images):
+    """So no order waits for it, though it was not seen to end."""
     nodes.run("deploy", DEMO_BUNDLE)
     for link in ["link", "early"]:
         (nodes.folder / link).symlink_to("store")
@@ -112,8 +117,9 @@ def test_nodes_that_lost_the_store_at_different_times_do_not_serve_together(node
     nodes.frontend(flags=["--name=0"])
     (nodes.folder / "early").unlink()
     (nodes.folder / "early").touch()
-    wait_for_sweep(nodes, left=2)
-    assert answer(early, images[:1]) == "1"
+    with frozen(*early.pids("frontends")):
+        wait_for_sweep(nodes, left=2)
+    wait_until(lambda: answer(early, images[:1]) == "1", "it to wake")
 
     with cut_off(nodes):
         with frozen(server.process.pid):

@@ -147,6 +147,25 @@ def test_each_release_serves_what_the_other_deployed(nodes):
     wait_until(lambda: status(nodes)[0] == 2, "two loads")
 
 
+def test_the_previous_release_cannot_erase_them(nodes):
+    for version in "12":
+        nodes.run("deploy", DEMO_BUNDLE.with_name(version))
+    nodes.server().ready()
+    nodes.run("rollout", "start", "2", "--hold-s=0", program=PREVIOUS)
+    nodes.run("undeploy", "fashion/1")
+    server_on(nodes, processors.ROUNDING_UP).wait_for_log(MISSES)
+
+
+def test_a_running_server_caches_those_that_come_later(nodes):
+    nodes.run("deploy", DEMO_BUNDLE, program=PREVIOUS)
+    nodes.server().ready()
+    nodes.run("deploy", DEMO_BUNDLE)
+    wait_until(lambda: list(nodes.folder.glob("cache/*/answers-*")), "it to fetch them")
+    (nodes.folder / "store/bundles").rename(nodes.folder / "unmounted")
+    (restarted := nodes.server()).ready()
+    assert HAS_NONE not in restarted.log.read_text()
+
+
 def test_a_model_that_draws_random_numbers_has_none_and_is_served(nodes, images):
     model = ending_in(nodes.folder / "fashion.onnx", NOISY, ["scores"])
     assert "no known answers to reproduce" in nodes.run("deploy", model).stderr

@@ -61,8 +61,6 @@ def test_nor_does_a_share_that_is_lowered_after_the_start(nodes, images, plan):
         wait_until(lambda: answer(fleet, images[:1]) == "unavailable", "a refusal")
         nodes.run("rollout", "start", "2", *plan)
         nodes.run("rollout", "canary", "0")
-        # A share of 1 was in force, and the server takes 2 s to enforce each change.
-        time.sleep(3 if "--canary=1" in plan else 0)
         assert_stays_out(nodes, fleet, images)
 
 

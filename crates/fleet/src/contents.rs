@@ -45,6 +45,7 @@ impl Contents {
         let unranked = all.models.keys().filter(|name| all.lasting.rank_of(name).is_none());
         all.unranked = unranked.cloned().collect();
         all.lasting.rank_all(&mut all.models);
+        all.models.values_mut().for_each(|model| all.lasting.restore_answers(model));
         all
     }
 
@@ -52,13 +53,13 @@ impl Contents {
         let steps = self.models.values().map(|it| it.epoch);
         let steps = steps.chain(self.settings.values().map(|it| it.epoch));
         let order = self.key.as_ref().map_or(0, |key| key.order);
+        let number = Number { order, steps: steps.fold(0, u64::saturating_add) };
         let gone = self.settings.keys().filter(|name| self.was_undeployed(name));
-        let gone = gone.map(|name| (name.clone(), Terms::default()));
+        let gone = gone.map(|name| (name.clone(), Terms { number, ..Terms::default() }));
         let live = self.models.iter().map(|(name, model)| {
             let defaults = self.settings.get(name).map(|it| it.defaults).unwrap_or_default();
-            (name.clone(), Terms::of(model, defaults))
+            (name.clone(), Terms::of(model, defaults, number))
         });
-        let number = Number { order, steps: steps.fold(0, u64::saturating_add) };
         Epoch { number, models: gone.chain(live).collect() }
     }
 

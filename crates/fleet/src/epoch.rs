@@ -3,11 +3,14 @@
 //! An epoch says which bundles may answer, and on what terms. A server offers only those that its
 //! own lists, and announces it on every link. A frontend with an earlier one uses that server only
 //! where the two agree. So one end that has heard of an order is enough to enforce it.
+//!
+//! A store may be wiped or restored, so what is later is what was read later. A node's number for a
+//! model never falls, and a frontend need not defer to terms that the store has since contradicted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tailcut_core::Digest;
@@ -31,7 +34,7 @@ pub(crate) struct Epoch {
     pub models: BTreeMap<String, Terms>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Number {
     /// Of the latest command that wrote to the store.
     pub order: u64,
@@ -41,13 +44,15 @@ pub(crate) struct Number {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Terms {
-    defaults: Defaults,
+    /// That of the epoch in which they were last read, or more if the store has gone back.
+    pub number: Number,
+    pub defaults: Defaults,
     /// By digest, the most of the model's traffic that each live bundle may have, in millionths.
     pub shares: BTreeMap<String, u32>,
 }
 
 impl Terms {
-    pub fn of(model: &Model, defaults: Defaults) -> Self {
+    pub fn of(model: &Model, defaults: Defaults, number: Number) -> Self {
         let digest = |version: &String| model.versions[version].digest.clone();
         let next = model.rollout.as_ref().map(|rollout| {
             let share = match rollout.phase {
@@ -58,7 +63,11 @@ impl Terms {
             (digest(&rollout.to), share)
         });
         let shares = next.into_iter().chain([(digest(&model.current), ALL_TRAFFIC)]).collect();
-        Self { defaults, shares }
+        Self { number, defaults, shares }
+    }
+
+    pub fn are_like(&self, other: &Self) -> bool {
+        (self.defaults, &self.shares) == (other.defaults, &other.shares)
     }
 
     /// Whether a frontend that goes by the `earlier` terms keeps to these with this bundle.
@@ -79,10 +88,18 @@ impl Epoch {
 
     /// Whether a server that announces this one has taken in all of the `other`.
     pub fn acknowledges(&self, other: &Self) -> bool {
-        let agrees =
-            |(name, terms): (&String, &Terms)| self.models.get(name).is_none_or(|own| own == terms);
+        let agrees = |(name, terms): (&String, &Terms)| {
+            self.models.get(name).is_none_or(|own| own.are_like(terms))
+        };
         self.number >= other.number && other.models.iter().all(agrees)
     }
+}
+
+/// The models whose terms a frontend's last reading of the store had, and when it asked for that.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Confirmed {
+    pub models: BTreeSet<String>,
+    pub at: Option<Instant>,
 }
 
 /// How far a process has followed the store. Servers send theirs on every link.
@@ -93,6 +110,10 @@ pub struct Announcement {
     pub(crate) has_lease: bool,
     /// The last [roll call](crate::processes) that it heard of while it had a lease.
     pub(crate) round: u64,
+    /// As in its [record](crate::processes::Record::partners).
+    pub(crate) partners: BTreeSet<String>,
+    #[serde(skip)]
+    pub(crate) confirmed: Confirmed,
     /// Where the server sees the link come from.
     pub(crate) peer: Option<SocketAddr>,
     /// As in [`Host::needs_store`](crate::Host::needs_store).
@@ -113,20 +134,42 @@ impl Announcement {
         serde_json::from_slice(bytes).ok()
     }
 
-    /// Whether this frontend may send the `server` queries for a bundle that it offers.
-    pub fn may_use(&self, server: &Self, bundle: Digest) -> bool {
-        // Nodes that lost the store at different times do not serve together. That is what lets a
-        // command succeed though frontends and servers have died.
-        let lost_it_together = self.round.abs_diff(server.round) <= 1 && !self.needs_store;
+    pub fn has_epoch_of(&self, other: &Self) -> bool {
+        self.epoch == other.epoch
+    }
+
+    pub fn lease(&self) -> LeaseState {
+        LeaseState { process: self.process.clone(), is_held: self.has_lease, round: self.round }
+    }
+
+    /// Whether this frontend may send queries for a bundle to a `server`, whose epoch it has known
+    /// `since` then.
+    pub fn may_use(&self, server: &Self, since: Instant, bundle: Digest) -> bool {
+        // Two without leases serve together only if the store knows that they might. That is what
+        // lets a command succeed though frontends and servers have died.
+        let are_known_pair = self.round.abs_diff(server.round) <= 1
+            || self.partners.contains(&server.process)
+            || server.partners.contains(&self.process);
         let digest = bundle.to_string();
         let is_allowed = |(name, ours): (&String, &Terms)| {
             !ours.shares.contains_key(&digest)
-                || server.epoch.models.get(name).is_some_and(|later| later.allow(ours, &digest))
+                || self.confirmed.at > Some(since) && self.confirmed.models.contains(name)
+                || match server.epoch.models.get(name) {
+                    Some(theirs) => ours.number >= theirs.number || theirs.allow(ours, &digest),
+                    None => self.epoch.number >= server.epoch.number,
+                }
         };
-        (self.has_lease || server.has_lease || lost_it_together)
-            && (self.epoch.number >= server.epoch.number
-                || self.epoch.models.iter().all(is_allowed))
+        (self.has_lease || server.has_lease || are_known_pair && !self.needs_store)
+            && self.epoch.models.iter().all(is_allowed)
     }
+}
+
+/// The part of an [`Announcement`] that both ends of a link tell each other.
+#[derive(Serialize, Deserialize)]
+pub struct LeaseState {
+    pub(crate) process: String,
+    pub is_held: bool,
+    pub(crate) round: u64,
 }
 
 #[cfg(test)]
@@ -137,9 +180,10 @@ mod tests {
 
     fn at(order: u64, share: Option<u32>, min_confidence: f32) -> Announcement {
         let shares = share.map(|share| (BUNDLE.to_string(), share)).into_iter().collect();
-        let terms = Terms { defaults: Defaults { min_confidence, ..Defaults::default() }, shares };
-        let epoch =
-            Epoch { number: Number { order, steps: 0 }, models: [("m".into(), terms)].into() };
+        let number = Number { order, steps: 0 };
+        let terms =
+            Terms { number, defaults: Defaults { min_confidence, ..Defaults::default() }, shares };
+        let epoch = Epoch { number, models: [("m".into(), terms)].into() };
         Announcement { epoch, has_lease: true, ..Announcement::default() }
     }
 
@@ -152,8 +196,11 @@ mod tests {
             (None, 0.0, false),
             (Some(100), 0.9, false),
         ] {
-            assert_eq!(frontend.may_use(&at(6, share, min_confidence), BUNDLE), is_allowed);
-            assert!(frontend.may_use(&at(4, share, min_confidence), BUNDLE));
+            assert_eq!(
+                frontend.may_use(&at(6, share, min_confidence), Instant::now(), BUNDLE),
+                is_allowed
+            );
+            assert!(frontend.may_use(&at(4, share, min_confidence), Instant::now(), BUNDLE));
         }
     }
 
@@ -161,10 +208,10 @@ mod tests {
     fn two_without_leases_serve_together_only_if_they_lost_them_together() {
         let node = |round, has_lease| Announcement { round, has_lease, ..at(1, Some(1), 0.0) };
         for (ours, theirs) in [(3, 5), (5, 3)] {
-            assert!(!node(ours, false).may_use(&node(theirs, false), BUNDLE));
-            assert!(node(ours, true).may_use(&node(theirs, false), BUNDLE));
-            assert!(node(ours, false).may_use(&node(theirs, true), BUNDLE));
-            assert!(node(ours, false).may_use(&node(4, false), BUNDLE));
+            assert!(!node(ours, false).may_use(&node(theirs, false), Instant::now(), BUNDLE));
+            assert!(node(ours, true).may_use(&node(theirs, false), Instant::now(), BUNDLE));
+            assert!(node(ours, false).may_use(&node(theirs, true), Instant::now(), BUNDLE));
+            assert!(node(ours, false).may_use(&node(4, false), Instant::now(), BUNDLE));
         }
     }
 }

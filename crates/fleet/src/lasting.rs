@@ -25,6 +25,9 @@ struct Kept {
     /// The version and the key of the last `rollout start --once`.
     #[serde(skip_serializing_if = "Option::is_none")]
     last_order: Option<String>,
+    /// By digest, each [`Version::answers`](crate::Version::answers).
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    answers: BTreeMap<String, String>,
     /// Another release's fields.
     #[serde(flatten)]
     unknown: serde_json::Map<String, serde_json::Value>,
@@ -70,6 +73,20 @@ impl Lasting {
     pub fn keep_settings(&mut self, model: &str, settings: &Settings) {
         if let Some(kept) = self.0.get_mut(model) {
             kept.undeployed = settings.undeployed;
+        }
+    }
+
+    pub fn keep_answers(&mut self, model: &Model) {
+        let all = model.versions.values();
+        self.0.entry(model.name.clone()).or_default().answers =
+            all.filter_map(|it| Some((it.digest.clone(), it.answers.clone()?))).collect();
+    }
+
+    /// The previous release drops them from any record that it rewrites.
+    pub fn restore_answers(&self, model: &mut Model) {
+        let Some(kept) = self.0.get(&model.name) else { return };
+        for version in model.versions.values_mut().filter(|it| it.answers.is_none()) {
+            version.answers = kept.answers.get(&version.digest).cloned();
         }
     }
 

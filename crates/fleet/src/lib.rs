@@ -29,10 +29,10 @@ mod trial;
 mod withdrawal;
 
 pub use commands::deploy::deploy;
-pub use epoch::{Announcement, GRACE};
+pub use epoch::{Announcement, GRACE, LeaseState};
 pub use member::{Findings, Kind, Member, Report, Withdrawn};
 pub use model::{Model, Outcome, Version};
-pub use node::{Host, Node, NodeArgs, Pushes, Served};
+pub use node::{Host, Node, NodeArgs, Partners, Pushes, Served};
 pub use server_link::Notice;
 pub use settings::{Defaults, Placement, Settings};
 pub use status::Status;

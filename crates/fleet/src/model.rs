@@ -50,7 +50,8 @@ pub struct Version {
     /// Why its bundle is good for exact answers only, at the default agreement floor.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub exact_only: Option<String>,
-    /// The SHA-256 of its known answers, which lie beside its bundle. An older release leaves it out.
+    /// The SHA-256 of its known answers, which lie beside its bundle.
+    /// [`Lasting`](crate::lasting::Lasting) has a copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub answers: Option<String>,
 }

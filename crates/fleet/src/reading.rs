@@ -112,6 +112,7 @@ impl<'a> Reading<'a> {
             is_new || self.settings.is_some() && self.stored_settings != Some(settings.to_json()?);
         let revised = is_due.then(|| self.revise(&mut settings)).transpose()?;
         model.rank = self.lasting.rank(self.name, &settings);
+        self.lasting.keep_answers(&model);
         model.epoch += u64::from(self.model.as_ref() != Some(&model));
         let json = serde_json::to_string(&model)?;
         let mut writes = vec![(Section::Models, self.name, Some(&*json))];

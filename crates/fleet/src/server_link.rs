@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Member;
 use crate::contents::Contents;
-use crate::epoch::{Announcement, Epoch};
+use crate::epoch::{Announcement, Epoch, LeaseState};
 use crate::store::Store;
 
 /// How long a server gives its store to contradict what was pushed.
@@ -33,9 +33,9 @@ const PUSHES_AT_ONCE: usize = 256;
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Notice {
-    /// Repeated while it has no lease. It would not hear that a model has moved, so servers keep those
+    /// Repeated while it has none. It would then not hear that a model has moved, so servers keep those
     /// that have.
-    CutOff,
+    Lease(LeaseState),
     /// The frontend's process, whose end alone will close this link. `None` takes that back.
     ClosesWith(Option<String>),
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tailcut_secure::Dialer;
 use tokio::time::{Instant, sleep};
 
@@ -28,7 +28,9 @@ pub enum Ended<'a> {
     /// Whichever are not live now.
     Versions,
     Version(&'a str),
-    /// The defaults or the shares on which its live versions served.
+    /// A canary's larger share.
+    Share(&'a str),
+    /// The defaults on which its live versions served.
     Terms,
 }
 
@@ -61,6 +63,7 @@ impl Order<'_> {
             && match self.ended {
                 Ended::Versions => !is_live,
                 Ended::Version(name) => !is_live && is_named(name),
+                Ended::Share(name) => is_named(name),
                 Ended::Terms => is_live,
             }
     }
@@ -71,10 +74,20 @@ impl Order<'_> {
         })
     }
 
+    /// Says what to do if it concerns nodes that follow another store's record of the model.
+    fn foreign(&self, roll: &Roll) -> Option<String> {
+        let concerned =
+            roll.running().filter(|it| self.ended == Ended::Terms || self.concerns_process(it));
+        let nodes = Vec::from_iter(concerned.filter_map(|it| it.report.clone()));
+        warnings::foreign(self.contents.models.get(self.model)?, &nodes)
+    }
+
     /// Those of the `unheard` that nothing stops.
     fn holdouts<'a>(&self, roll: &Roll, unheard: &[&'a Process]) -> Vec<&'a Process> {
         let paired = with_partners(unheard, |model, digest| self.concerns(model, digest));
-        let unbound = roll.unbound_frontends().filter(|_| self.ended == Ended::Terms);
+        let unbound = roll
+            .unbound_frontends()
+            .filter(|_| matches!(self.ended, Ended::Terms | Ended::Share(_)));
         let keys = BTreeSet::from_iter(paired.into_iter().chain(unbound).map(|it| &it.key));
         // While one has a lease, it also serves with those whose records were swept.
         let may_have_partner = |it: &Process| it.report.is_some() && roll.round > 0;
@@ -137,6 +150,11 @@ pub async fn confirm(
     loop {
         // A later order may have brought a version back.
         let (now, mut roll) = (read().await?, Roll::read(store).await?);
+        if let Some(advice) = now.foreign(&roll) {
+            ensure!(began.elapsed() < PATIENCE, advice);
+            sleep(LOOK_EVERY).await;
+            continue;
+        }
         let has_heard = |node: &Report| given.is_known_to(node) || now.is_known_to(node);
         let is_unheard =
             |it: &&Process| now.concerns_process(it) && !it.report.as_ref().is_some_and(has_heard);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use tailcut_core::frontend::{Config, FailedRecheck, Policy, Ring, Suspect};
 use tailcut_fleet::store::Address;
-use tailcut_fleet::{Announcement, Findings, Host, Member, Node, NodeArgs, Served};
+use tailcut_fleet::{Announcement, Findings, Host, Member, Node, NodeArgs, Partners, Served};
 use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
 use tailcut_observe::trace::{Exporter, TraceArgs};
 use tailcut_secure::{Dialer, Exposure};
@@ -209,6 +209,10 @@ impl Host for View {
 
     fn findings(&self) -> watch::Receiver<Findings> {
         self.findings.subscribe()
+    }
+
+    fn partners(&self) -> Partners {
+        self.dispatcher.track_partners()
     }
 
     fn announce(&self, ours: Announcement) {

@@ -13,7 +13,7 @@ use tailcut_bundle::others::MAX_OUTPUT_BYTES;
 use tailcut_core::protocol::{Class, DropReason, Load, RecheckId, ToFrontend, ToServer, Update};
 use tailcut_core::server::{Action, Event, PeerId, Rechecks, Server};
 use tailcut_core::{Digest, Output};
-use tailcut_fleet::{Announcement, Findings, Notice, Pushes, Withdrawn};
+use tailcut_fleet::{Announcement, Findings, Notice, Partners, Pushes, Withdrawn};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
@@ -65,6 +65,7 @@ pub struct Driver {
     frontends: BTreeSet<PeerId>,
     pub findings: watch::Sender<Findings>,
     pub pushes: Pushes,
+    pub partners: Partners,
     stopping: bool,
 }
 
@@ -106,6 +107,7 @@ impl Driver {
                 ..Findings::default()
             }),
             pushes: Pushes::default(),
+            partners: Partners::default(),
             stopping: false,
         }
     }
@@ -186,8 +188,11 @@ impl Driver {
                 }
                 Heard::Message(peer, ToServer::Epochs(bytes)) => {
                     match Notice::decode(&bytes) {
-                        Some(Notice::CutOff) => {
-                            self.models.iter().for_each(|it| it.used.store(true, Relaxed))
+                        Some(Notice::Lease(lease)) => {
+                            if !lease.is_held {
+                                self.models.iter().for_each(|it| it.used.store(true, Relaxed));
+                            }
+                            self.partners.note(lease);
                         }
                         Some(Notice::ClosesWith(it)) => _ = self.processes.insert(peer, it),
                         None => self.pushes.pass_on_epoch(bytes),

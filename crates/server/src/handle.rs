@@ -6,7 +6,7 @@ use std::thread;
 use anyhow::Context;
 use tailcut_bundle::{Bundle, Provider};
 use tailcut_core::protocol::Class;
-use tailcut_fleet::{Announcement, Findings, Pushes};
+use tailcut_fleet::{Announcement, Findings, Partners, Pushes};
 use tailcut_observe::metrics::ServerSnapshot;
 use tailcut_secure::{Acceptor, serve_strangers};
 use tailcut_wire::{Links, prepare_socket};
@@ -42,10 +42,12 @@ pub fn start<G: Gate + 'static>(
     let class = Class { id: settings.class()?.id(), is_bit_exact: settings.is_bit_exact() };
     let driver = Driver::new(settings, class, links, commands, workers, Box::new(gate));
     let (findings, pushes) = (driver.findings.clone(), driver.pushes.clone());
+    let partners = driver.partners.clone();
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
-    let handle = Handle { mailbox, settings: settings.clone().into(), findings, pushes, backend };
+    let handle =
+        Handle { mailbox, settings: settings.clone().into(), findings, pushes, partners, backend };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))
 }
 
@@ -55,6 +57,7 @@ pub struct Handle {
     settings: Arc<Settings>,
     pub(crate) findings: watch::Sender<Findings>,
     pub(crate) pushes: Pushes,
+    pub(crate) partners: Partners,
     backend: Option<Arc<Backend>>,
 }
 

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
-use tailcut_fleet::{Announcement, Findings, GRACE, Host, Pushes};
+use tailcut_fleet::{Announcement, Findings, GRACE, Host, Partners, Pushes};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout_at;
 
@@ -84,6 +84,10 @@ impl Host for ModelManager {
 
     fn pushes(&self) -> Pushes {
         self.server.pushes.clone()
+    }
+
+    fn partners(&self) -> Partners {
+        self.server.partners.clone()
     }
 
     fn announce(&self, ours: Announcement) {

@@ -4,6 +4,7 @@ pub mod configure;
 pub mod deploy;
 mod lost;
 mod once;
+mod revival;
 pub mod rollout;
 pub mod undeploy;
 pub mod unfence;

@@ -1,14 +1,13 @@
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 
-use super::{FROM_WITHDRAWN, lost, once, share};
+use super::{FROM_WITHDRAWN, lost, once, revival, share};
 use crate::interface::Interfaces;
-use crate::processes::Roll;
 use crate::reading::Reading;
 use crate::rollout::{Counts, Driver, Plan, Rollout, lacks_counts};
-use crate::status::{ModelStatus, warnings};
+use crate::status::ModelStatus;
 use crate::store::{Store, StoreArgs};
 use crate::withdrawal::Ended;
-use crate::{Model, Outcome, Report, Settings};
+use crate::{Model, Outcome, Report};
 
 /// Below this share of mirrored queries, a new version serves only by force.
 const LEAST_AGREEMENT: f64 = 0.8;
@@ -236,7 +235,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
         return once::repeat(store, model, version, &fleet).await;
     }
     if let Some(version) = order.held_version(&before) {
-        check_that_shares_hold(store, target, &before, version).await?;
+        revival::check(store, &target.absent, &before, version).await?;
     }
     let mut known = Interfaces::default();
     if let Order::Start(start @ Start { version, new_tensors, replace, .. }) = order {
@@ -307,7 +306,14 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let Model { current, rollout, .. } = &status.model;
     // Another command's rollout may be under way by now, which says nothing of ours.
     let is_under_way = rollout.is_some() && began(&status.model) == began(&model);
-    if !target.detach && !is_under_way || target.absent.forget_absent {
+    let lowered = before
+        .rollout
+        .as_ref()
+        .filter(|it| matches!(order, Order::Canary { share, .. } if *share < it.plan.canary_share));
+    if let Some(Rollout { to, .. }) = lowered.filter(|_| is_under_way && !target.detach) {
+        let holdouts = target.absent.confirm(store, &target.store, &name, Ended::Share(to)).await?;
+        holdouts.ensure_none("with the old share")?;
+    } else if !target.detach && !is_under_way || target.absent.forget_absent {
         let ended = match (order, &status.model.outcome) {
             (Order::Rollback(_), Some(Outcome::RolledBack { version, .. })) => {
                 Ended::Version(version)
@@ -334,39 +340,6 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     );
     println!("{name}: {line}");
     Ok(())
-}
-
-/// Servers hold a frontend that is cut off to a version's share, unless either is of the previous
-/// release. It could then give all its queries to a version that it last knew as the serving one.
-async fn check_that_shares_hold(
-    store: &dyn Store,
-    target: &Target,
-    model: &Model,
-    version: &str,
-) -> Result<()> {
-    let retired = Settings::of(store, &model.name).await.unwrap_or_default().retired;
-    let is_on_trial =
-        model.rollout.as_ref().is_some_and(|it| it.to == version && it.plan.has_trial())
-            && !model.is_rolling_back();
-    if is_on_trial || model.is_untried(version) && !retired.contains_key(version) {
-        return Ok(());
-    }
-    let mut roll = Roll::read(store).await?;
-    if target.absent.forget_absent {
-        roll.write_off_absent();
-    }
-    let is_behind = |node: &Report| !node.is_server() && !node.has_seen(&model.name, model.epoch);
-    let fleet = super::wait_for_nodes(store, super::PATIENCE, |node| !is_behind(node)).await?;
-    let unheard = roll.unbound_frontends().map(|it| &it.record.node);
-    let unheard =
-        unheard.filter(|node| !fleet.iter().any(|it| it.member == **node && !is_behind(it)));
-    let Some(names) = warnings::names_of(unheard) else { return Ok(()) };
-    bail!(
-        "the order was not stored: {names} may not have heard that version `{version}` has ended, and \
-         could give it all their queries once servers load it again\n\
-         hint: finish upgrading tailcut, stop them, or let them reach the store. If they are down for \
-         good, run this again with `--forget-absent`"
-    )
 }
 
 /// Tells one rollout from the next.

@@ -2,7 +2,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::interface::Interfaces;
 use crate::reading::Reading;
-use crate::status::ModelStatus;
+use crate::status::{ModelStatus, warnings};
 use crate::store::{Store, StoreArgs};
 use crate::withdrawal::Ended;
 use crate::{Model, Report, Settings};
@@ -177,6 +177,9 @@ async fn vacate(store: &dyn Store, name: &str, version: &str, known: &Interfaces
     let servers = super::servers_for_rollout(store, name, &fleet).await;
     let order = |model: Option<Model>| {
         let model = model.context(GONE)?;
+        if let Some(advice) = warnings::foreign(&model, &fleet) {
+            bail!(advice);
+        }
         // The other end of a rollout was checked when that began.
         if let Some(successor) = model.successor(version)
             && model.current == version

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::Host;
 use super::follower::State;
+use super::records::Records;
 use super::registration::Registered;
 use crate::epoch::{Announcement, Epoch};
 
@@ -22,6 +23,8 @@ pub async fn follow(
     delay: Duration,
     mut states: watch::Receiver<State>,
     mut registered: watch::Receiver<Registered>,
+    records: watch::Receiver<Records>,
+    has_read: Arc<Notify>,
 ) {
     let (mut latest, mut waiting) = (Epoch::default(), VecDeque::new());
     loop {
@@ -30,11 +33,15 @@ pub async fn follow(
             let is_first = std::mem::replace(&mut latest, epoch.clone()) == Epoch::default();
             waiting.push_back((if is_first { now } else { now + delay }, epoch));
         }
-        let Registered { until, round, .. } = *registered.borrow_and_update();
+        let Registered { until, round, partners, .. } = registered.borrow_and_update().clone();
         let until = until.filter(|until| *until > now);
-        let mut next = Announcement { has_lease: until.is_some(), round, ..announced.clone() };
+        let mut next =
+            Announcement { has_lease: until.is_some(), round, partners, ..announced.clone() };
         while let Some((_, epoch)) = waiting.pop_front_if(|(due, _)| *due <= now) {
             next.epoch = epoch;
+        }
+        if records.borrow().epoch() == next.epoch {
+            next.confirmed = records.borrow().confirmed();
         }
         if next != announced || !next.has_lease {
             host.announce(next.clone());
@@ -45,6 +52,7 @@ pub async fn follow(
         tokio::select! {
             Ok(()) = states.changed() => {}
             Ok(()) = registered.changed() => {}
+            () = has_read.notified() => {}
             () = sleep_until(wake_at) => {}
         }
     }

@@ -92,6 +92,25 @@ impl Loader {
         Ok(())
     }
 
+    /// For known answers that came after the load, so that the next start needs no bundle store.
+    pub async fn cache_answers(self: Arc<Self>, version: Version, bundle: Arc<Bundle>) {
+        let Some(answers) = version.answers.as_ref().filter(|_| self.needs_answers) else { return };
+        while self.with_answers((*bundle).clone(), &version, answers).await.is_err() {
+            sleep(jittered(RETRY_BAD_BUNDLE)).await;
+        }
+    }
+
+    async fn with_answers(&self, bundle: Bundle, of: &Version, answers: &str) -> Result<Bundle> {
+        if let Ok(bundle) = bundles::with_cached_answers(bundle.clone(), answers).await {
+            return Ok(bundle);
+        }
+        let (digest, sha256, dir) =
+            (of.digest.clone(), answers.to_owned(), self.cache.dir(&of.digest));
+        let fetch = async move |from: BundleStore| from.fetch_answers(&digest, &sha256, &dir).await;
+        fetch_apart(bundles::location(of.stored_in.as_deref(), &self.store)?, fetch).await?;
+        bundles::with_cached_answers(bundle, answers).await
+    }
+
     async fn try_once(&self, version: &Version) -> Result<Arc<Bundle>> {
         let Version { digest, stored_in, answers, .. } = version;
         let answers = answers.clone().filter(|_| self.needs_answers);
@@ -107,15 +126,7 @@ impl Loader {
             }
         };
         if let Some(answers) = answers {
-            let cached = || bundles::with_cached_answers(bundle.clone(), &answers);
-            if cached().await.is_err() {
-                let (digest, answers, dir) = (digest.clone(), answers.clone(), dir.clone());
-                let fetch = async move |from: BundleStore| {
-                    from.fetch_answers(&digest, &answers, &dir).await
-                };
-                fetch_apart(location()?, fetch).await?;
-            }
-            bundle = cached().await?;
+            bundle = self.with_answers(bundle, version, &answers).await?;
         }
         let bundle = Arc::new(bundle);
         let (host, loading) = (self.host.clone(), bundle.clone());

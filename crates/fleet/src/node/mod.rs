@@ -10,6 +10,7 @@ mod finishing;
 mod follower;
 mod loader;
 mod membership;
+mod partners;
 mod pushes;
 mod records;
 mod registration;
@@ -42,6 +43,7 @@ use contact::{Contact, Standing};
 use finishing::Intake;
 use follower::Follower;
 use loader::Loader;
+pub use partners::Partners;
 pub use pushes::Pushes;
 use registration::News;
 
@@ -86,6 +88,10 @@ pub trait Host: Send + Sync + 'static {
 
     fn findings(&self) -> watch::Receiver<Findings> {
         watch::Sender::default().subscribe()
+    }
+
+    fn partners(&self) -> Partners {
+        Partners::default()
     }
 
     /// A server sends this on its links, and a frontend compares it with what they send.
@@ -198,15 +204,26 @@ impl Node {
             suspects,
             is_leaving,
             bundles,
+            partners: host.partners(),
         };
         let delay = if me.kind == Kind::Server { GRACE } else { Duration::ZERO };
-        let announces =
-            announcing::follow(host.clone(), announced, delay, states.clone(), registered.clone());
+        let (tell_records, records) = watch::channel(Default::default());
+        let (prompt, has_read) = (Arc::new(Notify::new()), Arc::new(Notify::new()));
+        let announces = announcing::follow(
+            host.clone(),
+            announced,
+            delay,
+            states.clone(),
+            registered.clone(),
+            records.clone(),
+            has_read.clone(),
+        );
 
         let (stop, stopped) = oneshot::channel();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = async move {
             if me.kind == Kind::Frontend {
+                tokio::spawn(vital(records::prompt_regularly(prompt.clone())));
                 tokio::spawn(vital(membership::follow(
                     store.clone(),
                     dialer,
@@ -220,13 +237,12 @@ impl Node {
                 tokio::spawn(vital(roll_call::report_ends(store.clone(), pushes.ends())));
             }
             tokio::spawn(roll_call::retire_predecessors(store.clone(), handles));
-            let (tell_records, records) = watch::channel(Default::default());
-            let prompt = Arc::new(Notify::new());
             tokio::spawn(vital(pushes::follow(pushes, tell_records.clone(), prompt.clone())));
             tokio::spawn(vital(records::follow(
                 store.clone(),
                 tell_records,
                 prompt,
+                has_read,
                 declare,
                 registered,
             )));

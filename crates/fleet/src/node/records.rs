@@ -4,7 +4,7 @@
 //! become unreadable, or has vanished without `undeploy`, stays in force. So does one for which a
 //! store with another identity, as after a wipe, has something else that no order has asked for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -14,15 +14,16 @@ use tokio::time::{Instant, sleep};
 
 use super::pushes::Pushed;
 use super::registration::Registered;
-use crate::backoff::Backoff;
+use crate::backoff::{Backoff, jittered};
 use crate::contents::Contents;
-use crate::epoch::{Bundles, Epoch, Number, Terms};
+use crate::epoch::{Bundles, Confirmed, Epoch, Number, Terms};
 use crate::store::{Snapshot, Store, View};
 use crate::store_key::{StoreId, StoreKey};
 use crate::{Model, Settings, Version};
 
 /// How long a watch may differ from our last reading before we read again.
 const WATCH_LAG: Duration = Duration::from_secs(2);
+const CONFIRM_EVERY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Default)]
 pub struct Records {
@@ -38,6 +39,10 @@ pub struct Records {
     pub asked_at: Option<Instant>,
     /// Of that reading's epoch.
     pub number: Number,
+    /// By model, as they were when the store last had them.
+    terms: BTreeMap<String, Terms>,
+    /// The models that are wholly as that reading had them.
+    current: BTreeSet<String>,
     pub pushed: Pushed,
     /// The last that the store had.
     pub key: Option<StoreKey>,
@@ -54,6 +59,7 @@ pub async fn follow(
     store: Arc<dyn Store>,
     sender: watch::Sender<Records>,
     prompt: Arc<Notify>,
+    has_read: Arc<Notify>,
     declared: watch::Sender<Bundles>,
     mut registered: watch::Receiver<Registered>,
 ) -> Option<()> {
@@ -61,7 +67,7 @@ pub async fn follow(
     for watch in &mut watches {
         watch.changed().await.ok()?;
     }
-    let mut backoff = Backoff::default();
+    let (mut backoff, mut sent) = (Backoff::default(), None);
     loop {
         let (asked_at, read_at) = (Some(Instant::now()), watches[0].borrow().read_at);
         let Ok(snapshot) = store.snapshot().await else {
@@ -72,7 +78,10 @@ pub async fn follow(
         };
         let mut next = Records { asked_at, read_at, ..sender.borrow().clone() };
         let pushed = std::mem::take(&mut next.pushed);
-        next.adopt(&Contents::of(&snapshot));
+        let has_changed = sent.as_ref() != Some(&snapshot);
+        if has_changed {
+            next.adopt(&Contents::of(&snapshot));
+        }
 
         let bundles = next.epoch().bundles();
         if !registered.borrow().covers(&bundles) {
@@ -88,12 +97,25 @@ pub async fn follow(
         if asked_at < pushed.heard_at {
             next.pushed = pushed;
         }
-        sender.send_replace(next);
+        sender.send_if_modified(|records| {
+            let old = std::mem::replace(records, next);
+            has_changed || old.pushed != records.pushed || old.read_at != read_at
+        });
+        has_read.notify_one();
+        let snapshot = sent.insert(snapshot);
         declared.send_if_modified(|old| std::mem::replace(old, bundles) != *old);
         tokio::select! {
-            changed = next_change(&mut watches, &snapshot, read_at) => changed?,
+            changed = next_change(&mut watches, snapshot, read_at) => changed?,
             () = prompt.notified() => {}
         }
+    }
+}
+
+/// A frontend reads the store though nothing has changed, to learn that a server's terms are stale.
+pub async fn prompt_regularly(prompt: Arc<Notify>) {
+    loop {
+        sleep(jittered(CONFIRM_EVERY)).await;
+        prompt.notify_one();
     }
 }
 
@@ -143,11 +165,31 @@ impl Records {
     pub fn epoch(&self) -> Epoch {
         let own = || Epoch { number: self.number, ..Epoch::default() };
         let mut epoch = self.pushed.epoch.clone().unwrap_or_else(own);
-        for (name, model) in &self.models {
-            let terms = || Terms::of(model, self.settings_of(model).defaults);
-            epoch.models.entry(name.clone()).or_insert_with(terms);
+        for (name, terms) in &self.terms {
+            epoch.models.entry(name.clone()).or_insert_with(|| terms.clone());
         }
         epoch
+    }
+
+    pub fn confirmed(&self) -> Confirmed {
+        Confirmed { models: self.current.clone(), at: self.asked_at.map(Instant::into_std) }
+    }
+
+    /// What we read later gets a later number, even from a store that has gone back.
+    fn renumber(&mut self, fresh: &Contents) {
+        let is_current =
+            |name: &&String| !fresh.damage.contains_key(*name) && !self.is_foreign(name);
+        self.current = fresh.models.keys().filter(is_current).cloned().collect();
+        let before = std::mem::take(&mut self.terms);
+        for (name, model) in &self.models {
+            let number = if self.current.contains(name) { self.number } else { Number::default() };
+            let mut terms = Terms::of(model, self.settings_of(model).defaults, number);
+            if let Some(old) = before.get(name) {
+                let steps = old.number.steps.saturating_add(u64::from(!old.are_like(&terms)));
+                terms.number = number.max(Number { steps, ..old.number });
+            }
+            self.terms.insert(name.clone(), terms);
+        }
     }
 
     fn adopt(&mut self, fresh: &Contents) {
@@ -175,6 +217,7 @@ impl Records {
                     || is_lost && fresh.settings.get(name).is_none_or(|it| it.epoch == 0))
         });
         self.settings.extend(kept);
+        self.renumber(fresh);
 
         // Any other file among the records is a stray, and no model.
         let damaged = fresh.damage.keys().filter(|name| !self.models.contains_key(*name));

@@ -1,6 +1,6 @@
 //! Keeps a node's keys in the store, under one lease, and its process's record under none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use tailcut_core::frontend::Suspect;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::Partners;
 use super::contact::{Contact, Standing};
 use super::follower::State;
 use crate::backoff::{Backoff, jittered};
@@ -16,7 +17,7 @@ use crate::epoch::Bundles;
 use crate::processes::trace::Trace;
 use crate::processes::{Record, read_round};
 use crate::store::{Lease, Section, Store};
-use crate::{Findings, Member, Report};
+use crate::{Findings, Kind, Member, Report};
 
 /// Leases only tidy up after the dead. Stalls are noticed from traffic, a thousand times sooner.
 pub const LEASE: Duration = Duration::from_secs(12);
@@ -32,6 +33,8 @@ pub struct Registered {
     pub round: u64,
     /// Its record has at least these.
     pub bundles: Option<Bundles>,
+    /// Its record names these, and theirs were still there once it did.
+    pub partners: BTreeSet<String>,
 }
 
 impl Registered {
@@ -49,6 +52,8 @@ struct Registration {
     written: BTreeMap<Section, String>,
     /// When the [`Record`] is next to be written.
     record_at: Instant,
+    /// The partners that it names.
+    partners: BTreeSet<String>,
 }
 
 impl Registration {
@@ -113,6 +118,7 @@ pub struct News {
     pub suspects: watch::Receiver<Vec<Suspect>>,
     pub is_leaving: watch::Receiver<bool>,
     pub bundles: watch::Receiver<Bundles>,
+    pub partners: Partners,
 }
 
 pub async fn keep(
@@ -122,8 +128,15 @@ pub async fn keep(
     standing: watch::Sender<Standing>,
     registered: watch::Sender<Registered>,
 ) {
-    let News { mut states, mut contact, mut findings, mut suspects, mut is_leaving, mut bundles } =
-        news;
+    let News {
+        mut states,
+        mut contact,
+        mut findings,
+        mut suspects,
+        mut is_leaving,
+        mut bundles,
+        partners,
+    } = news;
     let (mut registration, mut backoff, mut cut_off) = (None, Backoff::default(), false);
     let mut written_after = None;
     loop {
@@ -138,6 +151,7 @@ pub async fn keep(
         let suspected = suspects.borrow_and_update().clone();
         record.node.leaving = report.member.leaving;
         record.bundles = Some(bundles.borrow_and_update().clone());
+        record.partners = partners.behind(registered.borrow().round);
         let written = write(&*store, &mut registration, &report, &suspected, &record, &registered);
         let renew_at = match written.await {
             Ok(renew_at) => renew_at,
@@ -208,7 +222,13 @@ async fn write(
         None => {
             let (lease, written) = (store.grant(LEASE).await?, BTreeMap::new());
             let (renew_at, record_at) = (next_renewal(), Instant::now());
-            registration.insert(Registration { lease, renew_at, written, record_at })
+            registration.insert(Registration {
+                lease,
+                renew_at,
+                written,
+                record_at,
+                partners: [].into(),
+            })
         }
     };
     // Whatever has lost or changed our key among the members has done the same to our record.
@@ -216,11 +236,22 @@ async fn write(
     let is_stale = !report.joining && held.written.get(&Section::Members) != Some(&member);
     if is_stale
         || me.leaving
+        || held.partners != record.partners
         || held.record_at <= Instant::now()
         || registered.borrow().bundles.is_none()
     {
+        registered.send_modify(|it| it.partners.retain(|id| record.partners.contains(id)));
+        held.record_at = Instant::now();
         held.write_record(store, record, !report.joining).await?;
         registered.send_modify(|it| it.bundles.clone_from(&record.bundles));
+        let kind = if me.kind == Kind::Server { Kind::Frontend } else { Kind::Server };
+        let new = &record.partners - &registered.borrow().partners;
+        for id in new {
+            if store.get(Section::Reports, &Record::key(kind, &id)).await?.is_some() {
+                registered.send_modify(|it| _ = it.partners.insert(id));
+            }
+        }
+        held.partners.clone_from(&record.partners);
     }
     if me.leaving && is_replaced(store, me).await? {
         return Ok(held.renew_at);

@@ -16,7 +16,7 @@ use super::membership::Peers;
 use crate::backoff::{Backoff, jittered};
 use crate::processes::exit::Handles;
 use crate::processes::{ROUND, Record, Roll, key_of_end, read_round, remove};
-use crate::server_link::{Reply, push, watch_for_end};
+use crate::server_link::{push, watch_for_end};
 use crate::store::{Lease, Section, Store};
 use crate::{Kind, Member};
 
@@ -46,11 +46,8 @@ pub async fn call(store: Arc<dyn Store>, dialer: Dialer, mut peers: watch::Recei
 async fn call_once(store: &dyn Store, dialer: &Dialer, round: Option<u64>) -> Result<bool> {
     let roll = Roll::read(store).await?;
     let servers = roll.absent().filter(|it| it.is_server()).map(|it| &it.record.node);
-    let replies = push(store, dialer, &Vec::from_iter(servers)).await?;
-    // If many servers have only lost the store, the frontends may be next, and will need them then.
-    let cut_off = replies.iter().filter(|it| **it != Reply::None).count();
-    let are_few = 4 * cut_off <= roll.reports().filter(|it| it.is_server()).count();
-    if !roll.is_settled() && are_few && round == Some(roll.round) {
+    push(store, dialer, &Vec::from_iter(servers)).await?;
+    if !roll.is_settled() && round == Some(roll.round) {
         roll.call(store).await?;
     }
     roll.sweep(store, Kind::Frontend.keys()).await?;
@@ -134,7 +131,16 @@ async fn watch(
         }
     }
     let key = key_of_end(Kind::Frontend, &server.process.unwrap_or_default());
-    store.put(Section::Reports, &key, "{}", Lease::NONE).await
+    // This watch ends with the server's lease, and the store may be down for longer.
+    tokio::spawn(report_end(store, key));
+    Ok(())
+}
+
+async fn report_end(store: Arc<dyn Store>, key: String) {
+    let mut backoff = Backoff::default();
+    while store.put(Section::Reports, &key, "{}", Lease::NONE).await.is_err() {
+        sleep(backoff.next()).await;
+    }
 }
 
 /// A server does the same for the frontends that watch it.
@@ -147,6 +153,6 @@ pub async fn report_ends(store: Arc<dyn Store>, mut ends: broadcast::Receiver<St
             Ok(_) | Err(RecvError::Lagged(_)) => continue,
             Err(RecvError::Closed) => return,
         };
-        let _ = store.put(Section::Reports, &key, "{}", Lease::NONE).await;
+        report_end(store.clone(), key).await;
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tailcut_bundle::Bundle;
 use tokio::sync::watch;
-use tokio::task::AbortHandle;
+use tokio::task::JoinSet;
 
 use super::loader::{Attempt, Loader};
 use crate::Version;
@@ -17,13 +17,7 @@ pub struct Slots(BTreeMap<String, Slot>);
 struct Slot {
     version: Version,
     attempts: watch::Receiver<Attempt>,
-    task: AbortHandle,
-}
-
-impl Drop for Slot {
-    fn drop(&mut self) {
-        self.task.abort();
-    }
+    tasks: JoinSet<()>,
 }
 
 impl Slots {
@@ -35,11 +29,18 @@ impl Slots {
     ) {
         let mut old = std::mem::take(&mut self.0);
         for (version, urgent) in versions {
-            let slot = old.remove(&version.digest).unwrap_or_else(|| {
+            let mut slot = old.remove(&version.digest).unwrap_or_else(|| {
                 let (sender, attempts) = watch::channel(None);
-                let task = tokio::spawn(loader.clone().load(version.clone(), urgent, sender));
-                Slot { version: version.clone(), attempts, task: task.abort_handle() }
+                let mut tasks = JoinSet::new();
+                tasks.spawn(loader.clone().load(version.clone(), urgent, sender));
+                Slot { version: version.clone(), attempts, tasks }
             });
+            if slot.version.answers != version.answers
+                && let Some(Ok(bundle)) = slot.attempts.borrow().clone()
+            {
+                slot.version = version.clone();
+                slot.tasks.spawn(loader.clone().cache_answers(version.clone(), bundle));
+            }
             self.0.insert(version.digest.clone(), slot);
         }
     }

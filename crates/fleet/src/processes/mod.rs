@@ -3,7 +3,8 @@
 //! A lease ends alike for a process that is dead and for one that is cut off and serves on, so each
 //! also has a [`Record`] that outlasts its lease. An answer takes a frontend and a server, and either
 //! one enforces [its epoch](crate::epoch). So an absent process matters only beside an absent one of
-//! the other kind that has a bundle in common with it, and that lost the store at about the same time.
+//! the other kind that has a bundle in common with it, and that lost the store at about the same time
+//! or had named it as a partner.
 //!
 //! That time is counted in rounds. While any process is newly absent, one frontend calls the roll
 //! every [`ROUND`], and notes the round in which each was first missed. Every process reads the round
@@ -52,6 +53,9 @@ pub struct Record {
     pub node: Member,
     /// All that it may be serving: it acts on no other until it has written it here. `None` is unknown.
     pub bundles: Option<Bundles>,
+    /// The processes that it serves with, though they have lost the store.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub partners: BTreeSet<String>,
     pub handles: Handles,
     /// As in [`Host::needs_store`](crate::Host::needs_store).
     pub needs_store: bool,
@@ -61,11 +65,22 @@ pub struct Record {
 
 impl Record {
     pub fn of(node: Member) -> Self {
-        Self { node, bundles: None, handles: Handles::default(), needs_store: false, nonce: 0 }
+        Self {
+            node,
+            bundles: None,
+            partners: [].into(),
+            handles: Handles::default(),
+            needs_store: false,
+            nonce: 0,
+        }
     }
 
     pub fn key_of(node: &Member) -> String {
-        format!("{}[process]{}", node.kind.keys(), node.process.as_deref().unwrap_or_default())
+        Self::key(node.kind, node.process.as_deref().unwrap_or_default())
+    }
+
+    pub fn key(kind: Kind, process: &str) -> String {
+        format!("{}[process]{process}", kind.keys())
     }
 }
 
@@ -92,10 +107,16 @@ impl Process {
         self.record.node.process.is_some()
     }
 
-    fn profile(&self) -> Profile<'_> {
+    /// Its id, if that is among the `named`.
+    fn id_among(&self, named: &BTreeSet<&String>) -> Option<&String> {
+        self.record.node.process.as_ref().filter(|id| named.contains(id))
+    }
+
+    fn profile(&self, named: &BTreeSet<&String>) -> Profile<'_> {
         let round = (self.report.is_none() && self.knows_epochs()).then_some(self.missed_in);
-        let Record { bundles, needs_store, .. } = &self.record;
-        Profile { is_server: self.is_server(), round, bundles, needs_store: *needs_store }
+        let Record { bundles, partners, needs_store, .. } = &self.record;
+        let (is_server, id) = (self.is_server(), self.id_among(named));
+        Profile { is_server, id, partners, round, bundles, needs_store: *needs_store }
     }
 }
 
@@ -103,6 +124,9 @@ impl Process {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Profile<'a> {
     is_server: bool,
+    /// Only if some record names it.
+    id: Option<&'a String>,
+    partners: &'a BTreeSet<String>,
     /// `None` serves with those of any round.
     round: Option<u64>,
     bundles: &'a Option<Bundles>,
@@ -111,8 +135,12 @@ struct Profile<'a> {
 
 impl Profile<'_> {
     fn may_serve_with(&self, other: &Self, matters: impl Fn(&str, &str) -> bool) -> bool {
+        let names = |one: &Self, other: &Self| other.id.is_some_and(|id| one.partners.contains(id));
+        let are_named = names(self, other) || names(other, self);
         let may_link = self.round.zip(other.round).is_none_or(|(ours, theirs)| {
-            ours.abs_diff(theirs) <= ROUNDS_APART && !self.needs_store && !other.needs_store
+            (are_named || ours.abs_diff(theirs) <= ROUNDS_APART)
+                && !self.needs_store
+                && !other.needs_store
         });
         let are_shared = |(ours, theirs): (&Bundles, &Bundles)| {
             let mut both =
@@ -130,10 +158,11 @@ pub fn with_partners<'a>(
     processes: &[&'a Process],
     matters: impl Fn(&str, &str) -> bool,
 ) -> Vec<&'a Process> {
-    let all = BTreeSet::from_iter(processes.iter().map(|it| it.profile()));
+    let named = BTreeSet::from_iter(processes.iter().flat_map(|it| &it.record.partners));
+    let all = BTreeSet::from_iter(processes.iter().map(|it| it.profile(&named)));
     let paired = all.iter().filter(|one| all.iter().any(|it| one.may_serve_with(it, &matters)));
     let paired = BTreeSet::from_iter(paired);
-    processes.iter().copied().filter(|it| paired.contains(&it.profile())).collect()
+    processes.iter().copied().filter(|it| paired.contains(&it.profile(&named))).collect()
 }
 
 /// For each absent record's key, its nonce and the round in which it was first missed.
@@ -284,7 +313,10 @@ impl Roll {
         let losses = BTreeSet::from_iter(unchecked.iter().map(|it| it.missed_in));
         let oldest = losses.into_iter().nth_back(MOST_LOSSES - 1).unwrap_or(0);
         let kept = unchecked.into_iter().filter(|it| it.missed_in >= oldest);
-        let kept = kept.chain(self.absent().filter(|it| self.is_recent(it)));
+        let present = self.running().filter(|it| it.report.is_some());
+        let named = BTreeSet::from_iter(present.flat_map(|it| &it.record.partners));
+        let kept = kept
+            .chain(self.absent().filter(|it| self.is_recent(it) || it.id_among(&named).is_some()));
         let kept = BTreeSet::from_iter(kept.map(|it| &it.key));
         let (kept, gone): (Vec<_>, Vec<_>) =
             self.processes.iter().partition(|it| it.report.is_some() || kept.contains(&it.key));

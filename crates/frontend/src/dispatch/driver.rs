@@ -91,7 +91,7 @@ pub struct Driver {
     pub core: Frontend<Bundle, Client>,
     links: Links,
     pacer: Pacer,
-    offers: Offers,
+    pub offers: Offers,
     peers: HashMap<LinkId, Peer>,
     dialer: Dialer,
     dials: JoinSet<(LinkId, io::Result<Stream>)>,
@@ -218,8 +218,8 @@ impl Driver {
     }
 
     pub fn announce(&mut self, ours: Announcement) {
-        for link in self.offers.links().filter(|_| !ours.has_lease()) {
-            self.links.send(link.0, &Notice::CutOff.message());
+        for link in self.offers.links_to_tell(&ours) {
+            self.links.send(link.0, &Notice::Lease(ours.lease()).message());
         }
         for (link, message) in self.offers.announce(ours) {
             self.handle(Event::Message { link, message }, now());

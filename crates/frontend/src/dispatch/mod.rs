@@ -30,7 +30,7 @@ use tailcut_core::frontend::{
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
 use tailcut_core::{Digest, Fingerprint, Output};
-use tailcut_fleet::Announcement;
+use tailcut_fleet::{Announcement, Partners};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
 use tailcut_secure::Dialer;
@@ -196,6 +196,14 @@ impl Dispatcher {
             demand_s: self.meter.demand.lock().unwrap().seconds(),
             ..rest
         })
+    }
+
+    /// Call it once, before there are any servers.
+    pub fn track_partners(&self) -> Partners {
+        let partners = Partners::default();
+        let shared = partners.clone();
+        self.tell(|it| it.offers.partners = shared);
+        partners
     }
 
     pub fn announce(&self, ours: Announcement) {

@@ -1,10 +1,11 @@
 //! Keeps from the core what a server offers and this frontend [may not use](Announcement::may_use).
 
 use std::collections::HashMap;
+use std::time::Instant;
 
 use tailcut_core::protocol::{LinkId, Load, ToFrontend, Update};
 use tailcut_core::{Digest, Output};
-use tailcut_fleet::Announcement;
+use tailcut_fleet::{Announcement, Partners};
 
 type Message = ToFrontend<Output>;
 
@@ -12,12 +13,13 @@ type Message = ToFrontend<Output>;
 pub struct Offers {
     ours: Announcement,
     links: HashMap<LinkId, Offer>,
+    pub partners: Partners,
 }
 
 #[derive(Default)]
 struct Offer {
-    /// A server of the previous release sends none.
-    announcement: Option<Announcement>,
+    /// With when we first heard its epoch. A server of the previous release sends none.
+    announcement: Option<(Announcement, Instant)>,
     load: Load,
     lanes: u16,
     bundles: Vec<Digest>,
@@ -37,7 +39,10 @@ impl Offers {
             }
             Update::Epochs(bytes) => {
                 let offer = self.links.entry(link).or_default();
-                offer.announcement = Announcement::decode(&bytes);
+                let theirs = Announcement::decode(&bytes)?;
+                self.partners.note(theirs.lease());
+                let same = offer.announcement.take().filter(|(old, _)| old.has_epoch_of(&theirs));
+                offer.announcement = Some((theirs, same.map_or_else(Instant::now, |it| it.1)));
                 offer.review(&self.ours).then(|| offer.message())
             }
             _ => Some(message),
@@ -53,8 +58,9 @@ impl Offers {
             .collect()
     }
 
-    pub fn links(&self) -> impl Iterator<Item = LinkId> {
-        self.links.keys().copied()
+    /// Servers hear of our lease while we lack it, and as it comes back.
+    pub fn links_to_tell(&self, next: &Announcement) -> impl Iterator<Item = LinkId> {
+        self.links.keys().copied().filter(|_| !self.ours.has_lease() || !next.has_lease())
     }
 
     pub fn forget(&mut self, link: LinkId) {
@@ -66,8 +72,8 @@ impl Offer {
     /// Says whether the usable bundles have changed.
     fn review(&mut self, ours: &Announcement) -> bool {
         let mut usable = self.bundles.clone();
-        if let Some(theirs) = &self.announcement {
-            usable.retain(|&bundle| ours.may_use(theirs, bundle));
+        if let Some((theirs, since)) = &self.announcement {
+            usable.retain(|&bundle| ours.may_use(theirs, *since, bundle));
         }
         std::mem::replace(&mut self.usable, usable) != self.usable
     }

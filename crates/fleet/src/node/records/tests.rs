@@ -90,7 +90,14 @@ async fn a_model_comes_with_the_settings_that_were_given_before_it_though_their_
     let bundles = Some([("a".into(), [String::new()].into())].into());
     let registered = Registered { bundles, ..Registered::default() };
     let (prompt, declared) = Default::default();
-    tokio::spawn(follow(lagging, sender, prompt, declared, watch::channel(registered).1));
+    tokio::spawn(follow(
+        lagging,
+        sender,
+        prompt,
+        Arc::default(),
+        declared,
+        watch::channel(registered).1,
+    ));
     records.changed().await.unwrap();
 
     Settings::update(&*store, "a", |it| it.defaults.min_confidence = 0.5).await.unwrap();
