@@ -32,6 +32,8 @@ const FILES: [&str; 2] = [MODEL_FILE, PARITY_FILE];
 const LONGEST_WARM_UP: Duration = Duration::from_secs(60);
 /// A limit is counted in ticks, so that a freeze of the whole process is no hang.
 const TICKS_TO_LIMIT: u32 = 20;
+/// So many inputs are kept for [`Runtime::verify_later`].
+const MOST_UNVERIFIED: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -50,6 +52,8 @@ pub struct Runtime {
     sessions: Vec<(Session, Seal)>,
     /// The jobs that showed it to change itself. Each took a block or more out of a seal.
     excused: Vec<(Role, Vec<u8>)>,
+    /// The jobs that gave no output, and have run since their model was last verified.
+    unverified: Vec<(Role, Vec<u8>)>,
     interrupter: Interrupter,
     /// Its last run was interrupted, and gave no output.
     was_stopped: bool,
@@ -110,6 +114,7 @@ impl Runtime {
             limit,
             sessions,
             excused: Vec::new(),
+            unverified: Vec::new(),
             interrupter: Interrupter { options: RunOptions::new()?.into(), is_set: Arc::default() },
             was_stopped: false,
         };
@@ -149,6 +154,8 @@ impl Runtime {
         /// Or every lane could need the memory for a copy at once.
         static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
+        let of_this_model = |(other, _): &mut (Role, _)| other.is_parity() == role.is_parity();
+        let mut jobs = Vec::from_iter(self.unverified.extract_if(.., of_this_model));
         let mut changes = self.seal(role).changes();
         if changes.is_empty() {
             return Ok(());
@@ -165,7 +172,10 @@ impl Runtime {
             _ = fresh.run_watched(self.limit, *role, input, if_stuck);
             fresh.seal(*role).forget_changed();
         }
-        _ = fresh.run_watched(self.limit, role, input, if_stuck);
+        jobs.push((role, input.into()));
+        for (role, input) in &jobs {
+            _ = fresh.run_watched(self.limit, *role, input, if_stuck);
+        }
         for size in fresh.seal(role).changes() {
             if let Some(place) = changes.iter().position(|&it| it == size) {
                 changes.swap_remove(place);
@@ -175,7 +185,18 @@ impl Runtime {
             return Err(Damaged);
         }
         self.seal(role).forget_changed();
-        self.excused.push((role, input.into()));
+        self.excused.append(&mut jobs);
+        Ok(())
+    }
+
+    /// For a run that was cancelled, of a model that cannot hang. It has no output to vouch for, so
+    /// the next [`verify`](Self::verify) need only know what it may have changed.
+    pub fn verify_later(&mut self, role: Role, input: &[u8]) -> Result<(), Damaged> {
+        self.was_stopped = false;
+        if self.unverified.len() == MOST_UNVERIFIED {
+            return self.verify(role, input, None);
+        }
+        self.unverified.push((role, input.into()));
         Ok(())
     }
 

@@ -19,6 +19,7 @@ use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
 use tokio::sync::watch;
 
+use crate::cancellation::Cancellation;
 use crate::code::Unverified;
 use crate::examiner::News;
 use crate::fences::Fences;
@@ -57,6 +58,8 @@ pub struct Driver {
     inline: VecDeque<Inference>,
     unverified: Unverified,
     workers: Sender<Inference>,
+    /// Of each lane's latest job.
+    cancellations: Vec<Cancellation>,
     gate: Box<dyn Gate>,
     started: Instant,
     counts: ServerSnapshot,
@@ -96,6 +99,7 @@ impl Driver {
             inline: VecDeque::new(),
             unverified: Unverified::default(),
             workers,
+            cancellations: vec![Cancellation::default(); lanes.into()],
             gate,
             started: Instant::now(),
             counts: ServerSnapshot { lanes, ..ServerSnapshot::default() },
@@ -347,7 +351,9 @@ impl Driver {
                     }
                 }
                 Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
-                    let inference = Inference { lane, model, role, input };
+                    let cancellation = Cancellation::default();
+                    self.cancellations[lane] = cancellation.clone();
+                    let inference = Inference { lane, model, role, input, cancellation };
                     self.gate.start(&inference, now());
                     if inference.model.engine.is_inline() {
                         self.inline.push_back(inference);
@@ -355,6 +361,10 @@ impl Driver {
                         return Err(io::Error::other("every worker thread has crashed"));
                     }
                 }
+                Action::Stop { lane } if self.gate.allows_stops() => {
+                    self.cancellations[lane].cancel()
+                }
+                Action::Stop { .. } => {}
                 Action::Start { lane, .. } => {
                     self.core.handle(
                         Event::Finished { lane, result: Err(DropReason::NotServing) },

@@ -11,6 +11,7 @@ use tailcut_bundle::{Bundle, Damaged, Device, Provider, Runtime};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
+use crate::cancellation::Cancellation;
 use crate::code;
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
@@ -160,10 +161,26 @@ impl Embedded {
 }
 
 impl Engine for Embedded {
-    fn run(&self, thread: usize, role: Role, input: &[u8]) -> Result<Output, Mishap> {
+    fn run(
+        &self,
+        thread: usize,
+        role: Role,
+        input: &[u8],
+        cancellation: &Cancellation,
+    ) -> Result<Output, Mishap> {
         let mut runtime = self.runtimes[thread].lock().unwrap();
         let began = Instant::now();
-        let ran = self.watchdog.over(thread, &mut runtime, |it| it.run(role, input));
+        let ran = self.watchdog.over(thread, &mut runtime, |it| {
+            // Only a run that reaches its limit shows an input to be harmful.
+            match self.bundle.graph(role).may_hang {
+                true => Some(it.run(role, input)),
+                false => cancellation.over(it.interrupter(), || it.run(role, input)),
+            }
+        });
+        let Some(ran) = ran.transpose() else {
+            runtime.verify_later(role, input).map_err(|it| Mishap::Wrong(it.into()))?;
+            return Err(Mishap::Dropped(DropReason::Cancelled));
+        };
         // After the run, since only that shows that they were whole all through it. The serving
         // loop reads the code once for all the outputs that it has made.
         if !self.is_inline {

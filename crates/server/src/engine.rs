@@ -4,6 +4,7 @@ use anyhow::{Error, Result};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Output, Role};
 
+use crate::cancellation::Cancellation;
 use crate::priority::Priority;
 use crate::probes::Probe;
 
@@ -15,8 +16,14 @@ pub enum Mishap {
 }
 
 pub trait Engine: Send + Sync {
-    /// `thread` is the worker's number, or 0 on the serving loop.
-    fn run(&self, thread: usize, role: Role, input: &[u8]) -> Result<Output, Mishap>;
+    /// `thread` is the worker's number, or 0 on the serving loop. It may ignore a cancellation.
+    fn run(
+        &self,
+        thread: usize,
+        role: Role,
+        input: &[u8],
+        cancellation: &Cancellation,
+    ) -> Result<Output, Mishap>;
 
     /// Whether it is cheap enough to run on the serving loop.
     fn is_inline(&self) -> bool;

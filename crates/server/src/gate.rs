@@ -12,6 +12,11 @@ use crate::model::{Inference, Outcome};
 pub trait Gate: Send {
     fn start(&mut self, inference: &Inference, now: Time);
 
+    /// Whether an inference that has started may be cancelled.
+    fn allows_stops(&self) -> bool {
+        true
+    }
+
     /// The model has finished an inference that was started.
     fn finish(&mut self, outcome: Outcome, now: Time);
 

@@ -10,6 +10,7 @@
 //! Weights that we cannot see are held to a `reference` on real queries too.
 
 mod backend;
+mod cancellation;
 mod code;
 mod command;
 mod draws;

@@ -9,6 +9,7 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
     match action {
         Action::Start { role: Role::Model, .. } => jobs.model_runs += 1,
         Action::Start { role: Role::Parity(_), .. } => jobs.parity_runs += 1,
+        Action::Stop { .. } => {}
         Action::Send { message, .. } => match message.update {
             Update::Done { queued, ran, .. } => {
                 jobs.queued.record(queued);

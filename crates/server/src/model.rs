@@ -9,6 +9,7 @@ use tailcut_bundle::Bundle;
 use tailcut_core::protocol::{Dispute, DropReason, Job};
 use tailcut_core::{Digest, Output, Role};
 
+use crate::cancellation::Cancellation;
 use crate::engine::{Engine, Mishap};
 use crate::examiner::Examiner;
 use crate::probes::Wrong;
@@ -54,12 +55,13 @@ impl Model {
         thread: usize,
         role: Role,
         input: &Bytes,
+        cancellation: &Cancellation,
     ) -> Result<(Digest, Output), DropReason> {
         self.used.store(true, Relaxed);
         let in_service = || self.examiner.trouble().map_or(Ok(()), |_| Err(DropReason::NotServing));
         in_service()?;
         let reference = self.reference.as_ref().filter(|_| role == Role::Model);
-        let result = match (self.engine.run(thread, role, input), reference) {
+        let result = match (self.engine.run(thread, role, input, cancellation), reference) {
             (Ok(output), Some(reference)) => reference.vet(input, output, &*self.engine),
             (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) => {
                 Err(Mishap::Dropped(reference.blame(input)))
@@ -68,6 +70,7 @@ impl Model {
         };
         match result {
             Ok(output) => in_service().map(|()| (self.bundle.digest(), output)),
+            Err(Mishap::Dropped(why @ DropReason::Cancelled)) => Err(why),
             Err(Mishap::Dropped(why)) => {
                 self.examiner.check_soon();
                 Err(why)
@@ -86,6 +89,7 @@ pub struct Inference {
     pub model: Arc<Model>,
     pub role: Role,
     pub input: Bytes,
+    pub(crate) cancellation: Cancellation,
 }
 
 pub struct Outcome {
@@ -97,6 +101,7 @@ pub struct Outcome {
 impl Inference {
     /// `thread` is the worker's number, or 0 on the serving loop.
     pub fn run(self, thread: usize) -> Outcome {
-        Outcome { lane: self.lane, result: self.model.run(thread, self.role, &self.input) }
+        let result = self.model.run(thread, self.role, &self.input, &self.cancellation);
+        Outcome { lane: self.lane, result }
     }
 }

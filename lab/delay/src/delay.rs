@@ -155,6 +155,11 @@ impl Gate for Delay {
         self.start_job(inference.lane, job, now);
     }
 
+    /// A workload's inferences cannot be cancelled once they have started.
+    fn allows_stops(&self) -> bool {
+        self.service.median_ms == 0.0
+    }
+
     fn finish(&mut self, outcome: Outcome, now: Time) {
         let Some(Started { job, at, lanes_in_use }) = self.running.remove(&outcome.lane) else {
             return;

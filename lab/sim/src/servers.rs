@@ -45,6 +45,7 @@ impl World<'_> {
                 Action::Send { peer, message } => {
                     self.transmit(peer.0 as usize, Packet::ToFrontend(message));
                 }
+                Action::Stop { .. } => {}
                 Action::Start { lane, bundle, role, input } => {
                     let job = match role {
                         Role::Model => Job::Query,

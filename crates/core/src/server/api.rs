@@ -42,6 +42,11 @@ pub enum Action<I, O> {
         role: Role,
         input: I,
     },
+    /// Nobody wants this lane's job any more. A driver that can stop it reports it as
+    /// [`Event::Finished`] with [`DropReason::Cancelled`]. Any other lets it run to its end.
+    Stop {
+        lane: usize,
+    },
     Send {
         peer: PeerId,
         message: ToFrontend<O>,

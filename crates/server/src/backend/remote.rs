@@ -18,6 +18,7 @@ use super::connections::{Closed, Lane};
 use super::loads::{Loads, Reloaded, Seen, Uncounted};
 use super::tensors::Job;
 use super::turnstiles::{Losses, Pass};
+use crate::cancellation::Cancellation;
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
 use crate::probes::{NoRoom, Probe, Wrong};
@@ -280,7 +281,7 @@ impl Remote {
 }
 
 impl Engine for Remote {
-    fn run(&self, _: usize, role: Role, input: &[u8]) -> Result<Output, Mishap> {
+    fn run(&self, _: usize, role: Role, input: &[u8], _: &Cancellation) -> Result<Output, Mishap> {
         self.answer(role, input).map_err(|error| {
             if error.is::<Unproven>() && error.is::<Wrong>() {
                 return Mishap::Wrong(error);

@@ -4,6 +4,7 @@ use std::process::Command;
 use tailcut_core::{Output, Role};
 
 use super::*;
+use crate::cancellation::Cancellation;
 use crate::engine::Mishap;
 
 /// It is set in the copy of this test that is to die.
@@ -14,7 +15,7 @@ struct Panicking {
 }
 
 impl Engine for Panicking {
-    fn run(&self, _: usize, _: Role, _: &[u8]) -> Result<Output, Mishap> {
+    fn run(&self, _: usize, _: Role, _: &[u8], _: &Cancellation) -> Result<Output, Mishap> {
         unreachable!("it gets no jobs")
     }
 
