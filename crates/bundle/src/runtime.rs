@@ -283,6 +283,9 @@ pub(crate) fn value<'a>(tensor: &'a InputTensor) -> ort::Result<SessionInputValu
     let (shape, data) = (&tensor.shape[..], &tensor.data[..]);
     Ok(match tensor.datatype {
         Datatype::Uint8 => TensorRef::from_array_view((shape, data))?.into(),
-        Datatype::Fp32 => Tensor::from_array((shape, Vec::from_iter(floats(data))))?.into(),
+        Datatype::Fp32 => match bytemuck::try_cast_slice::<_, f32>(data) {
+            Ok(aligned) => TensorRef::from_array_view((shape, aligned))?.into(),
+            Err(_) => Tensor::from_array((shape, Vec::from_iter(floats(data))))?.into(),
+        },
     })
 }

@@ -12,6 +12,8 @@ use std::{io, ptr};
 
 use rustix::param::page_size;
 
+use super::reader::Reader;
+
 // Flags of a page in `/proc/self/pagemap`.
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
@@ -49,6 +51,7 @@ impl CodeSeal {
     }
 
     fn over(spans: Vec<Range<usize>>, pagemap: io::Result<File>) -> Self {
+        let checksum = |page| crc32fast::hash(contents(page));
         let seal = |span| Mapping { checksums: pages(&span).map(checksum).collect(), span };
         Self { mappings: spans.into_iter().map(seal).collect(), pagemap, used: Mutex::default() }
     }
@@ -57,8 +60,11 @@ impl CodeSeal {
     pub fn is_whole(&self) -> bool {
         self.mappings.iter().all(|Mapping { span, checksums }| {
             let all = pages(span).zip(checksums).zip(self.flags(span));
-            let mut mapped = all.filter(|(_, flags)| flags & (PRESENT | SWAPPED) != 0);
-            mapped.all(|((page, &sealed), _)| checksum(page) == sealed)
+            let mapped = all.filter(|(_, flags)| flags & (PRESENT | SWAPPED) != 0);
+            let mapped =
+                Vec::from_iter(mapped.map(|((page, &sealed), _)| (contents(page), sealed)));
+            let mut reader = Reader::new(mapped.iter().map(|it| it.0));
+            mapped.iter().all(|&(page, sealed)| reader.checksum([page]) == sealed)
         })
     }
 
@@ -113,11 +119,9 @@ fn unmap(pages: &[usize]) {
     }
 }
 
-fn checksum(page: usize) -> u32 {
+fn contents(page: usize) -> &'static [u8] {
     // SAFETY: it can be read and not written, and the library is never unloaded.
-    crc32fast::hash(unsafe {
-        std::slice::from_raw_parts(ptr::with_exposed_provenance(page), page_size())
-    })
+    unsafe { std::slice::from_raw_parts(ptr::with_exposed_provenance(page), page_size()) }
 }
 
 /// Of the file that is mapped at this address.

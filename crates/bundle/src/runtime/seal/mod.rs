@@ -9,6 +9,7 @@
 
 mod code;
 mod objects;
+mod reader;
 mod tensors;
 
 use std::alloc::{self, Layout};
@@ -22,6 +23,7 @@ use anyhow::Result;
 use ort::sys::OrtAllocator;
 
 pub use self::code::CodeSeal;
+use self::reader::Reader;
 pub use self::tensors::register_allocator;
 
 /// What a session logs before and after it builds its operators. It gives no other sign of that.
@@ -132,7 +134,12 @@ impl Seal {
 
     /// The size of each block that has changed. The session must not be running.
     pub fn changes(&self) -> Vec<usize> {
-        let changed = self.0.iter().filter(|it| it.has_changed() && is_in_use(&it.block));
+        let mut reader = Reader::new(self.0.iter().map(|it| it.block.contents()));
+        let changed = self
+            .0
+            .iter()
+            .filter(|it| reader.checksum(it.block.parts(&it.masked)) != it.checksum)
+            .filter(|it| is_in_use(&it.block));
         changed.map(|it| it.block.len).collect()
     }
 
@@ -185,12 +192,13 @@ impl Block {
     }
 
     fn checksum(&self, masked: &[usize]) -> u32 {
-        let (mut hasher, mut from) = (crc32fast::Hasher::new(), 0);
-        for &word in masked.iter().chain([&self.len]) {
-            hasher.update(&self.contents()[from..word]);
-            from = self.len.min(word + WORD);
-        }
-        hasher.finalize()
+        Reader::new([self.contents()].into_iter()).checksum(self.parts(masked))
+    }
+
+    /// What lies between the masked words.
+    fn parts<'a>(&'a self, masked: &'a [usize]) -> impl Iterator<Item = &'a [u8]> {
+        let starts = [0].into_iter().chain(masked.iter().map(|word| self.len.min(word + WORD)));
+        starts.zip(masked.iter().chain([&self.len])).map(|(from, &to)| &self.contents()[from..to])
     }
 
     fn look(&self) -> Look {

@@ -1,0 +1,105 @@
+"""A job's time and CPU beside the bare runtime's, in short turns on one core.
+
+PYTHONPATH=harness taskset -c A,B python journal/1341-overhead.py MODEL SECONDS PROGRAM...
+"""
+
+import json
+import os
+import signal
+import sys
+import tempfile
+import time
+import urllib.request
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+import onnxruntime
+
+from nodes import ANY_PORT, Nodes
+
+TURN_S = 0.25
+MODEL, SECONDS, *PROGRAMS = sys.argv[1:]
+OURS, OTHER = sorted(os.sched_getaffinity(0))[:2]
+
+
+def get(url: str, body: bytes | None = None, **headers) -> bytes:
+    return urllib.request.urlopen(urllib.request.Request(f"http://{url}", body, headers)).read()
+
+
+class Served:
+    """It is frozen between its turns, so that all of its self-checks fall within them."""
+
+    def __init__(self, nodes: Nodes, program: str):
+        nodes.run("deploy", MODEL, program=program)
+        [self.manifest] = nodes.folder.glob("store/bundles/*/manifest.json")
+        os.sched_setaffinity(0, {OURS})
+        server = nodes.start("server", f"--listen={ANY_PORT}", "--lanes=1", program=program)
+        os.sched_setaffinity(0, {OTHER})
+        flags = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--deadline-ms=20000"]
+        self.metrics, self.pid = server.ready()["metrics"], server.process.pid
+        print(f"{program} (pid {self.pid}) loaded in {self.counts()[1]:.2f} s of CPU", flush=True)
+        self.http = nodes.start("frontend", "--policy=plain", *flags, program=program).ready()[
+            "http"
+        ]
+        manifest = json.loads(self.manifest.read_text())
+        self.name, self.spec = manifest["model"], manifest["input"]
+        mean, std = (np.float32(self.spec[it])[:, None, None] for it in ("mean", "std"))
+        self.row = (np.float32(np.random.randint(256, size=(1, *self.spec["shape"]))) - mean) / std
+        os.kill(self.pid, signal.SIGSTOP)
+
+    def counts(self) -> np.ndarray:
+        lines = get(f"{self.metrics}/metrics").decode().splitlines()
+        ran = next(it for it in lines if it.startswith("tailcut_server_run_seconds_sum"))
+        return np.array([float(ran.split()[-1]), time.clock_gettime(~self.pid << 3 | 2)])
+
+    def run(self):
+        tensor = {"name": self.spec["name"], "shape": self.row.shape, "datatype": "FP32"}
+        head = json.dumps(
+            {"inputs": [tensor | {"parameters": {"binary_data_size": self.row.nbytes}}]}
+        )
+        get(
+            f"{self.http}/v2/models/{self.name}/infer",
+            head.encode() + self.row.tobytes(),
+            **{
+                "Inference-Header-Content-Length": len(head),
+                "Content-Type": "application/octet-stream",
+            },
+        )
+
+
+def turn(run, counts) -> np.ndarray:
+    run()
+    before, end, jobs = counts(), time.monotonic() + TURN_S, 0
+    while time.monotonic() < end:
+        run()
+        jobs += 1
+    return 1e3 * (counts() - before) / jobs
+
+
+with tempfile.TemporaryDirectory() as folder, Nodes(Path(folder)) as stack:
+    fleets = (stack.enter_context(Nodes(Path(tempfile.mkdtemp(dir=folder)))) for _ in PROGRAMS)
+    served = {program: Served(next(fleets), program) for program in PROGRAMS}
+    first, options = served[PROGRAMS[0]], onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    bare = onnxruntime.InferenceSession(first.manifest.with_name("model.onnx"), options)
+    turns, end = defaultdict(list), time.monotonic() + float(SECONDS)
+    while time.monotonic() < end:
+        os.sched_setaffinity(0, {OURS})
+        turns["bare"].append(
+            turn(
+                lambda: bare.run(None, {first.spec["name"]: first.row}),
+                lambda: np.array([time.monotonic(), time.thread_time()]),
+            )
+        )
+        os.sched_setaffinity(0, {OTHER})
+        for program, server in served.items():
+            os.kill(server.pid, signal.SIGCONT)
+            turns[program].append(turn(server.run, server.counts))
+            os.kill(server.pid, signal.SIGSTOP)
+    for name, ours in turns.items():
+        (job, _), (ms, cpu_ms) = np.median(np.divide(ours, turns["bare"]), 0), np.mean(ours, 0)
+        mean, cpu = np.mean(ours, 0) / np.mean(turns["bare"], 0)
+        print(
+            f"{name}: {ms:.2f} ms, median {job:.3f}, mean {mean:.3f}; CPU {cpu_ms:.2f} ms, {cpu:.3f}"
+        )
