@@ -5,11 +5,12 @@ mod device;
 mod generators;
 mod outputs;
 mod seal;
+mod sealed;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLockWriteGuard};
 use std::thread;
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ pub(crate) use self::outputs::element;
 use self::seal::Seal;
 pub use self::seal::{CodeSeal, Damaged};
 pub(crate) use self::seal::{hear, register_allocator};
+use self::sealed::SealedSession;
 use crate::tensor::floats;
 use crate::{Bundle, BundleError, Datatype, InputTensor, MODEL_FILE, Output, PARITY_FILE, library};
 
@@ -42,22 +44,26 @@ const MOST_UNVERIFIED: usize = 8;
 )]
 pub struct Endless(Duration);
 
-/// A bundle's models, loaded and warm. Load one for each thread that runs.
+/// A bundle's models, loaded and warm. Each thread that runs them has its own, which may
+/// [share](Self::share) another's weights.
 pub struct Runtime {
-    bundle: Bundle,
+    bundle: Arc<Bundle>,
     device: Device,
     /// For each run that is no query.
     limit: Duration,
     /// The model, and then the parity model if there is one.
-    sessions: Vec<(Session, Seal)>,
+    sessions: Arc<[SealedSession]>,
+    can_be_shared: bool,
     /// The jobs that showed it to change itself. Each took a block or more out of a seal.
-    excused: Vec<(Role, Vec<u8>)>,
+    excused: Arc<Mutex<Vec<Job>>>,
     /// The jobs that gave no output, and have run since their model was last verified.
-    unverified: Vec<(Role, Vec<u8>)>,
+    unverified: Vec<Job>,
     interrupter: Interrupter,
     /// Its last run was interrupted, and gave no output.
     was_stopped: bool,
 }
+
+type Job = (Role, Vec<u8>);
 
 /// Lets another thread stop a runtime's inference, before its next operator or turn of a loop.
 #[derive(Clone)]
@@ -67,6 +73,11 @@ pub struct Interrupter {
 }
 
 impl Interrupter {
+    fn new() -> Self {
+        let options = RunOptions::new().expect("it only allocates");
+        Self { options: options.into(), is_set: Arc::default() }
+    }
+
     /// Every inference fails until [`reset`](Self::reset).
     pub fn interrupt(&self) {
         self.is_set.store(true, SeqCst);
@@ -103,23 +114,24 @@ impl Runtime {
     ) -> Result<Self> {
         let open_file = |(_, file)| {
             // From memory, so that the bytes that were verified are the bytes that run.
-            let session = open(&bundle.read_verified(file)?);
+            let session = open(&bundle.read_verified(file)?).and_then(SealedSession::new);
             let path = bundle.dir().join(file);
             session.map_err(|error| BundleError::Invalid { path, problem: error.to_string() })
         };
         let sessions = bundle.roles().zip(FILES).map(open_file).collect::<Result<_, _>>()?;
         let mut runtime = Self {
-            bundle: bundle.clone(),
+            bundle: bundle.clone().into(),
             device,
             limit,
             sessions,
-            excused: Vec::new(),
+            can_be_shared: false,
+            excused: Arc::default(),
             unverified: Vec::new(),
-            interrupter: Interrupter { options: RunOptions::new()?.into(), is_set: Arc::default() },
+            interrupter: Interrupter::new(),
             was_stopped: false,
         };
         for role in bundle.roles().take(FILES.len()) {
-            let (seal, graph) = (runtime.seal(role), bundle.graph(role));
+            let (mut seal, graph) = (runtime.seal(role), bundle.graph(role));
             if graph.is_random && seal.has_operators() {
                 seal.mask_operators(&generators::masks(&open, &graph.seeds)?);
             }
@@ -133,8 +145,29 @@ impl Runtime {
                 },
             )?;
         }
-        runtime.sessions.iter_mut().for_each(|(_, seal)| seal.forget_changed());
+        let changed: usize = runtime.sessions.iter().map(|it| it.seal().forget_changed()).sum();
+        let may_change = |role| bundle.graph(role).is_random || bundle.graph(role).is_opaque;
+        runtime.can_be_shared =
+            device == Device::ONE_CORE && changed == 0 && !bundle.roles().any(may_change);
         Ok(runtime)
+    }
+
+    /// A runtime for another thread, on the same weights. There is none if the model may change
+    /// itself as it runs, or if its device has threads or memory that runs would compete for.
+    pub fn share(&self) -> Option<Self> {
+        self.can_be_shared.then(|| Self {
+            bundle: self.bundle.clone(),
+            sessions: self.sessions.clone(),
+            excused: self.excused.clone(),
+            unverified: Vec::new(),
+            interrupter: Interrupter::new(),
+            was_stopped: false,
+            ..*self
+        })
+    }
+
+    pub fn shares_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.sessions, &other.sessions)
     }
 
     /// Reads the model's weights and operators after a run on `input`, to see that they are as they
@@ -156,7 +189,7 @@ impl Runtime {
 
         let of_this_model = |(other, _): &mut (Role, _)| other.is_parity() == role.is_parity();
         let mut jobs = Vec::from_iter(self.unverified.extract_if(.., of_this_model));
-        let mut changes = self.seal(role).changes();
+        let mut changes = self.session(role).changes();
         if changes.is_empty() {
             return Ok(());
         }
@@ -168,7 +201,8 @@ impl Runtime {
             return Ok(());
         }
         // Or a block that has left our seal would change there, and cover for damage of its size.
-        for (role, input) in &self.excused {
+        let excused = self.excused.lock().unwrap().clone();
+        for (role, input) in &excused {
             _ = fresh.run_watched(self.limit, *role, input, if_stuck);
             fresh.seal(*role).forget_changed();
         }
@@ -185,28 +219,37 @@ impl Runtime {
             return Err(Damaged);
         }
         self.seal(role).forget_changed();
-        self.excused.append(&mut jobs);
+        self.excused.lock().unwrap().append(&mut jobs);
         Ok(())
     }
 
-    /// For a run that was cancelled, of a model that cannot hang. It has no output to vouch for, so
+    /// For a run that was cancelled. It has no output to vouch for, so
     /// the next [`verify`](Self::verify) need only know what it may have changed.
-    pub fn verify_later(&mut self, role: Role, input: &[u8]) -> Result<(), Damaged> {
+    pub fn verify_later(
+        &mut self,
+        role: Role,
+        input: &[u8],
+        if_stuck: fn(),
+    ) -> Result<(), Damaged> {
         self.was_stopped = false;
         if self.unverified.len() == MOST_UNVERIFIED {
-            return self.verify(role, input, None);
+            return self.verify(role, input, Some(if_stuck));
         }
         self.unverified.push((role, input.into()));
         Ok(())
     }
 
-    fn seal(&mut self, role: Role) -> &mut Seal {
-        &mut self.sessions[usize::from(role.is_parity())].1
+    fn session(&self, role: Role) -> &SealedSession {
+        &self.sessions[usize::from(role.is_parity())]
+    }
+
+    fn seal(&self, role: Role) -> RwLockWriteGuard<'_, Seal> {
+        self.session(role).seal()
     }
 
     /// How much [`verify`](Self::verify) reads.
     pub fn sealed_bytes(&self, role: Role) -> usize {
-        self.sessions[usize::from(role.is_parity())].1.bytes()
+        self.seal(role).bytes()
     }
 
     /// Like [`run`](Self::run), but a model that may loop is stopped as [`Endless`] at the limit.
@@ -262,13 +305,13 @@ impl Runtime {
     /// Runs one query, or one parity query. Rows never share a run, so none can affect another.
     pub fn run(&mut self, role: Role, input: &[u8]) -> Result<Output> {
         let (tensors, which) = (self.bundle.tensors(role, input)?, usize::from(role.is_parity()));
-        let mut run = || {
+        let run = || {
             let inputs = tensors.iter().map(|tensor| Ok((tensor.name, value(tensor)?)));
             let inputs = inputs.collect::<Result<Vec<_>>>()?;
-            let given =
-                self.sessions[which].0.run_with_options(inputs, &self.interrupter.options)?;
+            let given = self.sessions[which].run(&inputs, &self.interrupter.options)?;
             outputs::read(&self.bundle, role, |name| {
-                given.get(name).with_context(|| format!("it has no output named `{name}`"))
+                let output = given.iter().find(|it| it.0 == name).map(|it| &it.1);
+                output.with_context(|| format!("it has no output named `{name}`"))
             })
         };
         let result = run();

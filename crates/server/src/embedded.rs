@@ -42,9 +42,9 @@ impl Settings {
 pub struct Embedded {
     bundle: Arc<Bundle>,
     settings: Arc<Settings>,
-    /// A copy of the model for each thread that may run it.
+    /// One for each thread that may run the model. They share a copy of it if they can.
     runtimes: Vec<Mutex<Runtime>>,
-    /// The copy that is being checked, so that no job waits for a probe. Each has its turn.
+    /// The one that is being checked, so that no job waits for a probe. Each has its turn.
     spare: Mutex<Runtime>,
     probes: Vec<Probe>,
     /// Probes miss most of a model, and a seal has only its weights. So checks repeat a recent
@@ -86,17 +86,14 @@ impl Embedded {
         // A hang on the loop would stop our heartbeats too, and pass for a freeze.
         let may_hang = !is_cpu || bundle.roles().any(|role| bundle.graph(role).may_hang);
         let is_inline = cost < Duration::from_micros(settings.inline_below_us) && !may_hang;
-        tracing::debug!(bundle = %bundle.dir().display(), ?cost, is_inline, "loaded");
+        tracing::debug!(bundle = %bundle.dir().display(), ?cost, is_inline, may_hang, "loaded");
         if is_cpu && cost < SLOWEST_TO_LEARN_PAGES {
             code::learn_used_pages(bundle, &mut first, limit, priority);
         }
 
         let threads = if is_inline { 1 } else { settings.workers() };
-        let mut runtimes = vec![Mutex::new(first)];
-        while runtimes.len() < threads {
-            runtimes.push(Mutex::new(load()?));
-        }
-        let spare = Mutex::new(load()?);
+        let runtimes = (0..threads).map(|_| first.share().map_or_else(load, Ok).map(Mutex::new));
+        let (runtimes, spare) = (runtimes.collect::<Result<_>>()?, Mutex::new(first));
         let watchdog =
             Watchdog::start(threads, settings.timeout().max(cost * LEAST_TIMEOUT_IN_RUNS))?;
         // Other devices have a reference for their queries.
@@ -119,8 +116,10 @@ impl Embedded {
         let one_of_each = Vec::from_iter([false, true].iter().filter_map(|is_parity| {
             embedded.probes.iter().find(|probe| probe.role.is_parity() == *is_parity)
         }));
-        for copy in embedded.runtimes[1..].iter().chain([&embedded.spare]) {
-            embedded.check_copy(&mut copy.lock().unwrap(), &one_of_each, priority)?;
+        for mut copy in embedded.runtimes.iter().map(|it| it.lock().unwrap()) {
+            if !copy.shares_with(&embedded.spare.lock().unwrap()) {
+                embedded.check_copy(&mut copy, &one_of_each, priority)?;
+            }
         }
         code::shorten_readings();
         Ok(embedded)
@@ -171,14 +170,16 @@ impl Engine for Embedded {
         let mut runtime = self.runtimes[thread].lock().unwrap();
         let began = Instant::now();
         let ran = self.watchdog.over(thread, &mut runtime, |it| {
-            // Only a run that reaches its limit shows an input to be harmful.
-            match self.bundle.graph(role).may_hang {
+            // Only a loop that reaches its limit shows an input to be harmful.
+            match self.bundle.graph(role).is_opaque {
                 true => Some(it.run(role, input)),
                 false => cancellation.over(it.interrupter(), || it.run(role, input)),
             }
         });
         let Some(ran) = ran.transpose() else {
-            runtime.verify_later(role, input).map_err(|it| Mishap::Wrong(it.into()))?;
+            runtime
+                .verify_later(role, input, watchdog::stuck)
+                .map_err(|it| Mishap::Wrong(it.into()))?;
             return Err(Mishap::Dropped(DropReason::Cancelled));
         };
         // After the run, since only that shows that they were whole all through it. The serving
@@ -222,9 +223,16 @@ impl Engine for Embedded {
         let step = self.cost * probes.len() as u32;
         let priority = Priority::low_within(LONGEST_YIELD, step);
         let spare = &mut *self.spare.lock().unwrap();
+        let mut is_checked = false;
         for runtime in &self.runtimes {
-            self.check_copy(spare, probes, priority)?;
-            std::mem::swap(spare, &mut runtime.lock().unwrap());
+            if !is_checked {
+                self.check_copy(spare, probes, priority)?;
+            }
+            let runtime = &mut *runtime.lock().unwrap();
+            is_checked = runtime.shares_with(spare);
+            if !is_checked {
+                std::mem::swap(spare, runtime);
+            }
         }
         let mut samples = self.samples.lock().unwrap();
         *samples = samples.pop_back().into_iter().collect();
@@ -236,9 +244,15 @@ impl Engine for Embedded {
     fn reload(&self, probes: &[&Probe], priority: Priority) -> Result<()> {
         let priority = self.settings.loading(priority);
         let mut hands = probes.chunks(probes.len() / self.runtimes.len() + 1).cycle();
-        for runtime in self.runtimes.iter().chain([&self.spare]) {
+        let all = || self.runtimes.iter().chain([&self.spare]);
+        for runtime in all() {
             let mut fresh = priority
                 .run(|| Runtime::load_on(&self.bundle, self.settings.device, self.limit()))?;
+            if let Some(shares) = all().map(|_| fresh.share()).collect::<Option<Vec<_>>>() {
+                self.check_copy(&mut fresh, probes, priority)?;
+                all().zip(shares).for_each(|(old, share)| *old.lock().unwrap() = share);
+                break;
+            }
             let hand = hands.next().unwrap_or_default();
             self.check_copy(&mut fresh, hand, priority)?;
             std::mem::swap(&mut fresh, &mut runtime.lock().unwrap());

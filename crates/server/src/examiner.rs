@@ -348,7 +348,7 @@ impl Pause {
 
 /// glibc keeps the pages that an unloaded model leaves between live ones, so that without this a
 /// server grows with every rollout.
-fn return_freed_memory() {
+pub fn return_freed_memory() {
     #[cfg(target_env = "gnu")]
     #[expect(unsafe_code, reason = "the C library has no safe binding for it")]
     // SAFETY: it takes no pointers, and holds the allocator's own locks.

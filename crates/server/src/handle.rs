@@ -17,7 +17,7 @@ use crate::backend::Backend;
 use crate::driver::Driver;
 use crate::embedded::Embedded;
 use crate::engine::Engine;
-use crate::examiner::Examiner;
+use crate::examiner::{Examiner, return_freed_memory};
 use crate::gate::Gate;
 use crate::mailbox::{Command, Mailbox};
 use crate::model::Model;
@@ -74,6 +74,7 @@ impl Handle {
             }
             (_, None) => Arc::new(Embedded::load(bundle, settings.on_cpu().into(), &[], priority)?),
         };
+        priority.run(return_freed_memory);
         let mailbox = self.mailbox.clone();
         let tell = move |news| mailbox.post(Command::Examined(news));
         let examiner =

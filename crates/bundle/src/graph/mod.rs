@@ -35,6 +35,8 @@ pub struct Graph {
     pub seeds: Vec<i64>,
     /// Its input may decide how long it runs: by a loop, a size, or an operator of its own.
     pub may_hang: bool,
+    /// It has a branch, a loop or an operator of its own, so one run may not show all that it does.
+    pub is_opaque: bool,
     /// It computes in 8 or 16 bits, where two processors can differ by a whole step.
     pub rounds_coarsely: bool,
 }
@@ -68,6 +70,7 @@ impl Graph {
             drops_out,
             seeds: seeds.into_iter().collect(),
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
+            is_opaque: nodes.iter().any(is_opaque),
             rounds_coarsely: nodes.iter().any(is_quantised)
                 || weights.any(|it| onnx::HALVES.contains(&it.element)),
             mixes_rows: proof.err().filter(|_| !rows::takes_one_row(model)),

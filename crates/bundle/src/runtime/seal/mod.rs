@@ -103,8 +103,10 @@ impl Seal {
     }
 
     /// Leaves out what the first runs have written to, which is working space and no weight.
-    pub fn forget_changed(&mut self) {
-        self.0.retain(|it| is_in_use(&it.block) && !it.has_changed());
+    /// Returns how many blocks that is.
+    pub fn forget_changed(&mut self) -> usize {
+        self.0.retain(|it| is_in_use(&it.block));
+        self.0.extract_if(.., |it| it.has_changed()).count()
     }
 
     /// The words that every `run` changes, and how their blocks looked before the first.
@@ -132,7 +134,7 @@ impl Seal {
         }
     }
 
-    /// The size of each block that has changed. The session must not be running.
+    /// The size of each block that has changed. A run that is under way may add some.
     pub fn changes(&self) -> Vec<usize> {
         let mut reader = Reader::new(self.0.iter().map(|it| it.block.contents()));
         let changed = self
@@ -164,7 +166,7 @@ enum Origin {
     Malloc,
 }
 
-// SAFETY: it owns plain bytes, which we read only while their session is idle.
+// SAFETY: it owns plain bytes, and a change to them counts only while their session is idle.
 unsafe impl Send for Block {}
 unsafe impl Sync for Block {}
 
