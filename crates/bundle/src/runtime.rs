@@ -145,6 +145,7 @@ impl Runtime {
                 },
             )?;
         }
+        seal::free_working_space();
         let changed: usize = runtime.sessions.iter().map(|it| it.seal().forget_changed()).sum();
         let may_change = |role| bundle.graph(role).is_random || bundle.graph(role).is_opaque;
         runtime.can_be_shared =

@@ -24,7 +24,7 @@ use ort::sys::OrtAllocator;
 
 pub use self::code::CodeSeal;
 use self::reader::Reader;
-pub use self::tensors::register_allocator;
+pub use self::tensors::{free_working_space, register_allocator};
 
 /// What a session logs before and after it builds its operators. It gives no other sign of that.
 const OPERATORS_BEGIN: &str = "Saving initialized tensors.";

@@ -3,8 +3,9 @@
 use std::alloc::{self, Layout};
 use std::ffi::c_void;
 use std::mem;
+use std::ops::RangeInclusive;
 use std::ptr::NonNull;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use ort::AsPointer;
 use ort::environment::Environment;
@@ -16,6 +17,12 @@ use super::{Alloc, Block, Origin, Phase, Throwing, keep, phase, throw_out_of_mem
 /// A block's data is aligned to this, and has as much on either side: before it for the way back to
 /// the block, and after it because some kernels read a little too far.
 const MARGIN: usize = 64;
+/// Working space of these sizes is kept for the next run. The process's allocator would give it back
+/// to the kernel now and then, and that run would wait for thousands of pages.
+const REUSED: RangeInclusive<usize> = 256 << 10..=64 << 20;
+
+/// In order of size. A block is free if nothing else holds it.
+static WORKING_SPACE: Mutex<Vec<Arc<Block>>> = Mutex::new(Vec::new());
 
 type Reserve = unsafe extern "system" fn(*const OrtAllocator, usize) -> *mut c_void;
 
@@ -42,16 +49,51 @@ extern "system-unwind" fn take(_: *mut OrtAllocator, bytes: usize) -> *mut c_voi
     try_take(bytes).unwrap_or_else(|| throw_out_of_memory())
 }
 
+/// For the end of a load, whose first runs take many blocks that no later one needs.
+pub fn free_working_space() {
+    let _freed = mem::take(&mut *WORKING_SPACE.lock().unwrap());
+}
+
 fn try_take(len: usize) -> Option<*mut c_void> {
+    let block = match reuse(len) {
+        Some(block) => Arc::into_raw(block),
+        None => keep(allocate(len)?),
+    };
+    // SAFETY: we hold a count of it, and its margin has room for a pointer and is aligned for one.
+    unsafe {
+        let data = (*block).data;
+        data.sub(MARGIN).cast().write(block);
+        Some(data.as_ptr().cast())
+    }
+}
+
+fn reuse(len: usize) -> Option<Arc<Block>> {
+    if phase() != Phase::Idle || !REUSED.contains(&len) {
+        return None;
+    }
+    // A query must not wait for a thread of low priority.
+    let mut all = WORKING_SPACE.try_lock().ok()?;
+    let is_free = |it: &mut Arc<Block>| Arc::get_mut(it).is_some();
+    if let Some(place) = all.iter_mut().position(|it| it.len >= len && is_free(it)) {
+        return Some(all[place].clone());
+    }
+    // So there are never more of them than have been in use at once.
+    if let Some(too_small) = all.iter_mut().rposition(is_free) {
+        all.remove(too_small);
+    }
+    let (block, place) = (Arc::new(allocate(len)?), all.partition_point(|it| it.len < len));
+    all.insert(place, block.clone());
+    Some(block)
+}
+
+fn allocate(len: usize) -> Option<Block> {
     let layout = Layout::from_size_align(len.checked_add(2 * MARGIN)?, MARGIN).ok()?;
-    // SAFETY: the layout is not empty, and its margin has room for a pointer and is aligned for one.
+    // SAFETY: the layout is not empty, and is longer than its margin.
     unsafe {
         let is_sealed = phase() != Phase::Idle;
         let start = if is_sealed { alloc::alloc_zeroed(layout) } else { alloc::alloc(layout) };
         let start = NonNull::new(start)?;
-        let data = start.add(MARGIN);
-        start.cast().write(keep(Block { data, len, origin: Origin::Rust(start, layout) }));
-        Some(data.as_ptr().cast())
+        Some(Block { data: start.add(MARGIN), len, origin: Origin::Rust(start, layout) })
     }
 }
 
