@@ -240,6 +240,11 @@ impl Runtime {
         Ok(())
     }
 
+    /// Whether [`verify`](Self::verify) would find nothing to look into. It holds up no other thread.
+    pub fn is_unchanged(&self, role: Role) -> bool {
+        self.session(role).is_unchanged()
+    }
+
     fn session(&self, role: Role) -> &SealedSession {
         &self.sessions[usize::from(role.is_parity())]
     }

@@ -17,6 +17,7 @@ const THEIR_DRAWS: usize = 64;
 const ROUNDING: f64 = 1e-3;
 
 /// For each value of an output, the lowest and the highest of the middle half of our draws.
+#[derive(Clone)]
 pub struct Middle(Vec<(f64, f64)>);
 
 impl Middle {

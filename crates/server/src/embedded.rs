@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
@@ -14,6 +14,7 @@ use tailcut_core::{Code, Output, Role};
 use crate::cancellation::Cancellation;
 use crate::code;
 use crate::engine::{Engine, Mishap};
+use crate::idle_time::IdleThread;
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
 use crate::settings::Settings;
@@ -46,6 +47,7 @@ pub struct Embedded {
     runtimes: Vec<Mutex<Runtime>>,
     /// The one that is being checked, so that no job waits for a probe. Each has its turn.
     spare: Mutex<Runtime>,
+    idle_thread: IdleThread,
     probes: Vec<Probe>,
     /// Probes miss most of a model, and a seal has only its weights. So checks repeat a recent
     /// query too: the older of these two, which was answered before the last check.
@@ -103,6 +105,7 @@ impl Embedded {
             settings,
             runtimes,
             spare,
+            idle_thread: IdleThread::default(),
             probes,
             samples: Mutex::default(),
             takes_samples,
@@ -125,7 +128,6 @@ impl Embedded {
         Ok(embedded)
     }
 
-    /// It ran them all when it was loaded, so to fail on one is to be wrong too.
     fn check_copy(
         &self,
         runtime: &mut Runtime,
@@ -139,10 +141,33 @@ impl Embedded {
                 Ok(runtime.verify(*role, input, None)?)
             })
         });
-        checked.map_err(|error| match error.is::<Wrong>() || error.is::<Damaged>() {
-            true => error,
-            false => Wrong { how: format!("{error:#}"), is_steady: true }.into(),
-        })
+        checked.map_err(as_fault)
+    }
+
+    /// Runs the probes in the time that queries leave, and returns those that have not passed by the
+    /// time that a check must stop giving way.
+    fn check_in_idle_time<'a>(
+        &self,
+        mut share: Runtime,
+        probes: &'a [&'a Probe],
+    ) -> Result<&'a [&'a Probe]> {
+        let (bundle, tolerance) = (self.bundle.clone(), self.settings.drift_on(share.device()));
+        let (copies, interrupter) =
+            (Vec::from_iter(probes.iter().copied().cloned()), share.interrupter());
+        let ((report, results), until) = (mpsc::channel(), Instant::now() + LONGEST_YIELD);
+        self.idle_thread.start(move || {
+            for probe @ Probe { role, input, .. } in &copies {
+                let result = probe.check(&bundle, tolerance, || share.run(*role, input));
+                let is_settled = result.is_err() || share.is_unchanged(*role);
+                if !is_settled || report.send(result).is_err() {
+                    return;
+                }
+            }
+        });
+        let next = || results.recv_timeout(until.saturating_duration_since(Instant::now())).ok();
+        let passed = std::iter::from_fn(next).collect::<Result<Vec<()>>>();
+        interrupter.interrupt();
+        Ok(&probes[passed.map_err(as_fault)?.len()..])
     }
 
     fn offer_sample(&self, role: Role, input: &[u8], output: &Output, began: Instant) {
@@ -226,6 +251,10 @@ impl Engine for Embedded {
         let mut is_checked = false;
         for runtime in &self.runtimes {
             if !is_checked {
+                let (probes, priority) = match spare.share() {
+                    Some(share) => (self.check_in_idle_time(share, probes)?, Priority::normal()),
+                    None => (&probes[..], priority),
+                };
                 self.check_copy(spare, probes, priority)?;
             }
             let runtime = &mut *runtime.lock().unwrap();
@@ -266,6 +295,14 @@ impl Engine for Embedded {
 
     fn give_up(&self, why: &Error) {
         watchdog::give_up(&format!("its model is wrong, and a reload did not mend it: {why:#}"));
+    }
+}
+
+/// A model ran all of its probes when it was loaded, so to fail on one is to be wrong too.
+fn as_fault(error: Error) -> Error {
+    match error.is::<Wrong>() || error.is::<Damaged>() {
+        true => error,
+        false => Wrong { how: format!("{error:#}"), is_steady: true }.into(),
     }
 }
 

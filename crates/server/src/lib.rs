@@ -21,6 +21,7 @@ mod examiner;
 mod fences;
 mod gate;
 mod handle;
+mod idle_time;
 mod label_budget;
 mod mailbox;
 mod manager;

@@ -17,6 +17,7 @@ use crate::tolerance::{Off, Tolerance};
 /// weights differ every time.
 const TRIES_IF_IT_MAY_DRAW: usize = 8;
 
+#[derive(Clone)]
 pub struct Probe {
     pub role: Role,
     pub input: Vec<u8>,

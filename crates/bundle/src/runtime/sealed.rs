@@ -31,10 +31,14 @@ impl SealedSession {
         self.seal.write().unwrap()
     }
 
+    pub fn is_unchanged(&self) -> bool {
+        self.seal.read().unwrap().changes().is_empty()
+    }
+
     /// As [`Seal::changes`]. Another thread's run may hold a lock or a count that lies in the seal,
     /// so a change counts only if it is still there when nothing runs.
     pub fn changes(&self) -> Vec<usize> {
-        if self.seal.read().unwrap().changes().is_empty() {
+        if self.is_unchanged() {
             return Vec::new();
         }
         tracing::debug!("reading a seal again, with its model at rest");
