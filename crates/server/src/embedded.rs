@@ -25,6 +25,8 @@ use crate::watchdog::{self, Hung, Watchdog};
 pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 /// However busy the server, a check gives way to queries for no longer than this.
 const LONGEST_YIELD: Duration = Duration::from_secs(1);
+/// With no jobs, checks are this many runs of each copy apart. That is about 0.2% of a core.
+const REST_IN_RUNS: u32 = 1500;
 /// Beside a slower model, even a long reading of the runtime's code is under a fiftieth of a job.
 const SLOWEST_TO_LEARN_PAGES: Duration = Duration::from_millis(50);
 
@@ -54,9 +56,13 @@ pub struct Embedded {
     samples: Mutex<VecDeque<Arc<Probe>>>,
     takes_samples: bool,
     wants_sample: AtomicBool,
+    /// A job has begun since the last check did.
+    has_run: AtomicBool,
     watchdog: Watchdog,
     /// Of the slowest kind of job.
     cost: Duration,
+    /// Between checks, while there are no jobs.
+    rest: Duration,
     is_inline: bool,
     reloads: AtomicU64,
 }
@@ -94,6 +100,7 @@ impl Embedded {
         }
 
         let threads = if is_inline { 1 } else { settings.workers() };
+        let copies = first.share().map_or(threads, |_| 1);
         let runtimes = (0..threads).map(|_| first.share().map_or_else(load, Ok).map(Mutex::new));
         let (runtimes, spare) = (runtimes.collect::<Result<_>>()?, Mutex::new(first));
         let watchdog =
@@ -110,8 +117,10 @@ impl Embedded {
             samples: Mutex::default(),
             takes_samples,
             wants_sample: takes_samples.into(),
+            has_run: false.into(),
             watchdog,
             cost,
+            rest: cost * REST_IN_RUNS * copies as u32,
             is_inline,
             reloads: 0.into(),
         };
@@ -193,6 +202,7 @@ impl Engine for Embedded {
         cancellation: &Cancellation,
     ) -> Result<Output, Mishap> {
         let mut runtime = self.runtimes[thread].lock().unwrap();
+        self.has_run.store(true, Relaxed);
         let began = Instant::now();
         let ran = self.watchdog.over(thread, &mut runtime, |it| {
             // Only a loop that reaches its limit shows an input to be harmful.
@@ -241,8 +251,14 @@ impl Engine for Embedded {
         &self.probes
     }
 
+    /// No answer can be wrong while no job runs.
+    fn is_at_rest(&self, since_check: Duration) -> bool {
+        !self.has_run.load(Relaxed) && since_check < self.rest
+    }
+
     /// A copy is checked just before its turn in service, so one that is wrong never has another.
     fn check(&self, probes: &[&Probe]) -> Result<()> {
+        self.has_run.store(false, Relaxed);
         let sample = self.samples.lock().unwrap().front().cloned();
         let probes = &Vec::from_iter(probes.iter().copied().chain(sample.as_deref()));
         let step = self.cost * probes.len() as u32;

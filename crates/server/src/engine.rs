@@ -1,5 +1,7 @@
 //! What runs a bundle: the embedded runtime, or a backend.
 
+use std::time::Duration;
+
 use anyhow::{Error, Result};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Output, Role};
@@ -37,6 +39,11 @@ pub trait Engine: Send + Sync {
     fn loads(&self) -> u64;
 
     fn probes(&self) -> &[Probe];
+
+    /// Whether a check that is due can be left out, if the last began this long ago.
+    fn is_at_rest(&self, _since_check: Duration) -> bool {
+        false
+    }
 
     /// Puts these probes to whatever runs the jobs. If that fails, the next check begins with the
     /// same copy of the model.

@@ -174,10 +174,12 @@ impl Exam {
         let (engine, mut due) = (self.engine.clone(), Instant::now() + self.period);
         let all = Vec::from_iter(engine.probes());
         let (parity, model): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.role.is_parity());
-        for round in 0.. {
-            if self.audit_until(due, woken, &all) == Err(RecvTimeoutError::Disconnected) {
-                return;
-            }
+        let (mut rounds, mut began) = (0.., Instant::now());
+        loop {
+            let is_asked_for = match self.audit_until(due, woken, &all) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                woken => woken.is_ok(),
+            };
             if self.attend_to_rechecks() {
                 due = Instant::now() + self.period;
                 continue;
@@ -187,12 +189,18 @@ impl Exam {
                 self.judge(Err(error), &all);
                 continue;
             }
+            if !is_asked_for && self.is_in_service() && engine.is_at_rest(began.elapsed()) {
+                due = Instant::now() + self.period;
+                code::verify_if_due();
+                continue;
+            }
+            let round = rounds.next().expect("they have no end");
             let takes_parity = self.period < LONGEST_PERIOD || round % ROUNDS_PER_PARITY == 0;
             let mut probes = Vec::from_iter(in_turn(&model, round));
             probes.extend(in_turn(&parity, round).filter(|_| takes_parity));
             let probes = if self.is_in_service() { &probes } else { &all };
 
-            let began = Instant::now();
+            began = Instant::now();
             let result = engine.check(probes);
             self.period =
                 (PERIOD_IN_CHECKS * began.elapsed()).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
