@@ -137,7 +137,7 @@ impl Runtime {
             }
         }
         // ONNX Runtime plans its memory on the first run, and allocates to that plan on the second.
-        for role in bundle.roles().chain(bundle.roles()) {
+        for role in bundle.roles().chain(bundle.roles().take(FILES.len())) {
             runtime.run_within(limit, role, &vec![1; bundle.input_bytes(role)]).map_err(
                 |error| {
                     let hint = "hint: if it does not fit its manifest, write the bundle again";

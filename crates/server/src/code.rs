@@ -27,7 +27,7 @@ pub fn verify_if_due() {
     }
 }
 
-/// It takes eighteen runs of each of the two models.
+/// It takes eighteen runs of each of the two models, or two if their pages are known.
 pub fn learn_used_pages(
     bundle: &Bundle,
     runtime: &mut Runtime,

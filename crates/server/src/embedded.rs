@@ -89,7 +89,10 @@ impl Embedded {
                 )?;
         }
         let probes = probes::record(bundle, &mut first, &settings, priority)?;
-        let costs = bundle.roles().map(|role| cost(&mut first, bundle, role, priority));
+        let slowest_size =
+            bundle.roles().skip(1).zip(bundle.sizes()).max_by(|a, b| a.1.time.total_cmp(&b.1.time));
+        let roles = [Role::Model].into_iter().chain(slowest_size.map(|it| it.0));
+        let costs = roles.map(|role| cost(&mut first, bundle, role, priority));
         let cost = costs.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or_default();
         // A hang on the loop would stop our heartbeats too, and pass for a freeze.
         let may_hang = !is_cpu || bundle.roles().any(|role| bundle.graph(role).may_hang);

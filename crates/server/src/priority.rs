@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 use std::{panic, thread};
 
+use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::Endless;
 
 /// A server that is never idle must still be able to change its version.
@@ -11,6 +12,8 @@ const LOWEST: i32 = 19;
 /// On a busy core, work of that priority takes this many times as long.
 const SLOWDOWN: u32 = 70;
 const TIMED_RUNS: usize = 5;
+/// Cold caches are a small part of a run that takes this much CPU time.
+const TIMED_ONCE: Duration = Duration::from_millis(5);
 
 /// The priority of one piece of work, which is done in steps.
 #[derive(Clone, Copy)]
@@ -51,14 +54,17 @@ impl Priority {
         mut step: impl FnMut() -> anyhow::Result<()> + Send,
     ) -> anyhow::Result<Duration> {
         let mut timed = || {
-            let start = Instant::now();
-            step().map(|()| start.elapsed())
+            let (start, cpu_before) = (Instant::now(), thread_cpu_time());
+            step().map(|()| (start.elapsed(), thread_cpu_time() - cpu_before))
         };
         let mut fastest = Duration::MAX;
         for _ in 1..TIMED_RUNS {
-            fastest = fastest.min(self.run(&mut timed)?);
+            match self.run(&mut timed)? {
+                (_, cpu) if cpu.min(fastest) >= TIMED_ONCE => return Ok(cpu),
+                (took, _) => fastest = fastest.min(took),
+            }
         }
-        Ok(fastest.min(timed()?))
+        Ok(fastest.min(timed()?.0))
     }
 
     /// A thread cannot get its priority back, so each step has a new one. Nor can the threads that
@@ -75,6 +81,10 @@ impl Priority {
         thread::scope(|scope| scope.spawn(lowered).join())
             .unwrap_or_else(|it| panic::resume_unwind(it))
     }
+}
+
+pub fn thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 #[cfg(test)]

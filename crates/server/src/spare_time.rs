@@ -7,7 +7,7 @@ use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
+use crate::priority::thread_cpu_time;
 
 /// To run a model this quick once more adds about as much to an answer's time as the call to a backend.
 const CHEAP: Duration = Duration::from_millis(1);
@@ -55,10 +55,9 @@ impl SpareTime {
 
     /// Does `work`, and charges this thread's CPU time for it.
     pub fn spend<T>(check: Check, work: impl FnOnce() -> T) -> T {
-        let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let (began, before) = (Instant::now(), cpu());
+        let (began, before) = (Instant::now(), thread_cpu_time());
         let result = work();
-        let took = cpu().saturating_sub(before);
+        let took = thread_cpu_time().saturating_sub(before);
         Self::get().charge(check, began, took);
         result
     }

@@ -87,6 +87,8 @@ impl Device {
         let write = || -> ort::Result<_> {
             self.builder(environment)?
                 .with_config_entry("session.save_model_format", "ORT")?
+                // This session never runs.
+                .with_config_entry("session.disable_prepacking", "1")?
                 .with_optimized_model_path(&path)?
                 .commit_from_memory(onnx)
         };

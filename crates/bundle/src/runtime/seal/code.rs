@@ -76,7 +76,12 @@ impl CodeSeal {
         run();
         for place in 0..FAULT_AROUND {
             let is_tried = |page: &usize| page / page_size() % FAULT_AROUND == place;
-            unmap(&Vec::from_iter(self.unused_pages().into_iter().filter(is_tried)));
+            let tried = Vec::from_iter(self.unused_pages().into_iter().filter(is_tried));
+            // So it is for a new version of a model, which uses the pages that the last one did.
+            if tried.is_empty() {
+                continue;
+            }
+            unmap(&tried);
             run();
             let back = self.unused_pages().into_iter().filter(is_tried);
             self.used.lock().unwrap().extend(back);
