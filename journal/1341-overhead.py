@@ -46,7 +46,6 @@ class Served:
         self.name, self.spec = manifest["model"], manifest["input"]
         mean, std = (np.float32(self.spec[it])[:, None, None] for it in ("mean", "std"))
         self.row = (np.float32(np.random.randint(256, size=(1, *self.spec["shape"]))) - mean) / std
-        os.kill(self.pid, signal.SIGSTOP)
 
     def counts(self) -> np.ndarray:
         lines = get(f"{self.metrics}/metrics").decode().splitlines()
@@ -83,6 +82,8 @@ with tempfile.TemporaryDirectory() as folder, Nodes(Path(folder)) as stack:
     first, options = served[PROGRAMS[0]], onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1
     bare = onnxruntime.InferenceSession(first.manifest.with_name("model.onnx"), options)
+    for server in served.values():
+        os.kill(server.pid, signal.SIGSTOP)
     turns, end = defaultdict(list), time.monotonic() + float(SECONDS)
     while time.monotonic() < end:
         os.sched_setaffinity(0, {OURS})

@@ -182,6 +182,15 @@ impl Model {
         [&self.current].into_iter().chain(next).map(|name| &self.versions[name])
     }
 
+    /// The version that a rollback is bringing back, or would if it were ordered now.
+    pub fn fallback(&self) -> Option<&Version> {
+        match (&self.rollout, &self.outcome) {
+            (Some(Rollout { to: name, reverts: true, .. }), _)
+            | (None, Some(Outcome::Finished { from: name, .. })) => self.versions.get(name),
+            _ => None,
+        }
+    }
+
     pub fn is_live(&self, version: &str) -> bool {
         self.current == version || self.rollout.as_ref().is_some_and(|it| it.to == version)
     }

@@ -34,6 +34,7 @@ mod send_queue;
 mod settings;
 mod spare_time;
 mod tolerance;
+mod turns;
 mod watchdog;
 mod workers;
 

@@ -4,6 +4,9 @@
 //! servers do, and stop offering that version, so it refuses the queries and a proxy moves on.
 //! Nor does it hear that a model has moved. That model may still answer, so it stays while it is used,
 //! or a frontend says that it is cut off.
+//!
+//! A version that a rollout has replaced stays in memory for a while, where it gets no jobs, so that
+//! a rollback need not load it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,15 +14,18 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
+use tailcut_bundle::answers::KnownAnswers;
 use tailcut_fleet::{Announcement, Findings, GRACE, Host, Partners, Pushes};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout_at;
 
 use crate::model::Model;
-use crate::{Handle, Priority};
+use crate::{Handle, Priority, turns};
 
 /// A bundle that has moved to other servers goes once it has had no job for this long.
 const LINGER: Duration = Duration::from_secs(30);
+/// A replaced version stays in memory for this long, unless another load needs the room.
+const STANDBY: Duration = Duration::from_mins(10);
 
 #[derive(Clone)]
 pub struct ModelManager {
@@ -36,6 +42,26 @@ struct Held {
     elsewhere: BTreeSet<String>,
     /// For each that is held and not wanted here, since when it has been due to go.
     leaving: BTreeMap<String, Instant>,
+    /// What a rollback would want again.
+    fallbacks: BTreeSet<String>,
+    /// Those of them that are loaded and not offered, and until when.
+    standby: Vec<(Arc<Model>, Instant)>,
+}
+
+impl Held {
+    /// If it is not there and sound, a load must follow, and all the others make room for that.
+    fn take_standby(&mut self, bundle: &Bundle) -> Option<Arc<Model>> {
+        let answers = |bundle: &Bundle| bundle.answers().map(KnownAnswers::to_bytes);
+        let place = self.standby.iter().position(|(model, _)| {
+            model.bundle.digest() == bundle.digest()
+                && answers(&model.bundle) == answers(bundle)
+                && model.examiner.trouble().is_none()
+        });
+        if place.is_none() {
+            self.standby.clear();
+        }
+        Some(self.standby.swap_remove(place?).0)
+    }
 }
 
 impl ModelManager {
@@ -55,7 +81,8 @@ impl ModelManager {
 
     /// Stops serving the bundles whose time is up, and says when to look again.
     fn remove_unwanted(&self, now: Instant) -> Option<Instant> {
-        let Held { models, wanted, elsewhere, leaving } = &mut *self.held.lock().unwrap();
+        let Held { models, wanted, elsewhere, leaving, fallbacks, standby } =
+            &mut *self.held.lock().unwrap();
         let (before, count) = (std::mem::take(leaving), models.len());
         models.retain(|model| {
             let digest = model.bundle.digest_hex();
@@ -65,6 +92,7 @@ impl ModelManager {
             let since = since.unwrap_or(now);
             let is_leaving = !wanted.contains(digest);
             if is_leaving && now >= since + if has_moved { LINGER } else { GRACE } {
+                standby.push((model.clone(), now + STANDBY));
                 return false;
             }
             leaving.extend(is_leaving.then(|| (digest.to_owned(), since)));
@@ -73,7 +101,10 @@ impl ModelManager {
         if models.len() < count {
             self.server.offer(models.clone());
         }
-        (!leaving.is_empty()).then_some(now + GRACE / 8)
+        standby
+            .retain(|(model, until)| now < *until && fallbacks.contains(model.bundle.digest_hex()));
+        let next_look = (!leaving.is_empty()).then_some(now + GRACE / 8);
+        standby.iter().map(|it| it.1).chain(next_look).min()
     }
 }
 
@@ -100,13 +131,23 @@ impl Host for ModelManager {
         self.changed.notify_one();
     }
 
-    fn load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<()> {
+    fn expect_rollbacks(&self, to: BTreeSet<String>) {
+        self.held.lock().unwrap().fallbacks = to;
+    }
+
+    fn wait_for_turn(&self, is_urgent: bool) -> bool {
+        // The new bundle has not been fetched, and is likely to be as large as one that we hold.
+        let largest = self.held.lock().unwrap().models.iter().map(|it| it.file_bytes).max();
+        largest.is_some_and(|bytes| turns::wait_for_room(bytes, is_urgent))
+    }
+
+    fn load(&self, bundle: &Arc<Bundle>, gives_way: bool) -> anyhow::Result<()> {
         let lacks =
             |held: &Held| held.models.iter().all(|model| model.bundle.digest() != bundle.digest());
         if lacks(&self.held.lock().unwrap()) {
-            let is_serving = !self.held.lock().unwrap().models.is_empty();
-            let priority = if is_serving { Priority::low() } else { Priority::normal() };
-            let model = self.server.load(bundle, priority)?;
+            let priority = if gives_way { Priority::low() } else { Priority::normal() };
+            let standby = self.held.lock().unwrap().take_standby(bundle);
+            let model = standby.map_or_else(|| self.server.load(bundle, priority), Ok)?;
             let mut held = self.held.lock().unwrap();
             // It may have been withdrawn or moved while it loaded.
             if lacks(&held) && held.wanted.contains(bundle.digest_hex()) {
@@ -132,7 +173,7 @@ mod tests {
         let demo = |version| format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
         let bundles = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
         manager.keep(bundles.iter().map(|it| it.digest().to_string()).collect(), [].into());
-        bundles.iter().for_each(|bundle| manager.load(bundle).unwrap());
+        bundles.iter().for_each(|bundle| manager.load(bundle, false).unwrap());
         (manager, bundles)
     }
 
@@ -154,11 +195,34 @@ mod tests {
     }
 
     #[test]
+    fn a_replaced_version_comes_back_without_a_load_until_its_time_is_up_or_it_is_undeployed() {
+        for (later, is_deployed, is_same) in
+            [(GRACE, true, true), (STANDBY, true, false), (GRACE, false, false)]
+        {
+            let ((manager, [old, new]), now) = (manager(), Instant::now());
+            let only = |bundle: &Bundle| BTreeSet::from([bundle.digest().to_string()]);
+            let before = Arc::downgrade(&manager.held.lock().unwrap().models[0]);
+            manager.expect_rollbacks(only(&old));
+            manager.keep(only(&new), [].into());
+            assert_eq!([now, now + GRACE].map(|time| held_at(&manager, time, true)), ["12", "2"]);
+            if !is_deployed {
+                manager.expect_rollbacks([].into());
+            }
+            assert_eq!(held_at(&manager, now + GRACE + later, true), "2");
+
+            manager.keep(&only(&old) | &only(&new), [].into());
+            manager.load(&old, false).unwrap();
+            let after = Arc::downgrade(&manager.held.lock().unwrap().models[1]);
+            assert_eq!(before.ptr_eq(&after), is_same);
+        }
+    }
+
+    #[test]
     fn one_whose_load_ends_after_its_withdrawal_is_never_offered() {
         let ((manager, [old, new]), now) = (manager(), Instant::now());
         manager.keep([new.digest().to_string()].into(), [].into());
         let held = [now, now + GRACE].map(|time| held_at(&manager, time, false));
-        manager.load(&old).unwrap();
+        manager.load(&old, false).unwrap();
         assert_eq!([&held[1], &held_at(&manager, now + GRACE, false)], ["2", "2"]);
     }
 

@@ -1,13 +1,15 @@
 //! Work that can wait, such as loading and self-checks, runs in the time that queries leave over.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 use std::{panic, thread};
 
 use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::Endless;
 
-/// A server that is never idle must still be able to change its version.
-const PATIENCE: Duration = Duration::from_secs(20);
+/// A server that is never idle must still be able to change its version. Each gives up at its own
+/// time within these, or all would slow down together.
+const PATIENCE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(60);
 const LOWEST: i32 = 19;
 /// On a busy core, work of that priority takes this many times as long.
 const SLOWDOWN: u32 = 70;
@@ -27,7 +29,7 @@ impl Priority {
     }
 
     pub fn low() -> Self {
-        Self { low_until: Instant::now() + PATIENCE }
+        Self { low_until: Instant::now() + rand::random_range(PATIENCE) }
     }
 
     /// Low only if steps of this cost would end in about this time, even on a busy core.

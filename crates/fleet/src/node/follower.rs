@@ -163,12 +163,15 @@ impl Follower {
         let standing = |model| self.records.standing(model);
         let live = here.iter().copied().flat_map(standing);
         let elsewhere = elsewhere.into_iter().flat_map(standing);
+        let fallbacks = here.iter().filter_map(|model| model.fallback());
+        self.loader.host.expect_rollbacks(fallbacks.map(digest).collect());
         self.loader.host.keep(live.map(digest).collect(), elsewhere.map(digest).collect());
 
         // A served model's default version is missing only after the store has jumped. Frontends
-        // switch to it at once, so it cannot wait its turn.
+        // switch to it at once, so it cannot wait its turn. Nor can a rollback.
         let is_urgent = |model: &Model, version| {
             self.served.is_empty()
+                || model.fallback() == Some(version)
                 || self.served.contains_key(&model.name) && model.default_version() == version
         };
         let live =

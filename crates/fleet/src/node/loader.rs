@@ -25,6 +25,7 @@ use crate::store::Address;
 const SPREAD: Duration = Duration::from_secs(2);
 /// A bad bundle stays bad until someone deploys it again.
 const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
+const LOWEST_PRIORITY: i32 = 19;
 
 pub struct Loader {
     pub store: Address,
@@ -54,7 +55,7 @@ impl Loader {
         }
         let mut backoff = Backoff::default();
         loop {
-            let error = match self.try_once(&version).await {
+            let error = match self.try_once(&version, urgent).await {
                 Ok(bundle) => {
                     attempts.send_replace(Some(Ok(bundle)));
                     self.tried.notify_one();
@@ -94,43 +95,51 @@ impl Loader {
 
     /// For known answers that came after the load, so that the next start needs no bundle store.
     pub async fn cache_answers(self: Arc<Self>, version: Version, bundle: Arc<Bundle>) {
-        let Some(answers) = version.answers.as_ref().filter(|_| self.needs_answers) else { return };
-        while self.with_answers((*bundle).clone(), &version, answers).await.is_err() {
+        while self.fetch(&version, Some((*bundle).clone()), false).await.is_err() {
             sleep(jittered(RETRY_BAD_BUNDLE)).await;
         }
     }
 
-    async fn with_answers(&self, bundle: Bundle, of: &Version, answers: &str) -> Result<Bundle> {
-        if let Ok(bundle) = bundles::with_cached_answers(bundle.clone(), answers).await {
-            return Ok(bundle);
-        }
-        let (digest, sha256, dir) =
-            (of.digest.clone(), answers.to_owned(), self.cache.dir(&of.digest));
-        let fetch = async move |from: BundleStore| from.fetch_answers(&digest, &sha256, &dir).await;
-        fetch_apart(bundles::location(of.stored_in.as_deref(), &self.store)?, fetch).await?;
-        bundles::with_cached_answers(bundle, answers).await
+    /// The version's bundle, unless it is `open` already, with its known answers if we need them.
+    async fn fetch(
+        &self,
+        version: &Version,
+        open: Option<Bundle>,
+        gives_way: bool,
+    ) -> Result<Bundle> {
+        let Version { digest, stored_in, answers, .. } = version.clone();
+        let answers = answers.filter(|_| self.needs_answers);
+        let (dir, store) = (self.cache.dir(&digest), self.store.clone());
+        let from = move || BundleStore::open(&bundles::location(stored_in.as_deref(), &store)?);
+        let fetch = async move {
+            // The store says what to serve. The disk only saves a download, and only if it verifies.
+            let cached = match open {
+                None => bundles::open_cached(&digest, &dir).await,
+                open => open,
+            };
+            let bundle = match cached {
+                Some(cached) => cached,
+                None => from()?.fetch(&digest, &dir).await?,
+            };
+            let Some(answers) = answers else { return Ok(bundle) };
+            if let Ok(cached) = bundles::with_cached_answers(bundle.clone(), &answers).await {
+                return Ok(cached);
+            }
+            from()?.fetch_answers(&digest, &answers, &dir).await?;
+            bundles::with_cached_answers(bundle, &answers).await
+        };
+        fetch_apart(gives_way, fetch).await
     }
 
-    async fn try_once(&self, version: &Version) -> Result<Arc<Bundle>> {
-        let Version { digest, stored_in, answers, .. } = version;
-        let answers = answers.clone().filter(|_| self.needs_answers);
+    async fn try_once(&self, version: &Version, urgent: bool) -> Result<Arc<Bundle>> {
+        let digest = &version.digest;
         crate::check_name(digest)?;
-        // The store says what to serve. The disk only saves a download, and only if it verifies.
-        let dir = self.cache.dir(digest);
-        let location = || bundles::location(stored_in.as_deref(), &self.store);
-        let mut bundle = match bundles::open_cached(digest, &dir).await {
-            Some(cached) => cached,
-            None => {
-                let (digest, dir) = (digest.clone(), dir.clone());
-                fetch_apart(location()?, async move |from| from.fetch(&digest, &dir).await).await?
-            }
-        };
-        if let Some(answers) = answers {
-            bundle = self.with_answers(bundle, version, &answers).await?;
-        }
-        let bundle = Arc::new(bundle);
+        let host = self.host.clone();
+        let gives_way = spawn_blocking(move || host.wait_for_turn(urgent)).await?;
+        let (bundle, dir) =
+            (Arc::new(self.fetch(version, None, gives_way).await?), self.cache.dir(digest));
         let (host, loading) = (self.host.clone(), bundle.clone());
-        if let Err(error) = spawn_blocking(move || host.load(&loading)).await? {
+        if let Err(error) = spawn_blocking(move || host.load(&loading, gives_way)).await? {
             // The cache may be deleted at any time, and another node may have filled it again since.
             let was_lost = matches!(error.downcast_ref(), Some(BundleError::Unreadable { .. }))
                 || bundles::open_cached(digest, &dir).await.is_none();
@@ -144,18 +153,21 @@ impl Loader {
 
 /// Fetches on a thread of its own, until it is dropped. Any call on a shared folder or on the
 /// cache's disk may hang, and the thread that follows the store must not.
-async fn fetch_apart<T: Send + 'static>(
-    location: String,
-    fetch: impl AsyncFnOnce(BundleStore) -> Result<T> + Send + 'static,
-) -> Result<T> {
+async fn fetch_apart(
+    gives_way: bool,
+    fetch: impl Future<Output = Result<Bundle>> + Send + 'static,
+) -> Result<Bundle> {
     let (mut reply, fetched) = oneshot::channel();
     std::thread::Builder::new().name("fetch".into()).spawn(move || {
+        if gives_way {
+            // On Linux this is the calling thread's, and that of those it starts to hash the files.
+            let _ = rustix::process::setpriority_process(None, LOWEST_PRIORITY);
+        }
         let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
             Ok(runtime) => runtime,
             Err(error) => return drop(reply.send(Err(error.into()))),
         };
         runtime.block_on(async {
-            let fetch = async { fetch(BundleStore::open(&location)?).await };
             tokio::select! {
                 fetched = fetch => drop(reply.send(fetched)),
                 () = reply.closed() => {}
@@ -174,7 +186,7 @@ mod tests {
     }
 
     impl Host for Failing {
-        fn load(&self, bundle: &Arc<Bundle>) -> Result<()> {
+        fn load(&self, bundle: &Arc<Bundle>, _: bool) -> Result<()> {
             if self.loses_cache {
                 std::fs::remove_dir_all(bundle.dir())?;
             }
@@ -200,7 +212,7 @@ mod tests {
                 needs_answers: true,
                 tried: Notify::new(),
             };
-            let error = loader.try_once(&version).await.err().unwrap();
+            let error = loader.try_once(&version, true).await.err().unwrap();
             assert_eq!(error.is::<BadBundle>(), !loses_cache, "{error}");
         }
     }

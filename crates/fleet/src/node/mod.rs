@@ -81,8 +81,16 @@ pub trait Host: Send + Sync + 'static {
         Pushes::default()
     }
 
+    /// The digests that a rollback would want again. It comes before each [`keep`](Self::keep).
+    fn expect_rollbacks(&self, _to: BTreeSet<String>) {}
+
+    /// Blocks until a fetch and a load may begin, and says whether they must give way to queries.
+    fn wait_for_turn(&self, _is_urgent: bool) -> bool {
+        false
+    }
+
     /// Makes a verified bundle ready for queries. It may block. An error stops the rollout.
-    fn load(&self, _bundle: &Arc<Bundle>) -> Result<()> {
+    fn load(&self, _bundle: &Arc<Bundle>, _gives_way: bool) -> Result<()> {
         Ok(())
     }
 

@@ -144,7 +144,7 @@ pub struct TestNode {
 struct Seen(Arc<Mutex<(Vec<Served>, Ring)>>);
 
 impl Host for Seen {
-    fn load(&self, bundle: &Arc<Bundle>) -> Result<()> {
+    fn load(&self, bundle: &Arc<Bundle>, _: bool) -> Result<()> {
         ensure!(bundle.manifest().version != "broken", "unknown operator");
         Ok(())
     }
