@@ -82,7 +82,9 @@ with tempfile.TemporaryDirectory() as folder, Nodes(Path(folder)) as stack:
     first, options = served[PROGRAMS[0]], onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1
     bare = onnxruntime.InferenceSession(first.manifest.with_name("model.onnx"), options)
+    time.sleep(1)
     for server in served.values():
+        server.run()
         os.kill(server.pid, signal.SIGSTOP)
     turns, end = defaultdict(list), time.monotonic() + float(SECONDS)
     while time.monotonic() < end:

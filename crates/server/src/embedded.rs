@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
-use tailcut_bundle::{Bundle, Damaged, Device, Provider, Runtime};
+use tailcut_bundle::{Bundle, Damaged, Device, NumericClass, Provider, Runtime};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
@@ -76,7 +76,8 @@ impl Embedded {
         priority: Priority,
     ) -> Result<Self> {
         let (priority, limit) = (settings.loading(priority), settings.loading_limit());
-        let load = || priority.run_or_hurry(|| Runtime::load_on(bundle, settings.device, limit));
+        let device = settings.device;
+        let load = || priority.run_or_hurry(|| Runtime::load_on(bundle, device, limit));
         let mut first = load()?;
         code::verify();
         let is_cpu = settings.device.execution_provider == Provider::Cpu;
@@ -103,7 +104,10 @@ impl Embedded {
         }
 
         let threads = if is_inline { 1 } else { settings.workers() };
-        let copies = first.share().map_or(threads, |_| 1);
+        let (is_shared, class) = (first.share().is_some(), NumericClass::of(device)?);
+        let copies = if is_shared { 1 } else { threads };
+        let needs_second_copy =
+            is_shared && !bundle.answers().is_some_and(|it| it.are_exact_for(&class));
         let runtimes = (0..threads).map(|_| first.share().map_or_else(load, Ok).map(Mutex::new));
         let (runtimes, spare) = (runtimes.collect::<Result<_>>()?, Mutex::new(first));
         let watchdog =
@@ -127,7 +131,7 @@ impl Embedded {
             is_inline,
             reloads: 0.into(),
         };
-        // A seal cannot show that a copy was damaged while it loaded.
+        // A seal cannot show that a copy was damaged while it loaded. Another copy can, or exact answers.
         let one_of_each = Vec::from_iter([false, true].iter().filter_map(|is_parity| {
             embedded.probes.iter().find(|probe| probe.role.is_parity() == *is_parity)
         }));
@@ -135,6 +139,9 @@ impl Embedded {
             if !copy.shares_with(&embedded.spare.lock().unwrap()) {
                 embedded.check_copy(&mut copy, &one_of_each, priority)?;
             }
+        }
+        if needs_second_copy {
+            embedded.check_copy(&mut load()?, &one_of_each, priority)?;
         }
         code::shorten_readings();
         Ok(embedded)

@@ -18,6 +18,11 @@ const IN_SENSITIVITIES: f32 = 3.0;
 const IF_ONE_SATURATES: f32 = 0.5;
 
 impl KnownAnswers {
+    /// Whether [`check`](Self::check) holds that class to the very bits.
+    pub fn are_exact_for(&self, class: &NumericClass) -> bool {
+        *class == self.class
+    }
+
     /// In the class that recorded them, every one of `ours` must have the same bits. In another, most
     /// of each model's must be close, since rounding can flip a near tie. `tolerated` is a distance
     /// that the operator allows between classes.

@@ -40,6 +40,25 @@ fn a_seal_takes_in_the_weights_and_changes_no_output() {
 }
 
 #[test]
+fn threads_that_share_a_model_get_its_own_outputs_and_raise_no_alarm() {
+    let bundle = &Bundle::open(demo("bundles/1")).unwrap();
+    let first = Runtime::load_on(bundle, Device::ONE_CORE, Duration::from_secs(60)).unwrap();
+    std::thread::scope(|scope| {
+        for thread in 0..8 {
+            let (mut shared, mut alone) = (first.share().unwrap(), Runtime::load(bundle).unwrap());
+            scope.spawn(move || {
+                for (turn, role) in (0..50).flat_map(|_| bundle.roles()).enumerate() {
+                    let pixel = |at: usize| (at * turn + thread) as u8;
+                    let input = Vec::from_iter((0..bundle.input_bytes(role)).map(pixel));
+                    assert_eq!(shared.run(role, &input).unwrap(), alone.run(role, &input).unwrap());
+                    shared.verify(role, &input, None).unwrap();
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn a_masked_class_hides_no_difference() {
     let bundle = Bundle::open(demo("bundles/1")).unwrap();
     assert!(!bundle.is_same(Role::Model, &[1.0, -1e9].into(), &[1.001, -1e9].into()));
