@@ -72,7 +72,7 @@ def test_an_idle_server_runs_no_probes_of_a_slow_model_and_gives_no_wrong_answer
     code, body = request(fleet, INFER, json_request(images[:1]))
     right = run(model, images[:1])["scores"][0]
     assert code != 200 or body["outputs"][0]["data"] == pytest.approx(right, abs=1e-4)
-    server.wait_for_log("have changed in memory")
+    server.wait_for_log("out of service")
 
 
 def test_the_first_job_after_a_rest_brings_the_probes_back(nodes, model, images):

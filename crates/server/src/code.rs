@@ -4,6 +4,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, CodeSeal, Runtime};
+use tailcut_core::Role;
 
 use crate::priority::Priority;
 use crate::watchdog;
@@ -27,15 +28,16 @@ pub fn verify_if_due() {
     }
 }
 
-/// It takes eighteen runs of each of the two models, or two if their pages are known.
+/// It takes eighteen runs of each role, or two if their pages are known.
 pub fn learn_used_pages(
     bundle: &Bundle,
+    roles: &[Role],
     runtime: &mut Runtime,
     limit: Duration,
     priority: Priority,
 ) {
     CodeSeal::get().learn_used_pages(|| {
-        for role in bundle.roles().take(2) {
+        for &role in roles {
             let input = vec![1; bundle.input_bytes(role)];
             _ = priority.run_or_hurry(|| runtime.run_verified(limit, role, &input));
         }

@@ -90,17 +90,19 @@ impl Embedded {
                 )?;
         }
         let probes = probes::record(bundle, &mut first, &settings, priority)?;
-        let slowest_size =
-            bundle.roles().skip(1).zip(bundle.sizes()).max_by(|a, b| a.1.time.total_cmp(&b.1.time));
-        let roles = [Role::Model].into_iter().chain(slowest_size.map(|it| it.0));
-        let costs = roles.map(|role| cost(&mut first, bundle, role, priority));
-        let cost = costs.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or_default();
+        let mut sizes = Vec::from_iter(bundle.roles().skip(1).zip(bundle.sizes()));
+        sizes.sort_by(|a, b| a.1.time.total_cmp(&b.1.time));
+        let [quickest, slowest] = [sizes.first(), sizes.last()].map(|size| size.map(|it| it.0));
+        let model_cost = cost(&mut first, bundle, Role::Model, priority)?;
+        let parity_cost = slowest.map(|role| cost(&mut first, bundle, role, priority));
+        let cost = model_cost.max(parity_cost.transpose()?.unwrap_or_default());
         // A hang on the loop would stop our heartbeats too, and pass for a freeze.
         let may_hang = !is_cpu || bundle.roles().any(|role| bundle.graph(role).may_hang);
         let is_inline = cost < Duration::from_micros(settings.inline_below_us) && !may_hang;
         tracing::debug!(bundle = %bundle.dir().display(), ?cost, is_inline, may_hang, "loaded");
-        if is_cpu && cost < SLOWEST_TO_LEARN_PAGES {
-            code::learn_used_pages(bundle, &mut first, limit, priority);
+        if is_cpu && model_cost < SLOWEST_TO_LEARN_PAGES {
+            let roles = Vec::from_iter([Role::Model].into_iter().chain(quickest));
+            code::learn_used_pages(bundle, &roles, &mut first, limit, priority);
         }
 
         let threads = if is_inline { 1 } else { settings.workers() };

@@ -45,6 +45,7 @@ fn finished() -> Event<u64, ()> {
 fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
     let describe = |action| match action {
         Action::Start { input, .. } => format!("start {input}"),
+        Action::Stop { lane } => format!("stop lane {lane}"),
         Action::Send { message, .. } => match message.update {
             Update::Serving { .. } => "serving".into(),
             Update::Done { job, .. } => format!("done {}", job.0),
