@@ -18,7 +18,7 @@ import onnxruntime
 
 from nodes import ANY_PORT, Nodes
 
-TURN_S = 0.1
+TURN_S = 0.02
 MODEL, SECONDS, *PROGRAMS = sys.argv[1:]
 OURS, OTHER = sorted(os.sched_getaffinity(0))[:2]
 
@@ -107,11 +107,8 @@ with tempfile.TemporaryDirectory() as folder, Nodes(Path(folder)) as stack:
         for program, server in served.items():
             turns[program].append(turn(server.run, server.counts))
     for name, ours in turns.items():
-        (job, _), (ms, cpu_ms) = np.median(np.divide(ours, turns["bare"]), 0), np.mean(ours, 0)
-        mean, cpu = np.mean(ours, 0) / np.mean(turns["bare"], 0)
-        print(
-            f"{name}: {ms:.2f} ms, median {job:.3f}, mean {mean:.3f}; CPU {cpu_ms:.2f} ms, {cpu:.3f}"
-        )
+        (ms, cpu_ms), (job, cpu) = np.median(ours, 0), np.median(np.divide(ours, turns["bare"]), 0)
+        print(f"{name}: a job {ms:.2f} ms, {job:.3f} times; its CPU {cpu_ms:.2f} ms, {cpu:.3f} times")
     for program, server in served.items():
         share = (server.other_cpu_s() - before[program]) / float(SECONDS)
         print(f"{program}: its other threads took {share:.1%} of a core")
