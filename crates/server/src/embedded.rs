@@ -93,8 +93,8 @@ impl Embedded {
         let mut sizes = Vec::from_iter(bundle.roles().skip(1).zip(bundle.sizes()));
         sizes.sort_by(|a, b| a.1.time.total_cmp(&b.1.time));
         let [quickest, slowest] = [sizes.first(), sizes.last()].map(|size| size.map(|it| it.0));
-        let model_cost = cost(&mut first, bundle, Role::Model, priority)?;
-        let parity_cost = slowest.map(|role| cost(&mut first, bundle, role, priority));
+        let model_cost = cost(&mut first, bundle, Role::Model, limit, priority)?;
+        let parity_cost = slowest.map(|role| cost(&mut first, bundle, role, limit, priority));
         let cost = model_cost.max(parity_cost.transpose()?.unwrap_or_default());
         // A hang on the loop would stop our heartbeats too, and pass for a freeze.
         let may_hang = !is_cpu || bundle.roles().any(|role| bundle.graph(role).may_hang);
@@ -338,12 +338,10 @@ pub fn cost(
     runtime: &mut Runtime,
     bundle: &Bundle,
     role: Role,
+    limit: Duration,
     priority: Priority,
 ) -> Result<Duration> {
     let input = vec![1; bundle.input_bytes(role)];
-    priority.time(|| {
-        runtime.run(role, &input)?;
-        // For a large table or forest, this is most of a job.
-        Ok(runtime.verify(role, &input, None)?)
-    })
+    // For a large table or forest, the seal's reading is most of a job.
+    priority.time(|| runtime.run_verified(limit, role, &input).map(drop))
 }

@@ -1,5 +1,6 @@
 //! Work that can wait, such as loading and self-checks, runs in the time that queries leave over.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 use std::{panic, thread};
@@ -9,7 +10,9 @@ use tailcut_bundle::Endless;
 
 /// A server that is never idle must still be able to change its version. Each gives up at its own
 /// time within these, or all would slow down together.
-const PATIENCE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(60);
+const PATIENCE: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
+/// Patience grows by this many times the CPU time that steps get, so it lasts on a tenth of a core.
+const PATIENCE_PER_CPU: u32 = 10;
 const LOWEST: i32 = 19;
 /// On a busy core, work of that priority takes this many times as long.
 const SLOWDOWN: u32 = 70;
@@ -17,24 +20,37 @@ const TIMED_RUNS: usize = 5;
 /// Cold caches are a small part of a run that takes this much CPU time.
 const TIMED_ONCE: Duration = Duration::from_millis(5);
 
-/// The priority of one piece of work, which is done in steps.
+thread_local! {
+    /// The CPU time of all the steps that this thread has run at a low priority.
+    static LOWERED_CPU: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// The priority of one piece of work, which one thread does in steps.
 #[derive(Clone, Copy)]
 pub struct Priority {
     low_until: Instant,
+    /// [`LOWERED_CPU`] as the work began, if its progress adds to its patience.
+    cpu_before: Option<Duration>,
 }
 
 impl Priority {
     pub fn normal() -> Self {
-        Self { low_until: Instant::now() }
+        Self { low_until: Instant::now(), cpu_before: None }
     }
 
     pub fn low() -> Self {
-        Self { low_until: Instant::now() + rand::random_range(PATIENCE) }
+        let low_until = Instant::now() + rand::random_range(PATIENCE);
+        Self { low_until, cpu_before: Some(LOWERED_CPU.get()) }
     }
 
     /// Low only if steps of this cost would end in about this time, even on a busy core.
     pub fn low_within(time: Duration, step: Duration) -> Self {
-        Self { low_until: Instant::now() + time.saturating_sub(step * SLOWDOWN) }
+        Self { low_until: Instant::now() + time.saturating_sub(step * SLOWDOWN), cpu_before: None }
+    }
+
+    fn is_low_at(self, now: Instant) -> bool {
+        let cpu = self.cpu_before.map(|before| LOWERED_CPU.get().saturating_sub(before));
+        now < self.low_until + cpu.unwrap_or_default() * PATIENCE_PER_CPU
     }
 
     /// Like [`run`](Self::run), but a model that seemed endless at a low priority has another try.
@@ -42,7 +58,7 @@ impl Priority {
         self,
         mut step: impl FnMut() -> anyhow::Result<T> + Send,
     ) -> anyhow::Result<T> {
-        let is_low = Instant::now() < self.low_until;
+        let is_low = self.is_low_at(Instant::now());
         match self.run(&mut step) {
             Err(error) if is_low && error.is::<Endless>() => step(),
             result => result,
@@ -61,7 +77,7 @@ impl Priority {
         };
         let mut fastest = Duration::MAX;
         for _ in 1..TIMED_RUNS {
-            match self.run(&mut timed)? {
+            match self.run_or_hurry(&mut timed)? {
                 (_, cpu) if cpu.min(fastest) >= TIMED_ONCE => return Ok(cpu),
                 (took, _) => fastest = fastest.min(took),
             }
@@ -72,16 +88,18 @@ impl Priority {
     /// A thread cannot get its priority back, so each step has a new one. Nor can the threads that
     /// it starts, so `step` must start none that will serve queries.
     pub fn run<T: Send>(self, step: impl FnOnce() -> T + Send) -> T {
-        if Instant::now() >= self.low_until {
+        if !self.is_low_at(Instant::now()) {
             return step();
         }
         let lowered = || {
             // On Linux this is the calling thread's alone. A sandbox may forbid it.
             let _ = rustix::process::setpriority_process(None, LOWEST);
-            step()
+            (step(), thread_cpu_time())
         };
-        thread::scope(|scope| scope.spawn(lowered).join())
-            .unwrap_or_else(|it| panic::resume_unwind(it))
+        let (result, cpu) = thread::scope(|scope| scope.spawn(lowered).join())
+            .unwrap_or_else(|it| panic::resume_unwind(it));
+        LOWERED_CPU.set(LOWERED_CPU.get() + cpu);
+        result
     }
 }
 
@@ -92,6 +110,15 @@ pub fn thread_cpu_time() -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn work_stays_at_a_low_priority_for_longer_the_more_it_gets_done_there() {
+        let (priority, cpu) = (Priority::low(), Duration::from_millis(2));
+        let later = priority.low_until + cpu * (PATIENCE_PER_CPU - 1);
+        assert!(!priority.is_low_at(later));
+        priority.run(|| while thread_cpu_time() < cpu {});
+        assert!(priority.is_low_at(later) && !priority.is_low_at(later + PATIENCE.end));
+    }
 
     #[test]
     fn the_wait_for_a_core_at_a_low_priority_is_not_timed() {

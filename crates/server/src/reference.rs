@@ -93,7 +93,7 @@ impl Reference {
             priority.run_or_hurry(|| Runtime::load_on(bundle, Device::ONE_CORE, limit))?;
         let mut probes = probes::record(bundle, &mut runtime, settings, priority)?;
         probes::record_draws(bundle, &mut runtime, &mut probes, limit, priority);
-        let cost = embedded::cost(&mut runtime, bundle, Role::Model, priority)?;
+        let cost = embedded::cost(&mut runtime, bundle, Role::Model, limit, priority)?;
         let labels = LabelBudget::new(settings.label_budget);
         let reference = Self {
             bundle: bundle.clone(),
