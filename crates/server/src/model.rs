@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, Damaged};
 use tailcut_core::protocol::{Dispute, DropReason, Job};
 use tailcut_core::{Digest, Output, Role};
 
@@ -63,6 +63,7 @@ impl Model {
         let in_service = || self.examiner.trouble().map_or(Ok(()), |_| Err(DropReason::NotServing));
         in_service()?;
         let reference = self.reference.as_ref().filter(|_| role == Role::Model);
+        let loads = self.engine.loads();
         let result = match (self.engine.run(thread, role, input, cancellation), reference) {
             (Ok(output), Some(reference)) => reference.vet(input, output, &*self.engine),
             (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) => {
@@ -78,7 +79,10 @@ impl Model {
                 Err(why)
             }
             Err(Mishap::Wrong(error)) => {
-                self.examiner.accuse(error);
+                // Every lane finds damage to shared weights, and a reload may have mended it since.
+                if !error.is::<Damaged>() || self.engine.loads() == loads {
+                    self.examiner.accuse(error);
+                }
                 Err(DropReason::NotServing)
             }
         }
