@@ -42,7 +42,7 @@ const MOST_UNVERIFIED: usize = 8;
     "the model was still running after {0:.0?}, and was stopped\n\
      hint: see that its loops end for every input, or give servers a longer `--inference-timeout-ms`"
 )]
-pub struct Endless(Duration);
+pub struct Endless(pub(crate) Duration);
 
 /// A bundle's models, loaded and warm. Each thread that runs them has its own, which may
 /// [share](Self::share) another's weights.

@@ -60,7 +60,12 @@ pub fn record(
         let given = answers.iter().filter_map(|it| Some((it, it.outcome.output()?)));
         let repeats =
             given.cycle().take(if may_draw { 3 * COUNT } else { 1 }).all(|(it, first)| {
-                run(it.role, &it.input).output().is_some_and(|again| is_same(it.role, again, first))
+                match run(it.role, &it.input) {
+                    Outcome::Gives(again) => is_same(it.role, &again, first),
+                    // Unless a draw made the run longer, the machine was only busy.
+                    Outcome::Overruns => !may_draw,
+                    Outcome::Varies | Outcome::Fails => false,
+                }
             });
         for answer in answers.iter_mut().filter(|it| !repeats && it.outcome.output().is_some()) {
             answer.outcome = Outcome::Varies;

@@ -56,3 +56,15 @@ fn the_probes_are_those_that_stored_answers_were_recorded_for() {
     let inputs = probes(&bundle).flat_map(|(role, index)| stripes(&bundle, role, index));
     assert_eq!(crc32fast::hash(&Vec::from_iter(inputs)), 3_385_296_137);
 }
+
+#[test]
+fn a_repeat_that_overruns_does_not_show_that_the_model_varies() {
+    let bundle =
+        Bundle::open(concat!(env!("CARGO_MANIFEST_DIR"), "/../../demo/bundles/1")).unwrap();
+    let (mut runtime, mut first_runs) = (Runtime::load(&bundle).unwrap(), probes(&bundle));
+    let run = |role, input: &[u8]| match first_runs.next() {
+        Some(_) => runtime.run(role, input),
+        None => Err(Endless(DEFAULT_TIMEOUT).into()),
+    };
+    assert!(record(&bundle, run, |_, a, b| a == b).iter().all(|it| it.outcome.output().is_some()));
+}
