@@ -90,7 +90,7 @@ LOCK = $(BIN)/uv pip compile pyproject.toml --quiet --no-header --no-annotate \
 	--python-version 3.11 --python-platform linux --group demo
 
 lock: $(BIN)/uv ## Pin pyproject.toml's dependencies in requirements/
-	$(LOCK) --extra train --group test --output-file requirements/test.txt
+	$(LOCK) --extra train --extra hub --group test --output-file requirements/test.txt
 	$(LOCK) --extra train --constraints requirements/test.txt --output-file requirements/train.txt
 	$(LOCK) --extra train --group photos --constraints requirements/test.txt --output-file requirements/photos.txt
 	$(LOCK) --constraints requirements/test.txt --output-file requirements/demo.txt

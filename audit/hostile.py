@@ -26,12 +26,8 @@ CLASSIFY = "/v2/models/fashion/classify"
 # Longer than any freeze.
 PATIENT_US = 60_000_000
 PATIENT = f"timeout={PATIENT_US}"
-# Only decoding a photo, or a large or compressed body, shows these flaws, and a door need not
-# decode what a freeze has left no time for. A patient request has no such excuse.
-FOUND_BY_DECODING = {
-    f"hostile: {name}"
-    for name in ("cut photo", "many rows", "one bad row", "deep json", "gzip bomb", "not gzip")
-}
+# A door need not look into a request that a freeze has left no time for. These have no such excuse.
+OUTLASTS_A_FREEZE = "hostile: patient "
 GZIP = {"Content-Encoding": "gzip"}
 
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from . import photos
-from .hostile import FOUND_BY_DECODING
+from .hostile import OUTLASTS_A_FREEZE
 from .models import DEFAULT_MIN_CONFIDENCE, GIVES_NAN, SHADES
 from .packed import PACKINGS
 from .plan import DEADLINE_MS, Plan
@@ -153,7 +153,10 @@ class Checker:
                 and exchange.ended - min(exchange.sent, span.start) >= SOONEST_TIMEOUT_S
                 for span in spans
             )
-            timed_out = reason == "deadline" and had_no_time and exchange.id in FOUND_BY_DECODING
+            is_patient = exchange.id.startswith(OUTLASTS_A_FREEZE)
+            # A stranger is told nothing else, however late.
+            may_time_out = not is_patient and exchange.deserves != "unauthenticated"
+            timed_out = reason == "deadline" and had_no_time and may_time_out
             if reason != exchange.deserves and not (catching_up or timed_out):
                 yield "clear errors", f"deserved {exchange.deserves}, and got {exchange.error}"
         elif reason == "unknown_version" and exchange.pinned and exchange.model == "fashion":

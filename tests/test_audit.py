@@ -415,8 +415,9 @@ def too_many_rows_that_a_short_freeze_left_time_for(record):
 
 
 @breaks("clear errors")
-def a_flaw_that_takes_no_decoding_and_was_not_named_after_a_freeze(record):
-    _refused_after_a_freeze(record, "wrong name", 3.4)
+def a_stranger_who_was_not_turned_away_after_a_freeze(record):
+    _refused_after_a_freeze(record, "no token", 3.4)
+    record.exchanges[0].deserves = "unauthenticated"
 
 
 @EXCUSED.append
