@@ -79,13 +79,14 @@ def test_a_photo_of_any_shape_is_brought_to_size(tmp_path, resize):
 @pytest.mark.parametrize(
     ("size", "is_progressive", "reduction"),
     [
-        ((4624, 3472), False, 1),
+        ((3000, 2047), False, 1),
+        ((3000, 2048), False, 4),
         ((5712, 4284), False, 4),
         ((3000, 2000), True, 1),
-        ((3264, 2448), True, 4),
+        ((3264, 2000), True, 4),
     ],
 )
-def test_a_recipe_reduces_only_a_jpeg_that_would_not_fit_in_memory(
+def test_a_recipe_reduces_only_a_jpeg_with_pixels_to_spare_or_too_many_for_memory(
     tmp_path, size, is_progressive, reduction
 ):
     photo = noise((size[0] // 7, size[1] // 7)).resize(size, Image.Resampling.NEAREST)

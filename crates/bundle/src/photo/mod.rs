@@ -26,8 +26,12 @@ const MAX_PIXELS: u64 = 64_000_000;
 const MAX_DECODED_BYTES: u64 = 3 * MAX_PIXELS;
 /// Resizing needs memory for each pixel of a side, however thin the image. JPEG stops here too.
 const MAX_SIDE: u32 = 65_535;
-/// Under a recipe, a JPEG of more pixels is decoded at a quarter of its size, so that it fits in a
-/// frontend's default memory. Stored bundles' answers depend on this, so it must never change.
+/// Under a recipe, a JPEG is decoded at a quarter of its size if each side then has this many times the
+/// pixels that it is resized to, and [`AMPLE_SIDE`]. Few labels change then (journal 1361). Stored
+/// bundles' answers depend on this and the next three, so they must never change.
+const AMPLE_TIMES: f32 = 2.5;
+const AMPLE_SIDE: u32 = 512;
+/// So is a JPEG of more pixels than this, which might not fit in a frontend's default memory.
 const MAX_UNREDUCED: u64 = 16 << 20;
 /// The same for one that has several scans, or other channels than the model, and so takes more.
 const MAX_UNREDUCED_COSTLY: u64 = 6 << 20;
@@ -130,9 +134,13 @@ impl<'a> Photo<'a> {
         let spare = self.decoding_memory() / 8 + 2 * self.file.len() + SPARE_BYTES;
         let allowance = Allowance::of(self.decoding_memory() + spare);
         let image = match self.header.encoding {
-            Encoding::Jpeg | Encoding::ProgressiveJpeg => {
-                jpeg::decode(self.file, self.header, self.reduction(), allowance)?
-            }
+            Encoding::Jpeg | Encoding::ProgressiveJpeg => jpeg::decode(
+                self.file,
+                self.header,
+                self.reduction(),
+                self.spec.recipe.is_some(),
+                allowance,
+            )?,
             Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance)?,
             Encoding::WebP | Encoding::LosslessWebP => self.decode_webp(allowance)?,
         };
@@ -149,12 +157,12 @@ impl<'a> Photo<'a> {
         };
         match (encoding, self.spec.reduce_to, self.spec.recipe) {
             (Encoding::Jpeg | Encoding::ProgressiveJpeg, Some(least), _) => leaving(least),
-            // Reducing changes labels, so under a recipe it is only for what might be refused.
             (Encoding::Jpeg | Encoding::ProgressiveJpeg, None, Some(recipe)) => {
                 let is_costly = scratch > 0.0 || usize::from(depth) != self.spec.size().channels;
                 let most = if is_costly { MAX_UNREDUCED_COSTLY } else { MAX_UNREDUCED };
                 let least = recipe.resize_to[0].max(recipe.resize_to[1]) as u32;
-                if self.header.pixels() > most { leaving(least).min(4) } else { 1 }
+                let ample = AMPLE_SIDE.max((least as f32 * AMPLE_TIMES) as u32);
+                leaving(if self.header.pixels() > most { least } else { ample }).min(4)
             }
             _ => 1,
         }

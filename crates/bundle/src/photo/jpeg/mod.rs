@@ -2,8 +2,11 @@
 
 mod damage;
 mod reader;
+mod reduced;
 mod scans;
 mod units;
+
+use std::ops::Range;
 
 use image::DynamicImage;
 use jpeg_decoder::{CodingProcess, PixelFormat};
@@ -19,12 +22,18 @@ use super::meter::Allowance;
 use super::{CUT_OFF, PhotoError, damaged};
 
 const HEADERS_DISAGREE: &str = "its headers disagree";
+const PART_MISSING: &str = "a part of it is missing";
 
-/// Each side comes out `reduction` times shorter.
+/// The pixels, and the parts of the file that the decoder had no need of.
+type Decoded = (Vec<u8>, Vec<Range<usize>>);
+
+/// Each side comes out `reduction` times shorter. Only a bundle with a recipe may get the pixels of
+/// [`reduced`], since the others' answers were fixed before that.
 pub fn decode(
     file: &[u8],
     header: Header,
     reduction: u32,
+    has_recipe: bool,
     allowance: Allowance,
 ) -> Result<DynamicImage, PhotoError> {
     // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
@@ -33,15 +42,18 @@ pub fn decode(
         return Err(damaged(format!("{CUT_OFF}, or its parts are out of order")));
     };
     let with_guards = header.encoding == Encoding::ProgressiveJpeg || header.is_sampled_in_thirds;
-    let input = Input::new(file, &scans, with_guards);
+    let input = || Input::new(file, &scans, with_guards);
     let [width, height] = [header.width, header.height].map(|side| side.div_ceil(reduction));
 
-    let (pixels, unread) = if header.is_sampled_in_thirds {
-        (pixels_in_thirds(&input, header, [width, height])?, Vec::new())
+    let reduced = has_recipe.then(|| reduced::Decoder::new(file, &scans, header, reduction));
+    let (pixels, unread) = if let Some(decoder) = reduced.flatten() {
+        decoder.decode()?
+    } else if header.is_sampled_in_thirds {
+        (pixels_in_thirds(&input(), header, [width, height])?, Vec::new())
     } else {
-        let mut skipped = Vec::new();
+        let (input, mut skipped) = (input(), Vec::new());
         let pixels = pixels(Reader::new(&input, &mut skipped), header, reduction, allowance)?;
-        (pixels, input.in_file(skipped).ok_or_else(|| damaged("a part of it is missing"))?)
+        (pixels, input.in_file(skipped).ok_or_else(|| damaged(PART_MISSING))?)
     };
     if let Some(problem) = damage::find(file, &scans, &unread) {
         return Err(damaged(problem));

@@ -20,6 +20,8 @@ pub type HuffmanTable<'a> = &'a [u8];
 pub struct Scan<'a> {
     /// Its coded data in the file, with the restart markers but no interval beyond the image.
     pub data: Range<usize>,
+    /// The units between two restart markers, or 0 if it has none.
+    pub restart_interval: usize,
     /// Where the last restart interval starts, and how many units come before it.
     pub last_interval: (usize, usize),
     /// How many units (MCUs) it has across, and down.
@@ -168,12 +170,20 @@ impl<'a> Frame<'a> {
         }
         let end = next_marker(file, last_start).map_or(file.len(), |(at, _)| at);
         let last_interval = (last_start, restarts * interval);
-        Some(Scan { data: start..end, last_interval, units, blocks, band, refines: bits >> 4 != 0 })
+        Some(Scan {
+            data: start..end,
+            restart_interval: interval,
+            last_interval,
+            units,
+            blocks,
+            band,
+            refines: bits >> 4 != 0,
+        })
     }
 }
 
 /// Across, and down.
-fn density(&[_, sampling, _]: &[u8; 3]) -> [usize; 2] {
+pub fn density(&[_, sampling, _]: &[u8; 3]) -> [usize; 2] {
     [sampling >> 4, sampling & 15].map(usize::from)
 }
 
