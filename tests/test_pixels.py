@@ -98,6 +98,16 @@ def photos() -> dict[str, bytes]:
         "WebP with alpha and XMP": saved("WEBP", picture().convert("RGBA"), xmp=XMP),
         "large PNG": saved("PNG", picture((1100, 600))),
     }
+    moving = {"save_all": True, "append_images": [picture().rotate(90)]}
+    (sticker := Image.new("RGBA", picture().size)).paste(picture((61, 50)), (40, 30))
+    files |= {
+        "PNG with alpha": saved("PNG", sticker),
+        "GIF": saved("GIF"),
+        "animated GIF": saved("GIF", interlace=False, **moving),
+        "GIF with clear margins": saved("GIF", sticker, **moving),
+        "animated WebP": saved("WEBP", exif=exif(6), **moving),
+        "animated WebP with clear margins": saved("WEBP", sticker, lossless=True, **moving),
+    }
     # Decoded in full, at a quarter and at an eighth, with sides that leave a remainder.
     for size in [(701, 515), (1027, 1501), (2049, 2305)]:
         large = picture(size)
@@ -151,11 +161,9 @@ def test_every_kind_of_file_stays_close_to_pillow_decoding_in_full(tmp_path):
 
 def test_what_programs_disagree_on_is_refused_with_the_fix(served, tmp_path):
     grey = saved("PNG", Image.fromarray(np.full((9, 9), 30_000, np.uint16)))
-    moving = saved("WEBP", save_all=True, append_images=[picture().rotate(90)])
     for file, fix in [
         (grey, "send it with 8 bits"),
         (jpeg_with(exif(6, RATIONAL)), "turn it upright"),
-        (moving, "send one of its frames"),
         (b"\0\0\0\x18ftypheic\0\0\0\0mif1heic", "send a JPEG"),
     ]:
         status, body = request(served[0], "/classify", file)

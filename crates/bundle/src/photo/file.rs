@@ -6,10 +6,11 @@ use zune_jpeg::JpegDecoder;
 use zune_jpeg::zune_core::bytestream::ZByteReaderTrait;
 
 use super::PhotoError::{self, Unsupported};
+use super::animation::Frame;
 use super::damaged;
 
 /// A header must come within this many parts, so that looking for it takes no time to speak of.
-const MOST_PARTS: usize = 10_000;
+pub const MOST_PARTS: usize = 10_000;
 pub const END_OF_IMAGE: u8 = 0xD9;
 pub const START_OF_SCAN: u8 = 0xDA;
 
@@ -18,6 +19,7 @@ pub enum Encoding {
     Jpeg,
     ProgressiveJpeg,
     Png,
+    Gif,
     WebP,
     LosslessWebP,
 }
@@ -50,10 +52,14 @@ impl Header {
             Self::of_png(file)
         } else if has(0, b"RIFF") && has(8, b"WEBP") {
             let flags = file.get(20).filter(|_| has(12, b"VP8X")).unwrap_or(&0);
-            if flags & 2 != 0 {
-                return Err(Unsupported("this WebP file is an animation; send one of its frames"));
+            match flags & 2 {
+                0 => webp_chunks(file)
+                    .take(MOST_PARTS)
+                    .find_map(|it| Self::of_webp(it, flags & 16 != 0)),
+                _ => Frame::first(file).and_then(Self::of_animation),
             }
-            webp_chunks(file).take(MOST_PARTS).find_map(|it| Self::of_webp(it, flags & 16 != 0))
+        } else if has(0, b"GIF87a") || has(0, b"GIF89a") {
+            Self::of_gif(file)
         } else if has(4, b"ftyp") {
             return Err(Unsupported(
                 "this is a HEIC or AVIF photo, or a video; send a JPEG, PNG or WebP file. An \
@@ -134,6 +140,28 @@ impl Header {
         })
     }
 
+    fn of_gif(file: &[u8]) -> Option<Self> {
+        let side = |at| bytes_at(file, at).map(|side| u16::from_le_bytes(side).into());
+        Some(Self {
+            encoding: Encoding::Gif,
+            width: side(6)?,
+            height: side(8)?,
+            depth: 4,
+            // Places in the palette, and a frame that does not fill the picture.
+            scratch: 5.0,
+            is_sampled_in_thirds: false,
+        })
+    }
+
+    fn of_animation(
+        Frame { canvas: [width, height], corner: [left, top], as_file }: Frame,
+    ) -> Option<Self> {
+        let still =
+            webp_chunks(as_file).take(MOST_PARTS).find_map(|it| Self::of_webp(it, false))?;
+        let fits = left + still.width <= width && top + still.height <= height;
+        fits.then_some(Self { width, height, scratch: still.scratch + 3.0, ..still })
+    }
+
     /// From the pixels' own chunk, since that is the size that the decoder will make room for.
     fn of_webp((name, chunk): (&[u8], &[u8]), has_alpha: bool) -> Option<Self> {
         let side =
@@ -172,6 +200,13 @@ pub fn jpeg_segments(file: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
         };
         Some(segment)
     })
+}
+
+/// How much of a JPEG of one scan is the image. A motion photo has its video after that.
+pub fn jpeg_length(file: &[u8]) -> Option<usize> {
+    let (_, scan) = jpeg_segments(file).take(MOST_PARTS).find(|it| it.0 == START_OF_SCAN)?;
+    let data = scan.get(2 + usize::from(u16::from_be_bytes(bytes_at(scan, 2)?))..)?;
+    Some(file.len() - data.len() + memchr::memmem::find(data, &[0xFF, END_OF_IMAGE])?)
 }
 
 /// Each chunk's name and content.

@@ -172,14 +172,23 @@ fn grey(image: DynamicImage) -> Vec<u8> {
 
 /// The `image` crate's own conversion takes several times as long as decoding did.
 fn rgb(image: DynamicImage) -> Vec<u8> {
-    let pixels: Vec<_> = match &image {
-        DynamicImage::ImageLuma8(greys) => greys.iter().map(|&grey| [grey; 3]).collect(),
-        DynamicImage::ImageRgba8(pixels) => {
-            pixels.as_chunks().0.iter().map(|&[red, green, blue, _]| [red, green, blue]).collect()
+    match image {
+        DynamicImage::ImageLuma8(greys) => {
+            Vec::from_iter(greys.iter().map(|&grey| [grey; 3])).into_flattened()
         }
-        _ => return image.into_rgb8().into_raw(),
-    };
-    pixels.into_flattened()
+        // In place, or a phone's photo with alpha would not fit in a frontend's default memory.
+        DynamicImage::ImageRgba8(image) => {
+            let mut pixels = image.into_raw();
+            let count = pixels.len() / 4;
+            for at in 0..count {
+                let pixel: [u8; 3] = *pixels[4 * at..].first_chunk().expect("it has four values");
+                *pixels[3 * at..].first_chunk_mut().expect("that is no further on") = pixel;
+            }
+            pixels.truncate(3 * count);
+            pixels
+        }
+        image => image.into_rgb8().into_raw(),
+    }
 }
 
 /// Of grey or RGB pixels, if there are enough.

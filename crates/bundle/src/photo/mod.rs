@@ -1,8 +1,9 @@
-//! From a JPEG, PNG or WebP file to a model's input.
+//! From a JPEG, PNG, WebP or GIF file to a model's input.
 //!
 //! Models are mostly trained on Pillow's output, so these steps follow its `draft`,
 //! `exif_transpose`, `convert` and `resize`. Serving, training and `eval` all read photos here.
 
+mod animation;
 mod file;
 mod fit;
 mod jpeg;
@@ -13,16 +14,19 @@ mod partitions;
 use std::time::Duration;
 
 use bytes::Bytes;
-use image::{DynamicImage, ImageFormat, ImageReader, Limits};
+use image::{DynamicImage, ImageFormat, ImageReader, Limits, RgbImage, imageops};
 
+use self::animation::Frame;
 use self::file::{Encoding, Header};
 pub(crate) use self::fit::{fit, image_of};
 pub use self::meter::Metered;
 use self::meter::{Allowance, Rationed};
 use crate::manifest::InputSpec;
 
-/// Room for a phone's 50-megapixel photo, and 192 MB as 8-bit colour.
+/// 192 MB as 8-bit colour. Under a recipe a larger JPEG is decoded at an eighth, so it must not change.
 const MAX_PIXELS: u64 = 64_000_000;
+/// For a JPEG that is decoded at a reduced size. It has room for a phone's 200 megapixels.
+const MAX_REDUCED_PIXELS: u64 = 256_000_000;
 const MAX_DECODED_BYTES: u64 = 3 * MAX_PIXELS;
 /// Resizing needs memory for each pixel of a side, however thin the image. JPEG stops here too.
 const MAX_SIDE: u32 = 65_535;
@@ -45,15 +49,15 @@ pub enum PhotoError {
          with `--mean` and `--std`"
     )]
     TensorsOnly,
-    #[error("this is not a JPEG, PNG or WebP file; convert it to one of those")]
+    #[error("this is not a JPEG, PNG, WebP or GIF file; convert it to one of those")]
     UnknownFormat,
     /// What the file is, and what to send instead.
     #[error("{0}")]
     Unsupported(&'static str),
     #[error(
         "the photo is {width}x{height}, too large to decode (the limit is {} megapixels of 8-bit \
-         colour, and {MAX_SIDE} a side); shrink it first",
-        MAX_PIXELS / 1_000_000
+         colour, {} for a JPEG that the bundle reduces, and {MAX_SIDE} a side); shrink it first",
+        MAX_PIXELS / 1_000_000, MAX_REDUCED_PIXELS / 1_000_000
     )]
     TooLarge { width: u32, height: u32 },
     #[error("the photo takes more memory to decode than any of its size should; save it again")]
@@ -82,10 +86,12 @@ impl<'a> Photo<'a> {
             return Err(PhotoError::TensorsOnly);
         }
         let header @ Header { width, height, .. } = Header::read(file)?;
-        if header.pixels() > MAX_PIXELS || width.max(height) > MAX_SIDE {
+        let photo = Self { file, spec, header };
+        let most = if photo.reduction() > 1 { MAX_REDUCED_PIXELS } else { MAX_PIXELS };
+        if header.pixels() > most || width.max(height) > MAX_SIDE {
             return Err(PhotoError::TooLarge { width, height });
         }
-        Ok(Self { file, spec, header })
+        Ok(photo)
     }
 
     /// What [`Photo::decode`] takes on a quick core that has nothing else to do.
@@ -95,11 +101,15 @@ impl<'a> Photo<'a> {
             Encoding::Jpeg => [7.5, 0.4, 1.3],
             Encoding::ProgressiveJpeg => [30.0, 1.5, 1.3],
             Encoding::Png => [3.5, 0.0, 2.0],
+            Encoding::Gif => [8.0, 0.0, 4.0],
             Encoding::WebP => [60.0, 0.0, 8.0],
             Encoding::LosslessWebP => [10.0, 0.0, 5.0],
         };
         let pixel = coded + decoded / f64::from(self.reduction().pow(2));
-        let nanos = byte * self.file.len() as f64 + pixel * self.header.pixels() as f64;
+        let has_one_scan = self.header.encoding == Encoding::Jpeg && self.header.scratch == 0.0;
+        let length = has_one_scan.then(|| file::jpeg_length(self.file)).flatten();
+        let nanos =
+            byte * length.unwrap_or(self.file.len()) as f64 + pixel * self.header.pixels() as f64;
         Duration::from_nanos(nanos as u64)
     }
 
@@ -113,6 +123,8 @@ impl<'a> Photo<'a> {
         let copy = match usize::from(depth) {
             same if same == size.channels => 0,
             ..=3 => size.channels,
+            // Alpha is dropped in place from 8-bit colour, which byte 24 of a PNG shows.
+            4 if self.header.encoding == Encoding::Png && self.file[24] == 8 => 1,
             _ => 4,
         };
         let half_resized = side / reduction * size.width.max(size.height) * size.channels;
@@ -142,7 +154,11 @@ impl<'a> Photo<'a> {
                 allowance,
             )?,
             Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance)?,
-            Encoding::WebP | Encoding::LosslessWebP => self.decode_webp(allowance)?,
+            Encoding::Gif => self.decode_as(ImageFormat::Gif, self.file, allowance)?,
+            Encoding::WebP | Encoding::LosslessWebP => match Frame::first(self.file) {
+                Some(frame) => self.decode_frame(frame, allowance)?,
+                None => self.decode_webp(allowance)?,
+            },
         };
         let size = (self.header.width, self.header.height);
         Ok(fit(image, size, self.reduction(), orientation, self.spec))
@@ -162,10 +178,23 @@ impl<'a> Photo<'a> {
                 let most = if is_costly { MAX_UNREDUCED_COSTLY } else { MAX_UNREDUCED };
                 let least = recipe.resize_to[0].max(recipe.resize_to[1]) as u32;
                 let ample = AMPLE_SIDE.max((least as f32 * AMPLE_TIMES) as u32);
-                leaving(if self.header.pixels() > most { least } else { ample }).min(4)
+                match self.header.pixels() {
+                    pixels if pixels > MAX_PIXELS => leaving(least),
+                    pixels if pixels > most => leaving(least).min(4),
+                    _ => leaving(ample).min(4),
+                }
             }
             _ => 1,
         }
+    }
+
+    /// Black shows where the frame does not reach.
+    fn decode_frame(&self, frame: Frame, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
+        let file = frame.still().ok_or_else(|| damaged(CUT_OFF))?;
+        let still = Photo::open(&file, self.spec)?.decode_webp(allowance)?.into_rgb8();
+        let mut canvas = RgbImage::new(self.header.width, self.header.height);
+        imageops::replace(&mut canvas, &still, frame.corner[0].into(), frame.corner[1].into());
+        Ok(canvas.into())
     }
 
     fn decode_webp(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
@@ -191,7 +220,8 @@ impl<'a> Photo<'a> {
         // than the pixels and the file can need, or a tiny photo could take as long as a huge one.
         let needed =
             u64::from(depth) * self.header.pixels() + 2 * self.file.len() as u64 + (1 << 20);
-        limits.max_alloc = Some(needed.min(MAX_DECODED_BYTES));
+        let frames = if format == ImageFormat::Gif { 2 } else { 1 };
+        limits.max_alloc = Some((frames * needed).min(MAX_DECODED_BYTES));
         (limits.max_image_width, limits.max_image_height) = (Some(width), Some(height));
         let mut file = Rationed::new(file, allowance);
         let mut reader = ImageReader::with_format(&mut file, format);

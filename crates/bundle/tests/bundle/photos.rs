@@ -166,8 +166,8 @@ fn a_cut_off_or_foreign_file_is_refused() {
             assert_refused(bundle.input_from_photo(&whole[..length]), &["damaged or incomplete"]);
         }
     }
-    for foreign in [&b""[..], b"GIF89a", b"{}"] {
-        assert_refused(bundle.input_from_photo(foreign), &["not a JPEG, PNG or WebP"]);
+    for foreign in [&b""[..], b"%PDF-1.7", b"{}"] {
+        assert_refused(bundle.input_from_photo(foreign), &["not a JPEG, PNG, WebP or GIF"]);
     }
     assert_refused(bundle.input_from_photo(b"\0\0\0\x18ftypheic"), &["HEIC", "send a JPEG"]);
 }

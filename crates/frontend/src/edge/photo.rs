@@ -149,8 +149,7 @@ pub(super) fn room_for(settings: &Settings, bytes: usize) -> Result<u32, Error> 
     }
     let advice = format!(
         "the photo would take {mib} MiB to decode, and there is room for {most}; shrink it, \
-         send a JPEG that is not progressive, or raise `--max-buffered-mb` to {}",
-        mib.div_ceil(3) * 4
+         send a JPEG that is not progressive, or raise `--max-buffered-mb` to {mib}"
     );
     Err(Error::new(Reason::TooLarge, advice))
 }

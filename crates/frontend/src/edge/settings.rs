@@ -36,9 +36,9 @@ impl Settings {
         Duration::from_secs_f64(self.deadline_ms / 1e3)
     }
 
-    /// One tenant's large photos may be decoded into as much memory again as large bodies may fill.
+    /// One tenant's large photos may be decoded into as much memory again as bodies may fill.
     pub(super) fn pixels_mib(&self) -> usize {
-        (self.limits.max_buffered_bytes() >> 20) * 3 / 4
+        self.limits.max_buffered_bytes() >> 20
     }
 
     /// However small a tenant's share, it has room for the largest body.

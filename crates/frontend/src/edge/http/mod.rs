@@ -3,6 +3,7 @@
 mod decode;
 mod embedding;
 mod encode;
+mod form;
 mod labels;
 mod parameters;
 mod photo;

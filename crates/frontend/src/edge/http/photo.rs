@@ -11,11 +11,12 @@ use tailcut_transport::error::Error;
 
 use super::embedding::{self, Embedding};
 use super::labels::{self, Labels};
-use super::{Response, json_response, to_json};
+use super::{LIGHT_BODY_BYTES, Response, form, json_response, to_json};
 use crate::edge::options::Options;
 use crate::edge::reply::Reply;
 use crate::edge::request::{Images, Request};
 use crate::edge::trial::Ballot;
+use crate::edge::workers::Work;
 use crate::edge::{Caller, Edge};
 
 const DEFAULT_TOP: usize = 5;
@@ -71,11 +72,14 @@ pub async fn answer(
             }
         }
     }
-    if head.headers.get("content-type").is_some_and(|t| t.as_bytes().starts_with(b"multipart/")) {
-        return Err(Error::bad_input(
-            "the body is a form; send the bare photo, as `curl --data-binary @photo.jpg` does",
-        ));
-    }
+    let file = match form::boundary(&head.headers) {
+        Some(boundary) => {
+            let work = (file.len() > LIGHT_BODY_BYTES).then_some(Work::Tensor);
+            let timeout = || options.timeout.or(Some(edge.timeout_of(&bundle)));
+            edge.parse(work, &caller, timeout, move || form::photo(&file, &boundary)).await?
+        }
+        None => file,
+    };
     let selection = match gives {
         Gives::Labels => labels::select(bundle.manifest())?,
         Gives::Embedding => embedding::select(bundle.manifest(), output.as_deref())?,

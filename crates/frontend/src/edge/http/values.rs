@@ -3,7 +3,7 @@
 use std::fmt;
 
 use base64::Engine;
-use base64::prelude::BASE64_STANDARD as BASE64;
+use base64::engine::general_purpose::{STANDARD_PAD_INDIFFERENT, URL_SAFE_PAD_INDIFFERENT};
 use bytes::Bytes;
 use serde::de::{self, DeserializeSeed, Deserializer, SeqAccess, Visitor};
 use tailcut_bundle::manifest::{Datatype, InputSpec};
@@ -26,10 +26,10 @@ pub fn parse(spec: &InputSpec, rows: usize, json: &str) -> Result<Bytes, Error> 
 
 /// JSON cannot hold a file's bytes, so they come in base64, as KServe's clients send them.
 pub fn files(rows: usize, json: &str) -> Result<Vec<Bytes>, Error> {
-    // Base64 has neither of these, so they count the strings and lists before any is stored.
+    // These count the strings and lists before any is stored. A `data:` URL has a comma of its own.
     let parts = json.bytes().filter(|byte| b",[".contains(byte)).count();
-    let texts = (parts <= 2 * rows).then(|| serde_json::from_str::<Vec<File>>(json).ok()).flatten();
-    let decode = |(File::Flat(text) | File::Nested([text])): File| BASE64.decode(text).ok();
+    let texts = (parts <= 3 * rows).then(|| serde_json::from_str::<Vec<File>>(json).ok()).flatten();
+    let decode = |(File::Flat(text) | File::Nested([text])): File| from_base64(&text);
     let texts = texts.filter(|texts| texts.len() == rows);
     texts.and_then(|texts| texts.into_iter().map(|text| decode(text).map(Bytes::from)).collect()).ok_or_else(|| {
         Error::bad_input(format!(
@@ -37,6 +37,14 @@ pub fn files(rows: usize, json: &str) -> Result<Vec<Bytes>, Error> {
              send them raw with the binary tensor extension"
         ))
     })
+}
+
+/// In either alphabet, padded or not, in lines or not, and alone or in a `data:` URL.
+fn from_base64(text: &str) -> Option<Vec<u8>> {
+    let in_url = text.strip_prefix("data:").and_then(|url| url.split_once(";base64,"));
+    let text = String::from_iter(in_url.map_or(text, |(_, data)| data).lines().map(str::trim));
+    let is_url_safe = memchr::memchr2(b'-', b'_', text.as_bytes()).is_some();
+    if is_url_safe { URL_SAFE_PAD_INDIFFERENT } else { STANDARD_PAD_INDIFFERENT }.decode(text).ok()
 }
 
 #[derive(serde::Deserialize)]
