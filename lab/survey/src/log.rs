@@ -40,7 +40,12 @@ impl Log {
         let (mut servers, mut skipped) = (BTreeMap::<_, Vec<_>>::new(), 0);
         let mut unattributed = Vec::new();
         for path in paths {
-            let cannot_read = || format!("cannot read the log `{}`", path.display());
+            let cannot_read = || {
+                format!(
+                    "cannot read the log `{}`\nhint: pass a file of UTF-8 text, or `<(gunzip -c FILE)` for a compressed one",
+                    path.display()
+                )
+            };
             let mut file = BufReader::new(File::open(path).with_context(cannot_read)?);
             let mut line = String::new();
             for number in 1.. {
