@@ -1,5 +1,7 @@
 //! From decoded pixels to a model's input: alpha is dropped, and the photo is brought to size.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use fast_image_resize::images::{Image, ImageRef};
 use fast_image_resize::{FilterType, PixelType, ResizeAlg, ResizeOptions, Resizer};
@@ -19,6 +21,16 @@ struct Span {
 impl Span {
     fn unchanged(start: u32, end: u32) -> Self {
         Self { start: start.into(), length: (end - start).into(), count: end - start }
+    }
+
+    /// The pixels that resampling reads of a `side`, and this span as it lies in those.
+    fn narrowed(self, side: u32, interpolation: Interpolation) -> (Range<u32>, Self) {
+        let Self { start, length, count } = self;
+        let reach = filter(interpolation).1 * (length / f64::from(count)).max(1.0);
+        let low = (start - reach).floor().max(0.0) as u32;
+        let high = ((start + length + reach).ceil() as u32).min(side);
+        let start = start - f64::from(low);
+        (low..high, Self { start, length: length.min(f64::from(high - low) - start), count })
     }
 }
 
@@ -65,6 +77,7 @@ pub fn fit(
 
     let image = converted(image, size.channels);
     let mut fitted = match spec.recipe {
+        Some(_) if reduction > 1 => resample_finely(&image, spans, recipe.interpolation),
         Some(_) => resample_in_turn(&image, spans, recipe.interpolation, is_sideways.into()),
         None => resample(&image, spans, recipe.interpolation),
     };
@@ -98,19 +111,39 @@ fn resample_in_turn(
     first: usize,
 ) -> DynamicImage {
     let second = 1 - first;
-    let Span { start, length, count } = spans[second];
     // The first pass skips the lines that the second will not read.
-    let reach = filter(interpolation).1 * (length / f64::from(count)).max(1.0);
-    let low = (start - reach).floor().max(0.0) as u32;
-    let high =
-        ((start + length + reach).ceil() as u32).min([image.width(), image.height()][second]);
+    let (lines, narrowed) =
+        spans[second].narrowed([image.width(), image.height()][second], interpolation);
 
     let (mut before, mut after) = (spans, spans);
-    before[second] = Span::unchanged(low, high);
+    before[second] = Span::unchanged(lines.start, lines.end);
     after[first] = Span::unchanged(0, spans[first].count);
-    let start = start - f64::from(low);
-    after[second] = Span { start, length: length.min(f64::from(high - low) - start), count };
+    after[second] = narrowed;
     resample(&resample(image, before, interpolation), after, interpolation)
+}
+
+/// Resamples in 16 bits. A reduced photo has too few lines to average out a rounding between the passes.
+fn resample_finely(
+    image: &DynamicImage,
+    [across, down]: [Span; 2],
+    interpolation: Interpolation,
+) -> DynamicImage {
+    let channels = usize::from(image.color().channel_count());
+    let (columns, across) = across.narrowed(image.width(), interpolation);
+    let (rows, down) = down.narrowed(image.height(), interpolation);
+    let mut wide = Vec::with_capacity(columns.len() * rows.len() * channels);
+    for row in rows.clone() {
+        let start = (row * image.width() + columns.start) as usize * channels;
+        let values = &image.as_bytes()[start..][..columns.len() * channels];
+        wide.extend(values.iter().map(|&value| u16::from(value) << 8));
+    }
+    let kind = if channels == 1 { PixelType::U16 } else { PixelType::U16x3 };
+    let source =
+        ImageRef::new(columns.len() as u32, rows.len() as u32, bytemuck::cast_slice(&wide), kind);
+    let wide = convolve(&source.expect("the pixels fill the image"), [across, down], interpolation);
+    let narrow = |&value| (u16::from_ne_bytes(value).saturating_add(128) >> 8) as u8;
+    let pixels = wide.as_chunks().0.iter().map(narrow).collect();
+    image_of(across.count, down.count, channels, pixels).expect("they fill it")
 }
 
 fn resample(
@@ -122,12 +155,17 @@ fn resample(
     let kind = if channels == 1 { PixelType::U8 } else { PixelType::U8x3 };
     let source = ImageRef::new(image.width(), image.height(), image.as_bytes(), kind)
         .expect("the pixels fill the image");
+    let pixels = convolve(&source, [across, down], interpolation);
+    image_of(across.count, down.count, channels, pixels).expect("they fill it")
+}
+
+fn convolve(source: &ImageRef, [across, down]: [Span; 2], interpolation: Interpolation) -> Vec<u8> {
     let options = ResizeOptions::new()
         .resize_alg(ResizeAlg::Convolution(filter(interpolation).0))
         .crop(across.start, down.start, across.length, down.length);
-    let mut target = Image::new(across.count, down.count, kind);
-    Resizer::new().resize(&source, &mut target, &options).expect("the crop lies within the image");
-    image_of(across.count, down.count, channels, target.into_vec()).expect("they fill it")
+    let mut target = Image::new(across.count, down.count, source.pixel_type());
+    Resizer::new().resize(source, &mut target, &options).expect("the crop lies within the image");
+    target.into_vec()
 }
 
 /// With how many pixels it reaches to each side.

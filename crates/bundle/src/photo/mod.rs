@@ -128,8 +128,12 @@ impl<'a> Photo<'a> {
             _ => 4,
         };
         let half_resized = side / reduction * size.width.max(size.height) * size.channels;
-        // A reduced JPEG is first decoded into as many as four planes.
-        let planes = if reduction > 1 { 4 } else { 0 };
+        // A reduced JPEG is first decoded into as many as four planes, and a recipe resizes it in 16 bits.
+        let (planes, half_resized) = match (reduction, self.spec.recipe) {
+            (1, _) => (0, half_resized),
+            (_, None) => (4, half_resized),
+            (_, Some(_)) => (6, 2 * half_resized),
+        };
         let decoded = pixels / reduction.pow(2) * (usize::from(depth) + copy + planes);
         // A JPEG's decoder works on whole rows of blocks, and pads the image to fill them.
         let rows = match self.header.encoding {
