@@ -15,21 +15,29 @@ static ALLOCATOR: Metered<PeakAlloc> = Metered(PeakAlloc);
 /// What a photo may hold beyond twice what its header asked for. No file here has over 8 KiB.
 const SPARE_BYTES: usize = 4 << 20;
 
-/// The demo's, changed so that even the smallest seeds are reduced.
-static BUNDLE: LazyLock<Bundle> = LazyLock::new(|| {
+/// The demo's, changed so that even the smallest seeds are reduced. A recipe takes another decoder.
+static BUNDLES: LazyLock<[Bundle; 2]> = LazyLock::new(|| ["", RECIPE].map(reducing));
+const RECIPE: &str = r#""recipe": {"resize_to": [28, 28], "interpolation": "bicubic",
+    "rounding": "even", "pad_colour": [0, 0, 0]},"#;
+
+fn reducing(recipe: &str) -> Bundle {
     let (demo, dir) = (demo_dir().unwrap().join("bundles/1"), tempfile::tempdir().unwrap());
     for file in [MODEL_FILE, PARITY_FILE] {
         fs::copy(demo.join(file), dir.path().join(file)).unwrap();
     }
     let manifest = fs::read_to_string(demo.join(MANIFEST_FILE)).unwrap();
-    let manifest = manifest.replacen("\"layout\"", "\"reduce_to\": 8, \"layout\"", 1);
+    let manifest = manifest
+        .replacen("\"layout\"", &format!("{recipe} \"reduce_to\": 8, \"layout\""), 1)
+        .replacen("\"format\": 2", "\"format\": 4", 1);
     fs::write(dir.path().join(MANIFEST_FILE), manifest).unwrap();
     Bundle::open(dir.path()).unwrap()
-});
+}
 
-libfuzzer_sys::fuzz_target!(|file: &[u8]| {
+libfuzzer_sys::fuzz_target!(|file: &[u8]| BUNDLES.iter().for_each(|bundle| check(bundle, file)));
+
+fn check(bundle: &Bundle, file: &[u8]) {
     // Slower ones are valid. One that only claims to be quick shows as a hang.
-    if let Ok(photo) = BUNDLE.photo(file)
+    if let Ok(photo) = bundle.photo(file)
         && photo.decoding_time() < Duration::from_millis(1)
     {
         PeakAlloc.reset_peak_usage();
@@ -37,4 +45,4 @@ libfuzzer_sys::fuzz_target!(|file: &[u8]| {
         assert!(photo.decode().map_or(true, |row| row.len() == 28 * 28));
         assert!(PeakAlloc.peak_usage() <= most, "it took more memory than its header said");
     }
-});
+}

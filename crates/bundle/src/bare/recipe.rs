@@ -26,9 +26,9 @@ pub struct Flags {
     pad_colour: Vec<u8>,
     /// Decode a large JPEG at a quarter or an eighth of its size, if that leaves this many pixels a
     /// side. It is quicker, and changes some labels
-    // With 256, a 12-megapixel photo is prepared in under half the time. Off for a bundle with a
-    // recipe, as labels then differ from the model's own. Turn it on if frontends are short of CPU
-    // and near ties do not matter (journal 1280).
+    // With 256, a 1080p photo is prepared in 0.8 of the time (journal 165). Off for a bundle with a
+    // recipe, as about 3% of labels then differ from the model's own. Turn it on if frontends are
+    // short of CPU and near ties do not matter (journal 1361).
     #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u32).range(1..))]
     reduce_to: Option<u32>,
 }
