@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tailcut_bundle::{Bundle, Dataset, Manifest, Size, demo_dir};
 use tailcut_workload::Workload;
 
-use crate::stamp::Stamp;
+use crate::stamp::{JpegStamp, Stamp, TensorStamp};
 
 /// The images are held in memory and kept in the record, so their number and size are bounded.
 const MAX_IMAGES: usize = 10_000;
@@ -56,7 +56,7 @@ pub struct Images {
     pub each: Vec<Bytes>,
     /// Whether they are photos' files, and not tensors.
     pub are_photos: bool,
-    /// Whether each query's tensor gets a [`Stamp`], so that no two are the same.
+    /// Whether each query's image gets a [`Stamp`], so that no two are the same.
     pub are_stamped: bool,
 }
 
@@ -73,8 +73,15 @@ impl Images {
         Ok(Self { each: each?, are_photos, are_stamped: !are_photos })
     }
 
-    pub(crate) fn stamp(&self, manifest: &Manifest) -> Option<Stamp> {
-        self.are_stamped.then(|| Stamp::new(&manifest.input))
+    /// One for each photo, or one for all tensors. A photo that can take none is sent as it is.
+    pub(crate) fn stamps(&self, manifest: &Manifest) -> Vec<Option<Stamp>> {
+        if !self.are_photos {
+            let stamp = || Stamp::Tensor(TensorStamp::new(&manifest.input));
+            return vec![self.are_stamped.then(stamp)];
+        }
+        let stamp =
+            |photo: &Bytes| self.are_stamped.then(|| JpegStamp::new(photo))?.map(Stamp::Jpeg);
+        self.each.iter().map(stamp).collect()
     }
 
     /// Each image as `bundle` should run it.

@@ -151,8 +151,9 @@ impl<'a> Checker<'a> {
             version.bundle,
             recipes,
             |runtime, Recipe { size, slot, members, .. }| {
-                let inputs: Vec<Input> =
-                    members.iter().map(|&(upload, _)| version.row(upload).into()).collect();
+                let inputs =
+                    members.iter().map(|&(upload, _)| version.row(upload).map(Input::from));
+                let inputs = inputs.collect::<Result<Vec<_>>>()?;
                 let parity = runtime
                     .run(Role::Parity(*size), version.bundle.encode(*size, &inputs).as_ref())?;
                 let outputs: Vec<_> = members

@@ -70,6 +70,7 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
         versions: &versions,
         are_stamped: first.images.are_stamped,
         is_external: first.is_external,
+        has_own_decoder: first.is_external && first.images.are_photos,
         frontend_faults: faults.filter(|event| matches!(event.node, Node::Frontend(_))).collect(),
         queries: vec![Vec::new(); workload.fleet.frontends],
         rebuilt: Vec::new(),
@@ -121,6 +122,7 @@ struct Checker<'a> {
     versions: &'a [Version<'a>],
     are_stamped: bool,
     is_external: bool,
+    has_own_decoder: bool,
     frontend_faults: Vec<&'a FaultEvent>,
     /// By home and number.
     queries: Vec<Vec<Query>>,

@@ -29,32 +29,37 @@ pub struct Version<'a> {
     pub digest: String,
     /// Each image as this version takes it.
     rows: Vec<Bytes>,
-    stamp: Stamp,
+    images: &'a Images,
+    stamps: Vec<Option<Stamp>>,
     direct: FxHashMap<Upload, Output>,
 }
 
 impl<'a> Version<'a> {
-    pub fn new(bundle: &'a Bundle, images: &Images, uploads: &[Upload]) -> Result<Self> {
+    pub fn new(bundle: &'a Bundle, images: &'a Images, uploads: &[Upload]) -> Result<Self> {
         let mut version = Self {
             bundle,
             digest: bundle.digest().to_string(),
             rows: images.rows(bundle)?,
-            stamp: Stamp::new(&bundle.manifest().input),
+            images,
+            stamps: images.stamps(bundle.manifest()),
             direct: FxHashMap::default(),
         };
         let outputs = on_all_cores(bundle, uploads, |runtime, &upload| {
-            runtime.run(Role::Model, &version.row(upload))
+            runtime.run(Role::Model, &version.row(upload)?)
         })?;
         version.direct.extend(uploads.iter().copied().zip(outputs));
         Ok(version)
     }
 
-    pub fn row(&self, upload: Upload) -> Bytes {
-        let image = &self.rows[upload.image as usize];
-        let Some(query) = upload.stamp else { return image.clone() };
-        let mut row = image.to_vec();
-        self.stamp.apply(query, &mut row);
-        row.into()
+    pub fn row(&self, upload: Upload) -> Result<Bytes> {
+        let image = upload.image as usize;
+        let (Some(query), Some(stamp)) = (upload.stamp, &self.stamps[image % self.stamps.len()])
+        else {
+            return Ok(self.rows[image].clone());
+        };
+        let mut sent = self.images.each[image].to_vec();
+        stamp.apply(query, &mut sent);
+        Ok(if self.images.are_photos { self.bundle.input_from_photo(&sent)? } else { sent.into() })
     }
 
     /// The model's output for one of the uploads that it was made with.
@@ -121,6 +126,15 @@ impl Version<'_> {
             && others.all(is_next)
             && raw.is_empty()
     }
+}
+
+/// Whether `found` may be the scores of the same photo from another decoder, whose pixels differ a
+/// little. They must be under half as far from `expected` as any constant answer is.
+pub fn resembles(found: &[f32], expected: &[f32]) -> bool {
+    let mean = expected.iter().sum::<f32>() / expected.len() as f32;
+    let spread: f32 = expected.iter().map(|it| (it - mean).powi(2)).sum();
+    let error: f32 = found.iter().zip(expected).map(|(a, b)| (a - b).powi(2)).sum();
+    found.len() == expected.len() && error < spread / 4.0
 }
 
 fn same_values(datatype: Element, found: &[u8], expected: &[u8]) -> bool {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tailcut_core::frontend::Cause;
 use tailcut_workload::{Change, Ending, Node};
 
-use super::oracle::{Upload, scores};
+use super::oracle::{Upload, resembles, scores};
 use super::{Checker, Query, Rebuilt, Violation};
 use crate::record::{Entry, QueryId, Response};
 
@@ -146,7 +146,11 @@ impl<'a> Checker<'a> {
             }
         }
 
-        let served = self.versions.iter().position(|served| Some(served.name()) == version);
+        // Another system serves one bundle, and may have its own name for it: Triton's are numbers.
+        let served = version.and_then(|name| {
+            self.versions.iter().position(|served| self.is_external || served.name() == name)
+        });
+        let kind = kind.or(self.is_external.then_some("exact"));
         let (Some(served), Some(kind @ ("exact" | "reconstructed"))) = (served, kind) else {
             self.flag(
                 Violation::Unmarked,
@@ -173,7 +177,8 @@ impl<'a> Checker<'a> {
             });
             return Ending::Reconstructed { good };
         }
-        if !version.matches(response.scores, direct) {
+        let is_near = self.has_own_decoder && resembles(&got, direct);
+        if !is_near && !version.matches(response.scores, direct) {
             self.flag(
                 Violation::WrongExact,
                 format_args!("query {id}: {got:?}, not {:?}", direct.scores),

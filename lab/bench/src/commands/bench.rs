@@ -36,14 +36,14 @@ pub struct Args {
     /// if the model takes another size].
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// Sends the photos of `--data` as they are, in place of tensors.
+    /// Sends the photos of `--data` as files, in place of tensors.
     // Counts the frontends' decoding too. Off, as it needs a folder of photos. Use it if your
     // clients upload them. It changes what is measured, and gains no speed (journal 097).
     #[arg(long, requires = "data")]
     photos: bool,
-    /// Whether an image is the same bytes each time, unlike real uploads. Photos always are
+    /// Whether an image is the same bytes each time, unlike real uploads
     /// [default: only in a split run, whose records would be ten times the size].
-    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", conflicts_with = "photos")]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     repeat_images: Option<bool>,
     /// Keeps the nodes' logs here, and the record, which `tailcut check` reads.
     #[arg(long, value_name = "DIR")]
@@ -72,7 +72,7 @@ pub fn run(args: Args) -> Result<()> {
     let split = args.split.resolve(&workload, args.client)?;
     let bundles = args.bundles.open(&workload)?;
     let mut images = Images::load(&bundles[0], args.data.as_deref(), args.photos, workload.seed)?;
-    images.are_stamped &= !args.repeat_images.unwrap_or(split.is_some());
+    images.are_stamped = !args.repeat_images.unwrap_or(split.is_some());
 
     let scratch = tempfile::tempdir()?;
     let dir = args.out.as_deref().unwrap_or(scratch.path());

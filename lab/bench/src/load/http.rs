@@ -55,13 +55,12 @@ pub struct Template {
 impl Template {
     pub fn all(load: &Load) -> Vec<Self> {
         let Load { manifest, images, .. } = load;
+        let mut stamps = images.stamps(manifest);
         if !images.are_photos {
             let ([a, b, c], bytes) = (manifest.input.shape, manifest.input.row_bytes());
             let tensor = json!({"datatype": manifest.input.datatype.name(), "shape": [1, a, b, c]});
-            let mut template = Self::new(manifest, tensor, json!({}), &[], bytes);
-            template.stamp = images.stamp(manifest);
-            template.bytes.resize(template.bytes.len() + template.stamped_bytes(), 0);
-            return vec![template];
+            let template = Self::new(manifest, tensor, json!({}), &[], bytes);
+            return vec![template.stamped(stamps.remove(0), &vec![0; bytes])];
         }
         // Without a `timeout`, the time spent on decoding would be added to the deadline.
         let timeout = json!({"timeout": load.workload.deadline().as_micros() as u64});
@@ -69,7 +68,14 @@ impl Template {
             let (tensor, length) = (json!({"datatype": "BYTES", "shape": [1]}), bytes as u32);
             Self::new(manifest, tensor, timeout.clone(), &length.to_le_bytes(), bytes)
         };
-        images.each.iter().map(|photo| template(photo.len())).collect()
+        let photos = images.each.iter().zip(stamps);
+        photos.map(|(photo, stamp)| template(photo.len()).stamped(stamp, photo)).collect()
+    }
+
+    fn stamped(mut self, stamp: Option<Stamp>, image: &[u8]) -> Self {
+        self.stamp = stamp;
+        self.bytes.extend(&image[..self.stamped_bytes()]);
+        self
     }
 
     /// The tensor's data is `prefix`, and then an image of this many `bytes`.

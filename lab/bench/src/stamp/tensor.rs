@@ -1,7 +1,4 @@
-//! Makes each query's input unlike any other's, as real uploads are.
-//!
-//! A frontend is freer with an input that the model has answered before, so repeats would flatter
-//! it. A stamp is the query's id, written in dark shades over the first few values of its image.
+//! The query's id, in dark shades over the first few values of a tensor.
 
 use tailcut_bundle::manifest::InputSpec;
 
@@ -10,13 +7,13 @@ use crate::query_id::QueryId;
 /// Each is one hexadecimal digit: three of the query's home, and seven of its number.
 const VALUES: usize = 10;
 
-pub struct Stamp {
+pub struct TensorStamp {
     /// For each digit, the first values of a tensor that is all of that shade.
     shades: Vec<Vec<u8>>,
     value_bytes: usize,
 }
 
-impl Stamp {
+impl TensorStamp {
     pub fn new(input: &InputSpec) -> Self {
         let values = input.size().values();
         let value_bytes = input.row_bytes() / values;
@@ -52,7 +49,7 @@ mod tests {
     #[test]
     fn one_image_is_different_for_every_query_and_only_in_its_corner() {
         let bundle = Bundle::open(demo_dir().unwrap().join("bundles/1")).unwrap();
-        let stamp = Stamp::new(&bundle.manifest().input);
+        let stamp = TensorStamp::new(&bundle.manifest().input);
         let stamped = |index: u32| {
             let mut image = [200; 28 * 28];
             stamp.apply(QueryId { home: index % 300, number: index / 300 * 99_991 }, &mut image);
