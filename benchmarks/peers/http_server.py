@@ -11,9 +11,8 @@ import sys
 
 import httptools
 import uvloop
+from inference import ARRIVED
 from model import HEADER_LENGTH, Model
-
-ARRIVED = "x-arrived-us"
 
 
 class Connection(asyncio.Protocol):
@@ -34,7 +33,7 @@ class Connection(asyncio.Protocol):
             self.job.cancel()
 
     def on_message_begin(self):
-        self.headers, self.body = {}, b""
+        self.headers, self.body = {}, bytearray()
 
     def on_header(self, name, value):
         self.headers[name.decode().lower()] = value
@@ -45,8 +44,8 @@ class Connection(asyncio.Protocol):
     def on_message_complete(self):
         if self.parser.get_method() == b"GET":
             return self.respond(200, b"", b"")
-        deadline = int(self.headers[ARRIVED]) / 1e6 + self.model.fleet["deadline_ms"] / 1e3
-        self.job = self.model.submit(self.body, int(self.headers[HEADER_LENGTH]), deadline)
+        arrived_us = int(self.headers[ARRIVED])
+        self.job = self.model.submit(self.body, int(self.headers[HEADER_LENGTH]), arrived_us)
         self.job.add_done_callback(self.finished)
 
     def finished(self, job):

@@ -1,7 +1,7 @@
 """Runs a peer for `tailcut bench --external`, which sends the traffic and orders the faults.
 
 Its one argument is the peer and its settings, such as `ray` or `envoy:hedge_ms=20:budget=50`.
-The settings are the arguments of `start` in envoy_fleet.py and ray_fleet.py.
+The settings are the arguments of `start` in envoy_fleet.py, triton_fleet.py and ray_fleet.py.
 """
 
 import contextlib
@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 import psutil
-from model import open_board
+from inference import open_board
 from waiting import is_ready, wait_for
 
 # Time for the work of starting up to die down, and for the proxies to learn of the last server.
@@ -31,9 +31,14 @@ def start(peer, fleet):
     return {"name": peer, "frontends": [f"127.0.0.1:{port}" for port in ports]}
 
 
-def usage(board, processes):
+def family(pid):
+    """Triton's lanes are processes of their own."""
+    return [pid, *(child.pid for child in psutil.Process(pid).children(recursive=True))]
+
+
+def usage(board, servers, processes):
     """Whatever is not a model server counts as frontend, Ray's controller included."""
-    pids = set(board["pid"].tolist())
+    pids = {pid for server in servers for pid in server}
     used = {"inferences": int(board["inferences"].sum())}
     for role in ("server", "frontend"):
         cpu_s, rss = 0, 0
@@ -46,13 +51,15 @@ def usage(board, processes):
     return used
 
 
-def inject(board, order):
+def inject(board, servers, order):
     kind, index = order["node"].split("-")
     match kind, order["do"]:
         case "server", "pause":
-            os.kill(board["pid"][int(index)], signal.SIGSTOP)
+            for pid in servers[int(index)]:
+                os.kill(pid, signal.SIGSTOP)
         case "server", "resume":
-            os.kill(board["pid"][int(index)], signal.SIGCONT)
+            for pid in servers[int(index)]:
+                os.kill(pid, signal.SIGCONT)
         case "server", "slow":
             board["slowdown"][int(index)] = order["factor"]
         case _:
@@ -74,11 +81,12 @@ def main(peer):
     try:
         print(json.dumps(start(peer, fleet)), file=replies)
         processes = psutil.Process().children(recursive=True)
+        servers = [family(pid) for pid in board["pid"].tolist()]
         for order in map(json.loads, sys.stdin):
             if order["do"] == "usage":
-                print(json.dumps(usage(board, processes)), file=replies)
+                print(json.dumps(usage(board, servers, processes)), file=replies)
             else:
-                inject(board, order)
+                inject(board, servers, order)
     finally:
         for process in psutil.Process().children(recursive=True):
             with contextlib.suppress(psutil.NoSuchProcess):

@@ -1,0 +1,57 @@
+"""From a photo's file to a model's input, by a bundle's recipe, with Pillow and libjpeg-turbo."""
+
+import io
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from PIL import Image, ImageOps
+
+
+def prepare(file: bytes, spec: dict[str, Any]) -> NDArray[Any]:
+    """A batch of one row. `spec` is a manifest's `input`."""
+    is_planar = spec["layout"] == "CHW"
+    height, width, channels = np.roll(spec["shape"], -is_planar).tolist()
+    image: Image.Image = Image.open(io.BytesIO(file))
+    if least := spec.get("reduce_to"):
+        image.draft(None, (least, least))
+    ImageOps.exif_transpose(image, in_place=True)
+    if image.mode != (mode := "L" if channels == 1 else "RGB"):
+        image = image.convert(mode)
+
+    row: NDArray[Any] = np.atleast_3d(np.asarray(fit(image, (width, height), spec)))
+    if spec.get("channels") == "bgr":
+        row = row[..., ::-1]
+    if is_planar:
+        row = row.transpose(2, 0, 1)
+    if spec["datatype"] == "FP32":
+        shape = (-1, 1, 1) if is_planar else (-1,)
+        row = row.astype(np.float32, order="C")
+        row -= np.array(spec["mean"], np.float32).reshape(shape)
+        row /= np.array(spec["std"], np.float32).reshape(shape)
+    return np.ascontiguousarray(row[None])
+
+
+def fit(image: Image.Image, size: tuple[int, int], spec: dict[str, Any]) -> Image.Image:
+    """Only the part that is kept is resized, as on tailcut's frontends."""
+    how, recipe = spec.get("resize", "squeeze"), spec.get("recipe", {})
+    whole, wanted = np.array(image.size), np.array(size)
+    implied = wanted * 8 // 7 if how == "crop" else wanted
+    resized = np.array(recipe["resize_to"][::-1]) if recipe else implied
+    if how == "crop":
+        tightest = np.argmax(resized / whole)
+        exact = whole * resized[tightest] / whole[tightest]
+        resized = np.round(exact) if recipe and resized[0] != resized[1] else np.floor(exact)
+    elif how == "pad":
+        resized = np.maximum(np.round(whole * min(resized / whole)), 1)
+
+    kept = np.minimum(resized, wanted)
+    margin = (np.floor if recipe.get("rounding") == "down" else np.round)((resized - kept) / 2)
+    left, top, right, bottom = (np.array([margin, margin + kept]) * whole / resized).flat
+    resample = Image.Resampling[recipe.get("interpolation", "bilinear").upper()]
+    image = image.resize((int(kept[0]), int(kept[1])), resample, (left, top, right, bottom))
+    if how != "pad":
+        return image
+    padded = Image.new("RGB", size, tuple(recipe["pad_colour"])).convert(image.mode)
+    padded.paste(image, ((size[0] - image.width) // 2, (size[1] - image.height) // 2))
+    return padded
