@@ -108,7 +108,9 @@ with tempfile.TemporaryDirectory() as folder, Nodes(Path(folder)) as stack:
             turns[program].append(turn(server.run, server.counts))
     for name, ours in turns.items():
         (ms, cpu_ms), (job, cpu) = np.median(ours, 0), np.median(np.divide(ours, turns["bare"]), 0)
-        print(f"{name}: a job {ms:.2f} ms, {job:.3f} times; its CPU {cpu_ms:.2f} ms, {cpu:.3f} times")
+        print(
+            f"{name}: a job {ms:.2f} ms, {job:.3f} times; its CPU {cpu_ms:.2f} ms, {cpu:.3f} times"
+        )
     for program, server in served.items():
         share = (server.other_cpu_s() - before[program]) / float(SECONDS)
         print(f"{program}: its other threads took {share:.1%} of a core")

@@ -181,6 +181,12 @@ pub struct Measured {
     /// Why training left out the parity model, if it made one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub why_exact_only: Option<String>,
+    /// How the parity model was made. Stored bundles may hold any value here and in `original`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub method: Option<serde_json::Value>,
+    /// Only there if the model is an int8 copy of another, which this describes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original: Option<serde_json::Value>,
 }
 
 impl Datatype {
@@ -242,6 +248,22 @@ impl Form {
 }
 
 impl Manifest {
+    /// What to assume where [`Self::int8_time`] is unknown.
+    pub const USUAL_INT8_TIME: f64 = 0.5;
+
+    /// The model's time in int8 over its time as it is. Training has measured that if the parity
+    /// model is the same network in int8, and can take one whole photo.
+    pub fn int8_time(&self) -> Option<f64> {
+        let method = self.measured.method.as_ref().and_then(|it| it.as_str()).unwrap_or_default();
+        if self.measured.original.is_some() || method.contains("in its own int8") {
+            return Some(1.0);
+        }
+        let photo = [self.input.size().height, self.input.size().width];
+        let whole = self.code.sizes.iter().filter(|it| it.members == 1 && it.tile == Some(photo));
+        let time = whole.map(|it| it.time).reduce(f32::min)?;
+        method.contains("own weights in int8").then(|| (f64::from(time) * 1e3).round() / 1e3)
+    }
+
     /// Parses a manifest and checks that it is possible, so that no later arithmetic has to.
     pub(crate) fn parse(json: &[u8]) -> Result<Self, String> {
         // The format comes first, since a newer one may not parse at all.

@@ -25,6 +25,7 @@ mod settings;
 mod status;
 pub mod store;
 mod store_key;
+pub mod timing;
 mod trial;
 mod withdrawal;
 

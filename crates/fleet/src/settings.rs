@@ -50,6 +50,8 @@ pub struct Defaults {
 pub struct Placement(pub BTreeSet<String>);
 
 impl Defaults {
+    /// What frontends go by, unless they or the model's settings say otherwise.
+    pub const DEADLINE_MS: f64 = 60.0;
     /// As for a request's own `timeout`.
     pub(crate) const LONGEST_DEADLINE_US: u64 = 60_000_000;
 
@@ -64,6 +66,10 @@ impl Defaults {
 
     pub fn most_rebuilt(&self) -> f32 {
         self.most_rebuilt.unwrap_or(Config::DEFAULT_MOST_REBUILT)
+    }
+
+    pub fn deadline_ms(&self) -> Option<f64> {
+        self.deadline_us.map(|micros| micros as f64 / 1e3)
     }
 
     pub fn deadline(&self) -> Option<Duration> {

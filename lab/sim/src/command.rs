@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tailcut_bundle::{Bundle, demo_dir};
+use tailcut_bundle::{Bundle, Manifest, demo_dir};
 use tailcut_core::Code;
 use tailcut_core::frontend::{Config, Policy};
 use tailcut_workload::{Client, FaultKind, Job, Service, Workload, WorkloadArgs, share, table};
@@ -60,6 +60,10 @@ fn milliseconds(text: &str) -> anyhow::Result<Duration> {
 }
 
 impl Scenario {
+    pub fn int8_time(&self) -> anyhow::Result<f64> {
+        Ok(self.assumptions.bundle()?.manifest().int8_time().unwrap_or(Manifest::USUAL_INT8_TIME))
+    }
+
     pub fn load(&self, policy: Policy) -> anyhow::Result<(Workload, Settings)> {
         let (mut workload, _) = self.workload.load()?;
         let bundle = self.assumptions.bundle()?;

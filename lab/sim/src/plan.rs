@@ -23,10 +23,10 @@ pub struct Args {
     /// The policies to compare [default: all].
     #[arg(long, value_delimiter = ',')]
     policy: Vec<Policy>,
-    /// The model's time in int8 over its time now, which `tailcut train --serve int8` measures.
-    /// Pass 1 if it is in int8 already.
-    #[arg(long, value_name = "SHARE", default_value_t = 0.5)]
-    int8_time: f64,
+    /// The model's time in int8 over its time now, or 1 if it is in int8 already [default: what
+    /// `tailcut train` measured for the `--bundle`, or else 0.5].
+    #[arg(long, value_name = "SHARE")]
+    int8_time: Option<f64>,
     /// Print one JSON object instead of a table.
     // Gives output that a program can parse. Off, as people read the usual form more easily: use it
     // in scripts. Nothing was measured, and it has no journal entry.
@@ -100,7 +100,8 @@ pub fn fewest_servers(workload: &Workload, settings: &Settings, target: f64) -> 
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!((0.0..1.0).contains(&args.missed), "`--missed` is a share: 0.001 means 0.1%");
-    ensure!(args.int8_time > 0.0, "`--int8-time` is a share: 0.5 means half of the time");
+    let int8_time = args.int8_time.map_or_else(|| args.scenario.int8_time(), Ok)?;
+    ensure!(int8_time > 0.0, "`--int8-time` is a share: 0.5 means half of the time");
     let (workload, settings) = args.scenario.load(Policy::default())?;
     let policies = if args.policy.is_empty() { Policy::ALL.to_vec() } else { args.policy };
     let plan = |policy| {
@@ -109,9 +110,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         need
     };
     let needs: Vec<Need> = policies.into_par_iter().map(plan).collect();
-    let int8_hedge = (args.int8_time < 1.0).then(|| {
+    let int8_hedge = (int8_time < 1.0).then(|| {
         let mut quicker = workload.clone();
-        quicker.service.median_ms *= args.int8_time;
+        quicker.service.median_ms *= int8_time;
         fewest_servers(&quicker, &Settings { policy: Policy::Hedge, ..settings }, args.missed)
     });
 
@@ -136,7 +137,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     if let Some(hedge) = int8_hedge {
-        println!("\n{}", advice(&hedge, &needs, args.int8_time));
+        println!("\n{}", advice(&hedge, &needs, int8_time));
     }
     Ok(())
 }

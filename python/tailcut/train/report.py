@@ -25,6 +25,7 @@ class ExactOnly:
     """How a run ends for a model that gives nothing that can be rebuilt, or not safely."""
 
     bundle: Path
+    timing: str
     remarks: Sequence[str] = ()
 
     def __str__(self) -> str:
@@ -32,7 +33,7 @@ class ExactOnly:
             f"Wrote {self.bundle}, with no parity model: it will serve exact answers only.\n"
             "A query whose server stalls is sent to another."
         )
-        return "\n".join([outcome, *self.remarks])
+        return "\n".join([outcome, self.timing, *self.remarks])
 
 
 @dataclass(frozen=True)
@@ -66,6 +67,8 @@ class Report:
     served: Served | None
     """With `--serve int8`."""
     photo_pixels: int
+    timing: str
+    """The model's time beside the deadline."""
 
     def __str__(self) -> str:
         shares = {
@@ -89,6 +92,7 @@ class Report:
                 "  Members   Time   Agreement   Bytes   Each member is",
                 *map(self._describe, self.sizes),
                 "Time and bytes are a parity query's, over one query's.",
+                self.timing,
                 f"Pictures: {self.bundle / PICTURE_FILE}",
                 *self.warnings(),
             ]

@@ -24,6 +24,7 @@ from .labels import first_misnamed
 from .measure import UNCOMMON_FLOOR, Measured, Rebuilt, measure
 from .model import Model
 from .report import ExactOnly, Report
+from .timing import beside_deadline
 
 PARITY_COST = 1.2
 STEPS = 12_000
@@ -205,7 +206,8 @@ def _without_scores(
     with folder.claimed(out):
         model = served.model if served else model
         bundle.write_exact_only(out, model, name, version, original=served and served.spec())
-    return ExactOnly(out, [str(served), *served.doubts()] if served else [])
+    timing = beside_deadline(name, 1e3 * Stopwatch(model).model_seconds, served and 1)
+    return ExactOnly(out, timing, [str(served), *served.doubts()] if served else [])
 
 
 def _conclude(
@@ -238,14 +240,17 @@ def _conclude(
         count, first = len(images.unreadable), min(images.unreadable)
         say(f"warning: skipped {count} images that cannot be read, such as `{first}`")
 
+    int8_time = 1 if served else alone.time if contest.quantised_it and is_whole else None
+    timing = beside_deadline(name, 1e3 * contest.stopwatch.model_seconds, int8_time)
+
     if winner.erasing:
         why = _erasure(winner.erasing, labels)
         measured = {"why_exact_only": why, "original": served and served.spec()}
         bundle.write_exact_only(job.out, model, name, version, labels, **measured)
         hint = "add photos of the rare classes to `--data`, or try `--no-quantise`"
         doubts.append(f"warning: {why}\nhint: {hint}")
-        return ExactOnly(job.out, [str(served), *doubts] if served else doubts)
-    return _finish(contest, winner, name, version, labels, doubts, served)
+        return ExactOnly(job.out, timing, [str(served), *doubts] if served else doubts)
+    return _finish(contest, winner, name, version, labels, doubts, served, timing)
 
 
 class _Contest:
@@ -379,6 +384,7 @@ def _finish(
     labels: list[str] | None,
     doubts: list[str],
     served: Served | None,
+    timing: str,
 ) -> Report:
     """Writes the picture and the bundle."""
     job = contest.job
@@ -411,6 +417,7 @@ def _finish(
         notes=contest.notes + losers,
         doubts=doubts,
         served=served,
+        timing=timing,
         photo_pixels=model.height * model.width,
     )
 

@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -42,11 +42,16 @@ pub struct Args {
 
 impl Args {
     /// Gives the bundle its known answers, and adds what the user should know to `notes`.
-    pub fn record(&self, bundle: Bundle, notes: &mut Vec<String>) -> Result<Bundle> {
+    /// Also returns the time of one inference, if the model was run.
+    pub fn record(
+        &self,
+        bundle: Bundle,
+        notes: &mut Vec<String>,
+    ) -> Result<(Bundle, Option<Duration>)> {
         if self.no_known_answers {
-            return Ok(bundle);
+            return Ok((bundle, None));
         }
-        let bundle = record_apart(&bundle, Duration::from_secs(self.answers_timeout_s))?;
+        let (bundle, took) = record_and_time(&bundle, Duration::from_secs(self.answers_timeout_s))?;
         if !bundle.answers().is_some_and(KnownAnswers::cover_the_model) {
             notes.push(
                 "it gives no output twice for made-up images, so servers have no known answers to \
@@ -54,14 +59,24 @@ impl Args {
                     .into(),
             );
         }
-        Ok(bundle)
+        Ok((bundle, took))
     }
 }
 
 /// The bundle with its known answers. This executable must be `tailcut`.
 pub fn record_apart(bundle: &Bundle, timeout: Duration) -> Result<Bundle> {
-    match ask_recorder(bundle, timeout).and_then(|it| KnownAnswers::from_bytes(bundle, &it)) {
-        Ok(answers) => Ok(bundle.clone().with_answers(answers)),
+    Ok(record_and_time(bundle, timeout)?.0)
+}
+
+fn record_and_time(bundle: &Bundle, timeout: Duration) -> Result<(Bundle, Option<Duration>)> {
+    let read = |bytes: Vec<u8>| {
+        let (nanos, answers) = bytes.split_first_chunk().context("it wrote nothing")?;
+        let took =
+            Some(Duration::from_nanos(u64::from_le_bytes(*nanos))).filter(|it| !it.is_zero());
+        Ok((KnownAnswers::from_bytes(bundle, answers)?, took))
+    };
+    match ask_recorder(bundle, timeout).and_then(read) {
+        Ok((answers, took)) => Ok((bundle.clone().with_answers(answers), took)),
         Err(error) => bail!(
             "cannot run the model for its known answers, so nothing was stored: {error:#}\n\
              hint: if servers can run it and this machine cannot, run `tailcut deploy` on one like \
@@ -97,20 +112,28 @@ pub struct RecorderArgs {
     bundle: PathBuf,
 }
 
-/// `tailcut record-answers`, which writes them to stdout.
+/// `tailcut record-answers`, which writes them to stdout, after the nanoseconds of one inference.
 pub fn run_recorder(args: RecorderArgs) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let limit = Duration::from_secs(args.timeout_s) / TIMEOUT_IN_RUNS;
-    let answers = record_here(&Bundle::open(args.bundle)?, limit)?;
+    let (answers, took) = record_here(&Bundle::open(args.bundle)?, limit)?;
     let mut stdout = io::stdout();
+    stdout.write_all(&(took.as_nanos() as u64).to_le_bytes())?;
     Ok(stdout.write_all(&answers.to_bytes()).and_then(|()| stdout.flush())?)
 }
 
-pub(super) fn record_here(bundle: &Bundle, limit: Duration) -> Result<KnownAnswers> {
+/// Also returns the median time of the model's runs, or zero if none gave an output.
+pub(super) fn record_here(bundle: &Bundle, limit: Duration) -> Result<(KnownAnswers, Duration)> {
     let (mut runtime, began) = (Runtime::load_on(bundle, Device::ONE_CORE, limit)?, Instant::now());
     runtime.run_within(limit, Role::Model, &vec![1; bundle.input_bytes(Role::Model)])?;
     let limit = LEAST_LIMIT.max(LIMIT_IN_RUNS * began.elapsed());
-    let mut run = |role, input: &[u8]| runtime.run_verified(limit, role, input);
+    let mut times = Vec::new();
+    let mut run = |role, input: &[u8]| {
+        let began = Instant::now();
+        let output = runtime.run_verified(limit, role, input);
+        times.extend((role == Role::Model && output.is_ok()).then(|| began.elapsed()));
+        output
+    };
 
     let (answers, mut random) =
         (super::record(bundle, &mut run, |_, a, b| a == b), Pcg64::seed_from_u64(0));
@@ -122,5 +145,7 @@ pub(super) fn record_here(bundle: &Bundle, limit: Duration) -> Result<KnownAnswe
         Known::new(output, run(role, &input).map_or(f32::MAX, |it| bundle.distance(&it, output)))
     });
     let (digest, class) = (bundle.digest_hex().into(), NumericClass::of(Device::ONE_CORE)?);
-    Ok(KnownAnswers { digest, class, answers: known.collect() })
+    let answers = KnownAnswers { digest, class, answers: known.collect() };
+    times.sort();
+    Ok((answers, times.get(times.len() / 2).copied().unwrap_or_default()))
 }

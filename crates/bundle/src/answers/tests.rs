@@ -11,7 +11,7 @@ fn demo(version: u8) -> Bundle {
 /// have been changed.
 fn passes(places: std::ops::Range<usize>, change: impl Fn(&Output) -> Outcome) -> [bool; 2] {
     let (bundle, class) = (demo(1), NumericClass::of(Device::ONE_CORE).unwrap());
-    let stored = recorder::record_here(&bundle, Duration::MAX).unwrap().to_bytes();
+    let stored = recorder::record_here(&bundle, Duration::MAX).unwrap().0.to_bytes();
     let known = KnownAnswers::from_bytes(&bundle, &stored).unwrap();
     let mut runtime = Runtime::load(&bundle).unwrap();
     let mut ours = record(&bundle, |role, input| runtime.run(role, input), |_, a, b| a == b);
@@ -46,7 +46,7 @@ fn a_server_that_fails_or_varies_does_not_pass_for_a_model_that_does() {
 
 #[test]
 fn another_bundles_answers_are_refused() {
-    let stored = recorder::record_here(&demo(1), Duration::MAX).unwrap().to_bytes();
+    let stored = recorder::record_here(&demo(1), Duration::MAX).unwrap().0.to_bytes();
     assert!(KnownAnswers::from_bytes(&demo(2), &stored).is_err());
 }
 

@@ -11,7 +11,8 @@ use crate::files::create_dir_durably;
 use crate::reading::Reading;
 use crate::status::warnings;
 use crate::store::{Address, Store, StoreArgs};
-use crate::{Model, Report, Version, interface};
+use crate::timing::{self, Timing};
+use crate::{Defaults, Model, Report, Settings, Version, interface};
 
 /// How long `deploy` waits for the nodes to load a version that serves at once.
 const FIRST_LOAD: Duration = Duration::from_secs(8);
@@ -44,7 +45,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let (bundle, mut notes) = bare::open(&args.bundle, &args.bare, scratch.path())?;
-    let bundle = args.answers.record(bundle, &mut notes)?;
+    let (bundle, took) = args.answers.record(bundle, &mut notes)?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     let (address, place) = (args.store.address(), args.bundle_store.as_deref());
     let model = super::block_on(async {
@@ -64,10 +65,32 @@ pub fn run(args: Args) -> Result<()> {
             if bundle.manifest().files.contains_key(PARITY_FILE) { "warning" } else { "note" };
         eprintln!("{level}: it serves exact answers only, and spends nothing on parity: {why}");
     }
+    if let Some(took) = took
+        && let Err(error) = super::block_on(compare_with_deadline(&args, &bundle, took))
+    {
+        eprintln!("warning: cannot read its deadline: {error:#}");
+    }
     if model.current != *version {
         println!("to serve it, run `tailcut rollout start {version} --model {name}`");
     } else if let Err(error) = super::block_on(warn_of_trouble(&args.store.address(), &model)) {
         eprintln!("warning: cannot tell whether the nodes have loaded it: {error:#}");
+    }
+    Ok(())
+}
+
+async fn compare_with_deadline(args: &Args, bundle: &Bundle, took: Duration) -> Result<()> {
+    let manifest = bundle.manifest();
+    let settings = Settings::of(&*args.store.address().open()?, &manifest.model).await?;
+    let timing = Timing {
+        inference_ms: took.as_secs_f64() * 1e3,
+        deadline_ms: settings.defaults.deadline_ms().unwrap_or(Defaults::DEADLINE_MS),
+        int8_time: manifest.int8_time(),
+    };
+    eprintln!("note: on one core here, the model {timing}");
+    if !timing.fits() {
+        let flag = timing::configure_deadline(&manifest.model);
+        let remedy = timing.remedy(&timing::in_int8(&args.bundle), &flag);
+        eprintln!("hint: unless your servers are quicker or your requests have longer, {remedy}");
     }
     Ok(())
 }

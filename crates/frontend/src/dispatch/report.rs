@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tailcut_bundle::{Bundle, Manifest};
 use tailcut_core::Code;
 use tailcut_core::frontend::{Disconnect, Finding, ServerInfo, Status, VersionStatus};
-use tailcut_observe::metrics::{Agreement, FrontendSnapshot, ServerHealth};
+use tailcut_observe::metrics::{Agreement, FrontendSnapshot, ServerHealth, ServiceTime};
 use tailcut_wire::LinkError;
 
 /// For how long `tailcut status` tells of a dispute that was not settled.
@@ -114,6 +114,7 @@ impl Reporter {
             unsettled: unsettled.map(|it| it.1.clone()),
             uptime_s: self.started.elapsed().as_secs_f64(),
             agreement: versions.iter().map(agreement).collect(),
+            service_times: versions.iter().filter_map(service_time).collect(),
             stats,
             cut_offs: self.cut_offs.map(|(why, count)| (why.reason().into(), count)).into(),
             cover,
@@ -121,6 +122,16 @@ impl Reporter {
             ..FrontendSnapshot::default()
         }
     }
+}
+
+fn service_time(status: &VersionStatus<Bundle>) -> Option<ServiceTime> {
+    let manifest = status.code.manifest();
+    Some(ServiceTime {
+        median_ms: status.service_time?.as_secs_f64() * 1e3,
+        model: manifest.model.clone(),
+        version: manifest.version.clone(),
+        int8_time: manifest.int8_time(),
+    })
 }
 
 fn agreement(status: &VersionStatus<Bundle>) -> Agreement {

@@ -10,7 +10,7 @@ use tailcut_transport::{Limits, MAX_TIMEOUT};
 pub struct Settings {
     /// The deadline of a request that sets no `timeout`, from its first byte, or a photo's last
     #[arg(long, env = "TAILCUT_DEADLINE_MS")]
-    #[arg(default_value_t = 60.0, value_parser = parse_deadline_ms)]
+    #[arg(default_value_t = tailcut_fleet::Defaults::DEADLINE_MS, value_parser = parse_deadline_ms)]
     pub deadline_ms: f64,
 
     /// The most rows in one request; each row is a query

@@ -11,12 +11,14 @@ use super::{Histogram, Snapshot, Text};
 #[serde(default)]
 pub struct FrontendSnapshot {
     pub uptime_s: f64,
-    /// For requests that set none. Only the live page shows it.
+    /// For requests that set none.
     pub deadline_ms: f64,
     pub outcomes: Vec<Outcomes>,
     /// Requests that got an error response, by its reason.
     pub errors: BTreeMap<String, u64>,
     pub agreement: Vec<Agreement>,
+    #[serde(default)]
+    pub service_times: Vec<ServiceTime>,
     #[serde(flatten)]
     pub stats: Stats,
     pub cut_offs: BTreeMap<String, u64>,
@@ -30,6 +32,16 @@ pub struct FrontendSnapshot {
     pub servers: Vec<ServerHealth>,
     /// The latest dispute after which a server that may be wrong stayed in service, if it is recent.
     pub unsettled: Option<String>,
+}
+
+/// How long a version's queries take on servers, once enough have been timed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServiceTime {
+    pub model: String,
+    pub version: String,
+    pub median_ms: f64,
+    /// The share of that which it would take in int8, if its bundle says.
+    pub int8_time: Option<f64>,
 }
 
 /// What became of one version's queries. Those that failed before it was known have empty names.

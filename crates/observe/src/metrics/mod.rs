@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
-pub use frontend::{Agreement, FrontendSnapshot, Outcomes, ServerHealth};
+pub use frontend::{Agreement, FrontendSnapshot, Outcomes, ServerHealth, ServiceTime};
 use futures::future::join_all;
 pub use histogram::Histogram;
 use serde::de::DeserializeOwned;

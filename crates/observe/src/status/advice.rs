@@ -2,7 +2,7 @@
 
 use tailcut_core::frontend::Cause;
 
-use super::{Traffic, names, percent};
+use super::{Traffic, VersionTiming, names, percent};
 
 /// For a deadline that is promised at the 99.9th percentile.
 const MOST_MISSED: f64 = 0.001;
@@ -14,7 +14,7 @@ const MOST_REBUILT: f64 = 0.05;
 const BUSY: f64 = 0.7;
 
 impl Traffic {
-    /// One sentence.
+    /// One sentence, and a second if a model is too slow for its deadline.
     pub fn advice(&self, warnings: &[String]) -> String {
         let unheard = names(&self.unheard_frontends);
         if self.frontends.nodes == 0 && unheard.is_empty() {
@@ -37,8 +37,9 @@ impl Traffic {
         } else if self.share(self.per_second.reconstructed) > MOST_REBUILT {
             format!(
                 "Allow a longer deadline, or see why servers are slow: {} of queries got a \
-                 reconstruction, because the model's own answer was late.",
-                percent(self.share(self.per_second.reconstructed))
+                 reconstruction, because the model's own answer was late.{}",
+                percent(self.share(self.per_second.reconstructed)),
+                self.slowest_version()
             )
         } else if let Some((name, _)) = self.busy_frontend() {
             format!("Add frontends, or spread clients more evenly, as {name} is nearly full.")
@@ -73,6 +74,14 @@ impl Traffic {
         } else {
             Some((Cause::NoRoom, self.unmet())).filter(|&(_, share)| share > MOST_OTHERWISE)
         }
+    }
+
+    /// A sentence on the version that fits its deadline worst, unless all fit.
+    fn slowest_version(&self) -> String {
+        let share = |it: &VersionTiming| it.timing.inference_ms / it.timing.deadline_ms;
+        let too_slow = self.timings.iter().filter(|it| !it.timing.fits());
+        let worst = too_slow.max_by(|a, b| share(a).total_cmp(&share(b)));
+        worst.map(|it| format!(" {it}: {}.", it.remedy())).unwrap_or_default()
     }
 
     fn busy_frontend(&self) -> Option<&(String, f64)> {
@@ -113,7 +122,8 @@ impl Traffic {
             }
             Cause::SlowModel => format!(
                 "Allow a longer deadline, or make the model quicker: for {share} of queries it \
-                 took longer than was allowed."
+                 took longer than was allowed.{}",
+                self.slowest_version()
             ),
             Cause::StalledServer if !lost.is_empty() => format!(
                 "Restart or replace {lost}: {share} of queries were lost with their servers."

@@ -6,7 +6,7 @@ use anyhow::Result;
 use tailcut_fleet::store::StoreArgs;
 use tailcut_fleet::{Kind, Member, Report, Status};
 
-use super::Traffic;
+use super::{Traffic, VersionTiming};
 use crate::metrics::ask;
 use crate::web;
 
@@ -48,7 +48,10 @@ async fn show(args: Args) -> Result<()> {
     }
     let members = Vec::from_iter(status.nodes.iter().map(|node| node.member.clone()));
     let (frontends, servers) = ask(&web::client(PATIENCE), &members).await;
-    let traffic = Traffic::new(&members, &frontends, &servers);
+    let timings = VersionTiming::all(&frontends, |name| {
+        status.models.iter().find(|it| it.model.name == name)?.settings.defaults.deadline_ms()
+    });
+    let traffic = Traffic { timings, ..Traffic::new(&members, &frontends, &servers) };
     let advice = traffic.advice(&status.warnings);
     if args.json {
         let mut json = serde_json::to_value(&status)?;

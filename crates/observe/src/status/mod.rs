@@ -6,6 +6,7 @@
 mod advice;
 pub mod command;
 mod rates;
+mod timings;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -15,6 +16,7 @@ use tailcut_core::frontend::{Cause, Health};
 use tailcut_fleet::{Kind, Member};
 
 pub use self::rates::Rates;
+use self::timings::VersionTiming;
 use crate::metrics::{FrontendSnapshot, Minute, Minutes, ServerSnapshot};
 
 /// How many nodes a line names. `--json` has them all.
@@ -35,6 +37,8 @@ pub struct Traffic {
     lost_racks: Vec<String>,
     /// Those whose metrics port did not answer, and whose queries are therefore left out.
     unheard_frontends: Vec<String>,
+    /// Only `tailcut status` has these.
+    timings: Vec<VersionTiming>,
 }
 
 /// How much of the nodes that answered the traffic fills. Redundant work does not count.
@@ -95,6 +99,7 @@ impl Traffic {
             slow_servers: slow.into_keys().filter(|_| stand_out).collect(),
             lost_racks: lost_racks.map(|rack| rack[0].0).map(|(rack, _)| rack.clone()).collect(),
             unheard_frontends: unheard.map(|member| member.name.clone()).collect(),
+            timings: Vec::new(),
         }
     }
 
@@ -170,6 +175,9 @@ impl fmt::Display for Traffic {
                 write!(f, " on average, but {name} is {:.0}%", 100.0 * most)?;
             }
             writeln!(f)?;
+        }
+        for timing in &self.timings {
+            writeln!(f, "  model      {timing}")?;
         }
         if !self.lost_servers.is_empty() {
             writeln!(f, "  lost       {}", self.lost())?;

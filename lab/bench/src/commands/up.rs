@@ -10,6 +10,7 @@ use tailcut_core::Role;
 use tailcut_core::frontend::Policy;
 use tailcut_fleet::Model;
 use tailcut_fleet::store::Address;
+use tailcut_fleet::timing::{Timing, in_int8};
 use tailcut_workload::Workload;
 
 use super::check_unused;
@@ -96,7 +97,7 @@ pub fn run(args: Args) -> Result<()> {
     let is_first = stored.first().is_none_or(|first| first.name == model);
     let path = if is_first { String::new() } else { format!("/v2/models/{model}") };
     let request = match bundles.first().filter(|_| !args.models.is_empty()) {
-        Some(bundle) => request_to_try(bundle, workload.deadline_ms)?,
+        Some(bundle) => request_to_try(bundle, &args.models[0], workload.deadline_ms)?,
         None => "/classify".into(),
     };
     let fleet_file = args.state.join("fleet.json");
@@ -160,7 +161,7 @@ fn describes_a_fleet(path: &Path) -> bool {
 }
 
 /// The end of the URL for a first photo, with a `timeout` if the deadline is too short for the model.
-fn request_to_try(bundle: &Bundle, deadline_ms: f64) -> Result<String> {
+fn request_to_try(bundle: &Bundle, source: &Path, deadline_ms: f64) -> Result<String> {
     let manifest = bundle.manifest();
     let embeds =
         manifest.output.is_absent() && manifest.other_outputs.iter().any(|it| it.is_vector());
@@ -173,18 +174,14 @@ fn request_to_try(bundle: &Bundle, deadline_ms: f64) -> Result<String> {
         runtime.run(Role::Model, &input)?;
         least = least.min(start.elapsed());
     }
-    // A query whose server stalls needs time to run again.
-    let takes_ms = least.as_secs_f64() * 1e3;
-    if 2.0 * takes_ms <= deadline_ms {
+    let inference_ms = least.as_secs_f64() * 1e3;
+    let timing = Timing { inference_ms, deadline_ms, int8_time: manifest.int8_time() };
+    eprintln!("note: on one core here, the model {timing}");
+    if timing.fits() {
         return Ok(route.into());
     }
-    let enough_ms = (4.0 * takes_ms / 10.0).ceil() * 10.0;
-    eprintln!(
-        "note: one inference takes {takes_ms:.0} ms here, so many will miss the deadline of \
-         {deadline_ms} ms\nhint: pass `--deadline-ms {enough_ms}`, or make the model quicker with \
-         `tailcut train --serve int8`"
-    );
-    Ok(format!("{route}\\?timeout={}", (enough_ms * 1e3).clamp(1e6, 6e7)))
+    eprintln!("hint: {}", timing.remedy(&in_int8(source), "--deadline-ms"));
+    Ok(format!("{route}\\?timeout={}", (timing.enough_ms() * 1e3).clamp(1e6, 6e7)))
 }
 
 fn photo_to_try() -> PathBuf {
