@@ -308,3 +308,8 @@ def test_a_caller_gets_a_proxy_as_its_sidecar(nodes):
         nodes.run(*proxy["args"], "--help")
     with pytest.raises(Exception, match="caSecret"):
         render(EVERYTHING | {"caller": {"containers": [app]}})
+
+
+def test_triton_does_not_round_to_tf32():
+    triton = pod(EVERYTHING, "server")["initContainers"][-1]
+    assert {"name": "NVIDIA_TF32_OVERRIDE", "value": "0"} in triton["env"]

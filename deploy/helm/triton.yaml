@@ -15,8 +15,12 @@ server:
       # Whoever reaches Triton can replace a model, so only this pod may.
       - --http-address=127.0.0.1
       - --allow-grpc=false
-    # It runs as the pod's user, who has no home in its image.
+      # With an image from October 2025 or later, add this for models of over 48 MiB:
+      # - --http-max-input-size=2147483647
     env:
+      # TF32 is the default from Ampere on, and rounds too much for exact answers.
+      - { name: NVIDIA_TF32_OVERRIDE, value: "0" }
+      # It runs as the pod's user, who has no home in its image.
       - { name: HOME, value: /tmp }
     resources:
       requests: { cpu: "2", memory: 8Gi }

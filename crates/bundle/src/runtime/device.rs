@@ -114,7 +114,8 @@ impl Device {
         let threads = self.inference_threads.get();
         let provider = match self.execution_provider {
             Provider::Cpu => None,
-            Provider::Cuda => Some(ep::CUDA::default().build()),
+            // The runtime uses TF32 unless told not to, and its ten bits miss the known answers.
+            Provider::Cuda => Some(ep::CUDA::default().with_tf32(false).build()),
             Provider::Tensorrt => Some(ep::TensorRT::default().build()),
             Provider::Openvino => Some(ep::OpenVINO::default().with_num_threads(threads).build()),
         };

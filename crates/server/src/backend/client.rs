@@ -249,7 +249,9 @@ impl Client {
         let (mut config, id) = (config.clone(), self.next_id.fetch_add(1, Relaxed));
         config["parameters"]["tailcut_upload"] = json!({ "string_value": format!("{id:016x}") });
         let (config, file) = (config.to_string(), BASE64.encode(onnx));
+        let bytes = config.len() + file.len();
         self.manage(name, "load", json!({ "config": config, "file:1/model.onnx": file }))
+            .map_err(|error| explain_size_limit(error, bytes))
     }
 
     pub fn unload(&self, name: &str) -> Result<()> {
@@ -287,5 +289,33 @@ impl Client {
             return Ok((Value::Null, binary));
         }
         Ok((serde_json::from_slice(&body).context("its answer is not JSON")?, binary))
+    }
+}
+
+/// Triton's limit also holds for a body once it is decompressed, so only its flag lifts it.
+fn explain_size_limit(error: anyhow::Error, bytes: usize) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(Status(_, said)) if said.contains("--http-max-input-size") => error.context(format!(
+            "the model is too large for this Triton to be sent; start Triton with \
+             `--http-max-input-size={}`",
+            (bytes + bytes / 8).next_power_of_two()
+        )),
+        _ => error,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upload_over_tritons_limit_names_a_limit_that_admits_it() {
+        let refused = |said: &str| {
+            explain_size_limit(Status(StatusCode::BAD_REQUEST, said.into()).into(), 130 << 20)
+        };
+        let error = refused("too large for --http-max-input-size");
+        assert!(error.to_string().ends_with("`--http-max-input-size=268435456`"));
+        assert!(!is_down(&error));
+        assert_eq!(refused("no").to_string(), "it answered 400 Bad Request: no");
     }
 }
