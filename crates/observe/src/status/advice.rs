@@ -188,6 +188,17 @@ mod tests {
     }
 
     #[test]
+    fn with_no_model_only_a_server_that_does_not_answer_is_lost() {
+        let out =
+            |name: &str| ServerHealth { name: name.into(), rack: "a".into(), health: Health::Out };
+        let servers = vec![out("living"), out("dead")];
+        let now = FrontendSnapshot { uptime_s: 60.0, servers, ..Default::default() };
+        let frontends = Minutes::from([("f".into(), Minute { now, ..Minute::default() })]);
+        let traffic = Traffic::new(&[], &frontends, &[("living".into(), Minute::default())].into());
+        assert_eq!(traffic.lost_servers, ["dead"]);
+    }
+
+    #[test]
     fn servers_that_are_lost_or_slow_are_named_but_not_one_that_stalls_for_a_moment() {
         use Health::{Healthy, Out, Silent, Slow};
         let advice = |healths: [Health; 3]| {

@@ -72,10 +72,14 @@ impl Traffic {
         for Minute { now, before } in frontends.values() {
             per_second.add(before, now);
             span_s = (now.uptime_s - before.uptime_s).max(span_s);
+            let has_a_model = !now.agreement.is_empty();
             for server in &now.servers {
-                // In a large fleet, some server is always silent for a moment.
-                let is_lost = server.health == Health::Out
-                    || server.health == Health::Silent && !servers.contains_key(&server.name);
+                let is_lost = match server.health {
+                    Health::Healthy | Health::Slow => false,
+                    Health::Out if has_a_model => true,
+                    // With no model, every server is out. In a large fleet, one is always silent.
+                    Health::Out | Health::Silent => !servers.contains_key(&server.name),
+                };
                 let vote = |is_for| if is_for { 1 } else { -1 };
                 *votes.entry((&server.rack, &server.name)).or_insert(0) += vote(is_lost);
                 *slow.entry(server.name.clone()).or_insert(0) +=
