@@ -231,6 +231,7 @@ def test_a_frontend_has_time_to_drain():
     environment = variables(EVERYTHING, "frontend")
     grace_s = pod(EVERYTHING, "frontend")["terminationGracePeriodSeconds"]
     assert grace_s * 1000 > int(environment["TAILCUT_DRAIN_MS"]) + 60_000
+    assert int(environment["TAILCUT_DRAIN_MS"]) >= 35_000, "DNS names it for 30 s more"
 
 
 @pytest.mark.parametrize(

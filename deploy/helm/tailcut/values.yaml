@@ -89,8 +89,8 @@ frontend:
   deadlineMs: 60
   spare: 0.25
   # How long a frontend goes on answering after it is told to stop. It must be longer than your
-  # load balancer and your clients' DNS take to forget it.
-  drainSeconds: 15
+  # load balancer and your clients' DNS take to forget it. Kubernetes' DNS caches for 30 s.
+  drainSeconds: 40
   # Any other flags of `tailcut frontend`, as `policy: resend`.
   flags: {}
   resources:
