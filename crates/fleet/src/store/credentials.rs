@@ -1,5 +1,6 @@
 //! How a node or an operator proves itself to etcd, whose users and roles decide what each may write.
 
+use std::convert::Infallible;
 use std::fmt;
 use std::path::PathBuf;
 
@@ -14,7 +15,7 @@ pub struct Credentials {
     /// Allows deploying and rolling out: the password of etcd's user `tailcut-admin`. Prefer the
     /// environment variable, as other users of a machine can read flags
     #[arg(long, env = "TAILCUT_ADMIN_TOKEN", hide_env_values = true, value_name = "TOKEN")]
-    #[arg(requires = "cluster_tls")]
+    #[arg(requires = "cluster_tls", value_parser = without_line_ending)]
     pub admin_token: Option<String>,
     /// Use this release of etcd, such as 3.5.1, though it is known to lose writes or to let roles
     /// be bypassed
@@ -28,10 +29,35 @@ pub struct Credentials {
     pub confirms_nothing: bool,
 }
 
+/// A Kubernetes secret that was made from a file keeps that file's last newline.
+fn without_line_ending(token: &str) -> Result<String, Infallible> {
+    Ok(token.trim_end_matches(['\r', '\n']).into())
+}
+
 impl fmt::Debug for Credentials {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Credentials")
             .field("cluster_tls", &self.cluster_tls)
             .finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn a_token_is_the_same_with_its_files_line_ending() {
+        for given in ["a b", "a b\n", "a b\r\n"] {
+            let flags = ["tailcut", "--cluster-tls=dir", "--admin-token", given];
+            let matches =
+                Credentials::augment_args(Command::new("tailcut")).get_matches_from(flags);
+            assert_eq!(
+                Credentials::from_arg_matches(&matches).unwrap().admin_token.unwrap(),
+                "a b"
+            );
+        }
     }
 }
