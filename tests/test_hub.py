@@ -89,7 +89,8 @@ def test_a_timm_folder_is_trained_and_gets_imagenets_labels(nodes, tmp_path, pho
     import torch
 
     torch.manual_seed(0)
-    model, folder = timm.create_model("test_resnet").eval(), tmp_path / "tiny.in1k"
+    small, folder = {"input_size": (3, 16, 16)}, tmp_path / "tiny.in1k"
+    model = timm.create_model("test_resnet", pretrained_cfg_overlay=small).eval()
     timm.models._hub.save_for_hf(model, folder, safe_serialization=True)
     exported(folder)
     (data := tmp_path / "data").mkdir()
