@@ -66,3 +66,4 @@ def test_train_gives_the_time_and_what_mends_it():
     assert beside_deadline("m", 12, None).endswith("takes 12 ms of the default 60 ms deadline.")
     assert "`--serve int8`, which should take about 24 ms" in beside_deadline("m", 80, 0.3)
     assert "`tailcut configure m --default-deadline-ms 170`" in beside_deadline("m", 41, 1)
+    assert "may take as little as 24 ms" in beside_deadline("m", 80, None)

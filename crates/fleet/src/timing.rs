@@ -3,8 +3,9 @@
 use std::fmt;
 
 use serde::Serialize;
-use tailcut_bundle::Manifest;
 
+/// ResNet-50's. Until int8 has been timed for a model, it is worth trying if this would do.
+const BEST_INT8_TIME: f64 = 0.3;
 /// The remedy for a bundle, whose source and flags we do not know.
 pub const TRAIN_IN_INT8: &str = "a version from `tailcut train --serve int8`";
 
@@ -12,7 +13,7 @@ pub const TRAIN_IN_INT8: &str = "a version from `tailcut train --serve int8`";
 pub struct Timing {
     pub inference_ms: f64,
     pub deadline_ms: f64,
-    /// From [`Manifest::int8_time`].
+    /// From [`tailcut_bundle::Manifest::int8_time`].
     #[serde(skip)]
     pub int8_time: Option<f64>,
 }
@@ -31,9 +32,14 @@ impl Timing {
     /// What to do if it does not fit: serve `in_int8` if that would, since it saves servers too, and
     /// otherwise give `deadline_flag` a larger value.
     pub fn remedy(self, in_int8: &str, deadline_flag: &str) -> String {
-        let inference_ms = self.inference_ms * self.int8_time.unwrap_or(Manifest::USUAL_INT8_TIME);
+        let inference_ms = self.inference_ms * self.int8_time.unwrap_or(BEST_INT8_TIME);
         if (Self { inference_ms, ..self }).fits() {
-            format!("serve {in_int8}, which should take about {inference_ms:.0} ms")
+            let takes = if self.int8_time.is_some() {
+                "should take about"
+            } else {
+                "may take as little as"
+            };
+            format!("serve {in_int8}, which {takes} {inference_ms:.0} ms")
         } else {
             format!("allow a longer deadline with `{deadline_flag} {}`", self.enough_ms())
         }
@@ -75,9 +81,9 @@ mod tests {
         let remedy = |inference_ms, int8_time| {
             Timing { inference_ms, deadline_ms: 60.0, int8_time }.remedy("X", "--deadline-ms")
         };
-        assert_eq!(remedy(50.0, None), "serve X, which should take about 25 ms");
+        assert_eq!(remedy(80.0, None), "serve X, which may take as little as 24 ms");
         assert_eq!(remedy(80.0, Some(0.3)), "serve X, which should take about 24 ms");
-        assert_eq!(remedy(80.0, None), "allow a longer deadline with `--deadline-ms 320`");
+        assert_eq!(remedy(110.0, None), "allow a longer deadline with `--deadline-ms 440`");
         assert_eq!(remedy(41.0, Some(1.0)), "allow a longer deadline with `--deadline-ms 170`");
     }
 }

@@ -3,7 +3,7 @@
 import math
 
 DEFAULT_DEADLINE_MS = 60
-USUAL_INT8_TIME = 0.5
+BEST_INT8_TIME = 0.3
 
 
 def beside_deadline(name: str, model_ms: float, int8_time: float | None) -> str:
@@ -14,9 +14,10 @@ def beside_deadline(name: str, model_ms: float, int8_time: float | None) -> str:
     )
     if 2 * model_ms <= DEFAULT_DEADLINE_MS:
         return f"{said}."
-    int8_ms = model_ms * (int8_time or USUAL_INT8_TIME)
+    int8_ms = model_ms * (int8_time or BEST_INT8_TIME)
     if 2 * int8_ms <= DEFAULT_DEADLINE_MS:
-        hint = f"run this again with `--serve int8`, which should take about {int8_ms:.0f} ms"
+        takes = "should take about" if int8_time else "may take as little as"
+        hint = f"run this again with `--serve int8`, which {takes} {int8_ms:.0f} ms"
     else:
         command = f"tailcut configure {name} --default-deadline-ms {10 * math.ceil(0.4 * model_ms)}"
         hint = f"once it is deployed, allow a longer deadline with `{command}`"
