@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{LazyLock, Mutex};
-use std::{io, ptr};
+use std::{io, iter, ptr};
 
 use rustix::param::page_size;
 
@@ -51,7 +51,7 @@ impl CodeSeal {
     }
 
     fn over(spans: Vec<Range<usize>>, pagemap: io::Result<File>) -> Self {
-        let checksum = |page| crc32fast::hash(contents(page));
+        let checksum = |page| Reader::new(iter::empty()).checksum([contents(page)]);
         let seal = |span| Mapping { checksums: pages(&span).map(checksum).collect(), span };
         Self { mappings: spans.into_iter().map(seal).collect(), pagemap, used: Mutex::default() }
     }
