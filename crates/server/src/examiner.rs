@@ -204,7 +204,8 @@ impl Exam {
             let result = engine.check(probes);
             self.period =
                 (PERIOD_IN_CHECKS * began.elapsed()).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
-            due = began + self.period;
+            // Servers load a version together, and must not all be slowed by their checks at once.
+            due = began + self.period.mul_f64(if round == 0 { rand::random() } else { 1.0 });
             self.judge(result, probes);
             code::verify_if_due();
             self.audit(&all);
