@@ -23,4 +23,4 @@ Turns from the store would be exact, but would cost two writes for each server, 
 | The same with no order | 16% | 6%, 22%, 1% |
 
 **The goal of 0.5% in a rollout is not met,** and these cores were too crowded to say by how much. The misses came in bursts 3 s apart, which is the period of the self-checks.
-A load leaves them no idle time, so they run at the usual priority, and servers that had started together ran them together. Each server now draws its own phase, which the table does not include.
+A load leaves them no idle time, so they run at the usual priority, and servers that had started together ran them together. Each server now draws its own phase. Two later runs then missed 44% and 37% in their worst five seconds, beside 15% and 26% with no order, and still showed the bursts.
