@@ -24,6 +24,8 @@ READABLE = {
     "blank lines": "\n\n".join(NAMES),
     "quoted": lines('"{name}",', range(3)),
     "numbered": lines("{number}: {name}"),
+    "commas": lines("{name},", range(3)),
+    "numbered with an arrow": lines("{number} -> {name}"),
     "numbered with a space": lines("{number} {name}"),
     "numbered with a tab": lines("{number}\t{name}"),
     "numbered from 1": lines("{number}. {name}", first=1),

@@ -66,7 +66,7 @@ fn from_text(text: &str, classes: usize) -> Result<Vec<String>> {
 
 /// The lines' numbers and names, if they have both. A name may itself begin with a number.
 fn numbered(lines: &[&str], classes: usize) -> Result<Option<Vec<Numbered>>> {
-    const SEPARATORS: [&str; 9] = [":", ",", ";", "\t", "=", "|", ". ", ") ", " - "];
+    const SEPARATORS: [&str; 11] = ["->", "=>", ":", ",", ";", "\t", "=", "|", ". ", ") ", " - "];
     fn entry(number: &str, name: &str) -> Option<Numbered> {
         Some((unquoted(number).parse().ok()?, unquoted(name)))
     }
@@ -148,10 +148,10 @@ fn in_order(mut entries: Vec<Numbered>) -> Result<Vec<String>> {
     Ok(entries.into_iter().map(|entry| entry.1).collect())
 }
 
-/// Without the quotes that a spreadsheet or a piece of source code puts around it.
+/// Without the quotes and the comma that a spreadsheet or a piece of source code puts around it.
 fn unquoted(name: &str) -> String {
-    let name = name.trim();
-    let inside = |quote| name.trim_end_matches(',').strip_prefix(quote)?.strip_suffix(quote);
+    let name = name.trim().trim_end_matches(',');
+    let inside = |quote| name.strip_prefix(quote)?.strip_suffix(quote);
     match inside('"') {
         Some(name) => name.replace("\"\"", "\""),
         None => inside('\'').unwrap_or(name).into(),
