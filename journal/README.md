@@ -579,3 +579,36 @@ The rows and scripts beside an entry have its number.
 - [1113](1113-the-changed-checks-read-again.md) The changed checks, read again
 - [1150](1150-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
 - [1151](1151-what-the-last-mends-cost.md) What the last mends cost
+
+## Ending the wrong answers by design
+- [1200](1200-fences-in-place-of-verdicts.md) Fences in place of verdicts
+- [1201](1201-past-a-fifth-of-the-fleet.md) Past a fifth of the fleet
+- [1220](1220-known-answers.md) Known answers
+- [1221](1221-reading-only-the-code-that-runs.md) Reading only the code that runs
+- [1222](1222-masking-a-generator.md) Masking a generator
+- [1223](1223-a-label-budget.md) A label budget
+- [1224](1224-faults-that-no-checksum-shows.md) Faults that no checksum shows
+- [1240](1240-one-rule-withdraws-a-version.md) One rule withdraws a version
+- [1241](1241-a-dead-node-blocks-no-order.md) A dead node blocks no order
+- [1242](1242-a-store-has-an-identity.md) A store has an identity, and settings a checksum
+- [1243](1243-no-release-before-7f21f53.md) The control plane knows no release before 7f21f53
+- [1244](1244-the-job-repeated-its-order.md) The chart's Job repeated its order
+- [1245](1245-the-store-went-down-or-back.md) The store went down, or back in time
+- [1260](1260-memory-is-reserved-before-it-is-promised.md) Memory is reserved before it is promised
+- [1261](1261-content-digest.md) Content-Digest is checked at the frontend
+- [1262](1262-a-mirror-takes-the-clients-photo.md) A mirror takes the client's photo
+- [1263](1263-byte-order-marks.md) A byte-order mark renamed a tenant
+- [1264](1264-how-late-the-unavoidable-is.md) How late a response is where nothing can keep it in time
+- [1280](1280-a-photos-own-recipe.md) A photo gets its model's own recipe
+- [1300](1300-a-jpeg-is-decoded-once.md) A JPEG is decoded once
+- [1301](1301-the-survey-dropped-the-misses.md) The survey dropped the misses
+- [1302](1302-the-audits-one-mistake.md) The audit's one mistake
+- [1320](1320-the-new-designs-checked.md) The new designs, checked
+
+## Real photos and real models
+- [1360](1360-a-model-by-its-name.md) A model by its name, and exports as they come
+- [1361](1361-a-cameras-jpeg-at-a-quarter.md) A camera's JPEG at a quarter, straight from its codes
+- [1362](1362-every-phones-photos.md) Photos as phones and clients send them
+- [1400](1400-peers-get-photos.md) Peers get photos, and every photo is new
+- [1401](1401-a-models-time-beside-its-deadline.md) A model's time beside its deadline
+- [1402](1402-tf32-and-large-uploads.md) TF32, and uploads over Triton's limit
