@@ -40,7 +40,7 @@ ROUNDING_UP = """
 
 def preload(source: str, library: Path) -> dict[str, str] | None:
     """The environment for such a process, unless this machine cannot run one."""
-    compiler = ["cc", "-shared", "-fPIC", "-o", library, "-xc", "-", "-lm"]
+    compiler = ["cc", "-shared", "-fPIC", "-o", str(library), "-xc", "-", "-lm"]
     environment = {"LD_PRELOAD": str(library)}
     if subprocess.run(compiler, input=source, text=True).returncode:
         return None

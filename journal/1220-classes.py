@@ -18,15 +18,16 @@ from fleets import TAILCUT, wait_until
 from nodes import ANY_PORT, Nodes
 
 
-def fields(message: bytes, tag: int) -> list:
+def fields(message: bytes, tag: int) -> list[bytes]:
     return [it.data for it in UnknownFieldSet(Empty.FromString(message)) if it.field_number == tag]
 
 
-def scores(answers: bytes) -> list:
+def scores(answers: bytes) -> list[np.ndarray]:
     return [np.frombuffer(fields(it, 2)[0], np.float32) for it in fields(answers, 3)]
 
 
-def loads(nodes, environment: dict) -> bool:
+def loads(nodes: Nodes, environment: dict[str, str] | None) -> bool:
+    assert environment is not None, "this machine cannot imitate that processor"
     server = nodes.start("server", f"--listen={ANY_PORT}", "--lanes=1", **environment)
     log = server.log.read_text
     wait_until(lambda: "loaded v" in log() or "cannot load" in log(), "a load")

@@ -25,14 +25,14 @@ RIGHT = run(DEMO_BUNDLE / "model.onnx", IMAGES)["scores"]
 RATE = 200
 
 
-def in_a_backend(nodes, kind: str) -> str:
+def in_a_backend(nodes: Nodes, kind: str) -> str:
     """The backend is quick, as an accelerator is, and the model slow on the server's CPU."""
     deploy(nodes, SAME if kind == "cheap" else SLOW)
     backend = OffOnQueries(DEMO_BUNDLE, IMAGES[:: 10 if kind == "tenth" else 1], np.positive)
     start_behind(nodes, [backend])
     fleet, wrong = nodes.frontend(deadline_ms=300), []
 
-    def ask(index: int):
+    def ask(index: int) -> None:
         answer = scores(fleet, IMAGES[index, None])
         if answer and abs(answer - RIGHT[index]).max() > 1e-4:
             wrong.append(time.monotonic())
@@ -53,7 +53,7 @@ def in_a_backend(nodes, kind: str) -> str:
     return f"{len(wrong)} wrong answers, the last after {max([changed, *wrong]) - changed:.2f} s"
 
 
-def on_rare_inputs(nodes) -> str:
+def on_rare_inputs(nodes: Nodes) -> str:
     """One of five servers is wrong on the inputs that are sent, and right on its probes."""
     model = deploy(nodes, ARC_TANGENT) / "model.onnx"
     servers = [nodes.server(f"--machine={it}", f"--rack={it}") for it in range(4)]

@@ -10,6 +10,7 @@ import tempfile
 import time
 import urllib.request
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,8 +24,10 @@ MODEL, SECONDS, *PROGRAMS = sys.argv[1:]
 OURS, OTHER = sorted(os.sched_getaffinity(0))[:2]
 
 
-def get(url: str, body: bytes | None = None, **headers) -> bytes:
-    return urllib.request.urlopen(urllib.request.Request(f"http://{url}", body, headers)).read()
+def get(url: str, body: bytes | None = None, **headers: str) -> bytes:
+    return bytes(
+        urllib.request.urlopen(urllib.request.Request(f"http://{url}", body, headers)).read()
+    )
 
 
 class Served:
@@ -42,7 +45,7 @@ class Served:
         ]
         manifest = json.loads(self.manifest.read_text())
         self.name, self.spec = manifest["model"], manifest["input"]
-        mean, std = (np.float32(self.spec[it])[:, None, None] for it in ("mean", "std"))
+        mean, std = (np.array(self.spec[it], np.float32)[:, None, None] for it in ("mean", "std"))
         self.row = (np.float32(np.random.randint(256, size=(1, *self.spec["shape"]))) - mean) / std
 
     def counts(self) -> np.ndarray:
@@ -62,7 +65,7 @@ class Served:
         """That is mostly self-checks, which go by the clock and not by the jobs."""
         return time.clock_gettime(~self.pid << 3 | 2) - self.job_cpu_s()
 
-    def run(self):
+    def run(self) -> None:
         tensor = {"name": self.spec["name"], "shape": self.row.shape, "datatype": "FP32"}
         head = json.dumps(
             {"inputs": [tensor | {"parameters": {"binary_data_size": self.row.nbytes}}]}
@@ -71,19 +74,19 @@ class Served:
             f"{self.http}/v2/models/{self.name}/infer",
             head.encode() + self.row.tobytes(),
             **{
-                "Inference-Header-Content-Length": len(head),
+                "Inference-Header-Content-Length": str(len(head)),
                 "Content-Type": "application/octet-stream",
             },
         )
 
 
-def turn(run, counts) -> np.ndarray:
+def turn(run: Callable[[], object], counts: Callable[[], np.ndarray]) -> np.ndarray:
     run()
     before, end, jobs = counts(), time.monotonic() + TURN_S, 0
     while time.monotonic() < end:
         run()
         jobs += 1
-    return 1e3 * (counts() - before) / jobs
+    return np.asarray(1e3 * (counts() - before) / jobs)
 
 
 with tempfile.TemporaryDirectory() as folder, Nodes(Path(folder)) as stack:

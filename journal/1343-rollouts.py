@@ -11,26 +11,28 @@ import threading
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle
 from pathlib import Path
 
 from monitoring import metric
-from nodes import ANY_PORT, Nodes
+from nodes import ANY_PORT, Node, Nodes
 
 MODEL, PHOTOS, PROGRAM = sys.argv[1:]
 *SERVER_CORES, OTHER = sorted(os.sched_getaffinity(0))
 photos = cycle([it.read_bytes() for it in Path(PHOTOS).iterdir()])
-record, traffic = [], {"qps": 15, "timeout_s": 1}
+record: list[tuple[float, bool]] = []
+traffic: dict[str, float] = {"qps": 15, "timeout_s": 1}
 
 
-def ask(photo: bytes):
+def ask(photo: bytes) -> None:
     row = len(photo).to_bytes(4, "little") + photo
     tensor = {"name": input_name, "shape": [1], "datatype": "BYTES"}
     tensor["parameters"] = {"binary_data_size": len(row)}
     parameters = {"timeout": round(1e6 * traffic["timeout_s"])}
     head = json.dumps({"inputs": [tensor], "parameters": parameters}).encode()
-    headers, sent = {"Inference-Header-Content-Length": len(head)}, time.monotonic()
+    headers, sent = {"Inference-Header-Content-Length": str(len(head))}, time.monotonic()
     try:
         urllib.request.urlopen(urllib.request.Request(f"{url}/infer", head + row, headers)).read()
         record.append((sent, False))
@@ -38,7 +40,7 @@ def ask(photo: bytes):
         record.append((sent, True))
 
 
-def keep_asking():
+def keep_asking() -> None:
     with ThreadPoolExecutor(64) as pool:
         while qps := traffic["qps"]:
             pool.submit(ask, next(photos))
@@ -50,7 +52,7 @@ def missed(start: float, end: float) -> float:
     return sum(within) / len(within)
 
 
-def watch(name: str, action):
+def watch(name: str, action: Callable[[], None]) -> None:
     start = time.monotonic()
     action()
     took = time.monotonic() - start
@@ -61,10 +63,10 @@ def watch(name: str, action):
 
 with tempfile.TemporaryDirectory() as folder, Nodes(Path(folder)) as nodes:
 
-    def rollout(*order):
+    def rollout(*order: str) -> None:
         assert nodes.start("rollout", *order, program=PROGRAM).process.wait() == 0
 
-    def start_server(core: int):
+    def start_server(core: int) -> Node:
         os.sched_setaffinity(0, {core})
         flags = [f"--listen={ANY_PORT}", f"--cache={folder}/{core}", f"--rack={core}"]
         server = nodes.start("server", *flags, program=PROGRAM)
