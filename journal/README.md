@@ -606,6 +606,10 @@ The rows and scripts beside an entry have its number.
 - [1320](1320-the-new-designs-checked.md) The new designs, checked
 
 ## Real photos and real models
+- [1340](1340-stopping-a-running-inference.md) Stopping a running inference
+- [1341](1341-what-a-job-costs-beside-the-runtime.md) What a job costs beside the runtime
+- [1342](1342-stages.md) Reading weights while they are in the cache
+- [1343](1343-loads-and-rollbacks.md) Loads and rollbacks on busy servers
 - [1360](1360-a-model-by-its-name.md) A model by its name, and exports as they come
 - [1361](1361-a-cameras-jpeg-at-a-quarter.md) A camera's JPEG at a quarter, straight from its codes
 - [1362](1362-every-phones-photos.md) Photos as phones and clients send them
