@@ -168,7 +168,7 @@ impl<I> Job<I> {
 #[derive(Clone, Debug, PartialEq)]
 pub enum ToServer<I> {
     Run(Job<I>),
-    /// Drops the job if it is still queued. Started work cannot be cancelled.
+    /// Drops the job if it is still queued. A redundant one that has not run for long is stopped too.
     Cancel(JobId),
     /// Asks for the output of another frontend's job. The answer is [`Update::Collected`], or a
     /// heartbeat now and that when the job ends.
@@ -274,6 +274,18 @@ pub struct Load {
     /// make it negative.
     pub crowding_percent: i8,
     pub opening: Option<Opening>,
+    /// `None` if a device, a backend or an injected delay sets the time of its jobs.
+    pub cores: Option<Cores>,
+}
+
+/// What a server adds if it computes on its machine's own cores. Their idle time is not free, since
+/// they share caches, memory and often halves of one core.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cores {
+    /// Whether it will report the next change in other frontends' jobs.
+    pub reports_changes: bool,
+    /// How much of the opening's wait is for queued queries, which a smaller job passes. At most 100.
+    pub passed_percent: u8,
 }
 
 /// The next chance for a job to start.

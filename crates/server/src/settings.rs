@@ -133,6 +133,10 @@ impl Settings {
             && self.tolerance.is_none()
     }
 
+    pub(crate) fn is_on_cores(&self) -> bool {
+        self.device.execution_provider == Provider::Cpu && self.backend.backend.is_none()
+    }
+
     pub(crate) fn on_cpu(&self) -> Self {
         Self { device: Device { execution_provider: Provider::Cpu, ..self.device }, ..self.clone() }
     }

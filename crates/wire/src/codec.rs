@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    Class, Dispute, DropReason, Evidence, Job, JobId, Keep, Load, Opening, Recall, Recheck,
+    Class, Cores, Dispute, DropReason, Evidence, Job, JobId, Keep, Load, Opening, Recall, Recheck,
     RecheckId, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
@@ -233,8 +233,8 @@ impl Encode for ToFrontend<Output> {
         }
     }
 
-    fn encode(&self, _: Version, out: &mut Vec<u8>) {
-        put_load(out, &self.load);
+    fn encode(&self, version: Version, out: &mut Vec<u8>) {
+        put_load(out, version, &self.load);
         match &self.update {
             Update::Serving { lanes, bundles } => {
                 out.put_u8(SERVING);
@@ -313,7 +313,7 @@ impl Decode for ToFrontend<Output> {
 
     fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
-        let load = get_load(rest)?;
+        let load = get_load(rest, version)?;
         let update = match rest.try_get_u8()? {
             SERVING => Update::Serving {
                 lanes: rest.try_get_u16_le()?,
@@ -389,11 +389,12 @@ fn get_fingerprint(rest: &mut &[u8]) -> Result<Fingerprint, LinkError> {
     Ok(Fingerprint::from_bits(rest.try_get_u128_le()?))
 }
 
-fn put_load(out: &mut Vec<u8>, load: &Load) {
+fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
     out.put_u16_le(load.others);
     out.put_u8(load.busy_percent);
     out.put_u8(load.extra_percent);
-    out.put_u8(UNUSED);
+    let cores = load.cores.filter(|_| version >= Version::V5);
+    out.put_u8(cores.map_or(UNUSED, |it| 1 + 2 * it.passed_percent + u8::from(it.reports_changes)));
     out.put_i8(load.crowding_percent);
     out.put_u8(load.opening.is_some().into());
     if let Some(Opening { wait, room, is_batch }) = load.opening {
@@ -403,17 +404,23 @@ fn put_load(out: &mut Vec<u8>, load: &Load) {
     }
 }
 
-fn get_load(rest: &mut &[u8]) -> Result<Load, LinkError> {
+fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
     let others = rest.try_get_u16_le()?;
     let (busy_percent, extra_percent) = (rest.try_get_u8()?, rest.try_get_u8()?);
-    skip_unused(rest)?;
+    let cores = match rest.try_get_u8()?.checked_sub(1) {
+        None => None,
+        Some(bits) if version >= Version::V5 && bits / 2 <= 100 => {
+            Some(Cores { reports_changes: bits % 2 == 1, passed_percent: bits / 2 })
+        }
+        Some(_) => return Err(LinkError::Malformed),
+    };
     let crowding_percent = rest.try_get_i8()?;
     let mut opening = None;
     if get_flag(rest)? {
         let (wait, room) = (get_duration(rest)?, rest.try_get_u16_le()?);
         opening = Some(Opening { wait, room, is_batch: get_flag(rest)? });
     }
-    Ok(Load { others, busy_percent, extra_percent, crowding_percent, opening })
+    Ok(Load { others, busy_percent, extra_percent, crowding_percent, opening, cores })
 }
 
 fn put_duration(out: &mut Vec<u8>, duration: Duration) {

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tailcut_core::protocol::{
-    DropReason, Job, JobId, Keep, Load, Opening, Recheck, RecheckId, Tag, ToFrontend, ToServer,
-    Update, Version,
+    Cores, DropReason, Job, JobId, Keep, Load, Opening, Recheck, RecheckId, Tag, ToFrontend,
+    ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -126,15 +126,12 @@ fn reply() -> impl Strategy<Value = Reply> {
         room,
         is_batch,
     });
-    let load = (any::<(u16, u8, u8, i8)>(), prop::option::of(opening)).prop_map(
-        |((others, busy_percent, extra_percent, crowding_percent), opening)| Load {
-            others,
-            busy_percent,
-            extra_percent,
-            crowding_percent,
-            opening,
-        },
-    );
+    let cores = (any::<bool>(), 0..=100u8)
+        .prop_map(|(reports_changes, passed_percent)| Cores { reports_changes, passed_percent });
+    let load = (any::<(u16, u8, u8, i8)>(), prop::option::of(opening), prop::option::of(cores))
+        .prop_map(|((others, busy_percent, extra_percent, crowding_percent), opening, cores)| {
+            Load { others, busy_percent, extra_percent, crowding_percent, opening, cores }
+        });
     (load, update).prop_map(|(load, update)| ToFrontend { load, update })
 }
 

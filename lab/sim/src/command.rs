@@ -95,6 +95,7 @@ fn take_measured_times(
         "taking the bundle's measured {median_ms:.2} ms for an inference, with a sigma of {sigma}"
     );
     *service = Service { median_ms, sigma, parity_cost: None, fixed_share: 0.0, ..*service };
+    settings.on_cores = true;
     for (size, job) in &mut settings.sizes {
         *job = Job::Parity { size: 1.0, measured_cost: size.time.into() };
     }
@@ -128,6 +129,7 @@ impl Assumptions {
             jitter: self.round_trip_ms / 4,
             most_rebuilt: self.most_rebuilt,
             abortable: false,
+            on_cores: false,
             repeat_images: false,
             poison: None,
         }

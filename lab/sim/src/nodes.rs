@@ -9,7 +9,7 @@ use tailcut_core::frontend::{Claim, Frontend, LinkId, Suspect};
 use tailcut_core::protocol::Tag;
 use tailcut_core::server::Server;
 use tailcut_core::{PeerClock, Time};
-use tailcut_workload::ModelClock;
+use tailcut_workload::{Job, ModelClock};
 
 use crate::events::{Event, Receipt, Request, Symbolic};
 use crate::symbols::{Symbol, SymbolCode};
@@ -91,6 +91,8 @@ pub struct ServerNode {
 }
 
 pub struct Running {
+    /// What it was counted as, if it began while we measured.
+    pub counted: Option<Job>,
     pub number: u64,
     /// On the model's clock.
     pub due: Duration,

@@ -25,7 +25,7 @@ impl World<'_> {
     pub fn boot_server(&mut self, index: usize) {
         let (node, service) = (&mut self.servers[index], &self.workload.service);
         let server = if service.batches { Server::with_batches } else { Server::new };
-        node.core = Some(server(service.lanes));
+        node.core = Some(server(service.lanes).on_cores(self.settings.on_cores));
         node.lanes = (0..service.lanes).map(|_| None).collect();
     }
 
@@ -45,7 +45,7 @@ impl World<'_> {
                 Action::Send { peer, message } => {
                     self.transmit(peer.0 as usize, Packet::ToFrontend(message));
                 }
-                Action::Stop { .. } => {}
+                Action::Stop { lane } => self.stop_inference(index, lane),
                 Action::Start { lane, bundle, role, input } => {
                     let job = match role {
                         Role::Model => Job::Query,
@@ -79,9 +79,10 @@ impl World<'_> {
             self.counters.spent.add(&jobs, time);
         }
         let due = node.clock.read(self.now - Time::ZERO) + time;
-        for Started { lane, result, .. } in batch.drain(..) {
+        for Started { lane, job, result, .. } in batch.drain(..) {
             node.started += 1;
-            node.lanes[lane] = Some(Running { number: node.started, due });
+            node.lanes[lane] =
+                Some(Running { counted: is_measuring.then_some(job), number: node.started, due });
             self.agenda
                 .add(self.now + time, Event::Finished { server, lane, job: node.started, result });
         }
@@ -121,9 +122,18 @@ impl World<'_> {
         if let (true, ToServer::Cancel(job)) = (self.settings.abortable, message)
             && let Some(lane) = node.core.as_ref().and_then(|core| core.lane_of(peer, *job))
         {
-            node.lanes[lane] = None;
-            let result = Err(DropReason::Cancelled);
-            self.tell_server(server, server::Event::Finished { lane, result });
+            self.stop_inference(server, lane);
         }
+    }
+
+    fn stop_inference(&mut self, server: usize, lane: usize) {
+        let node = &mut self.servers[server];
+        if let Some(Running { counted: Some(job), due, .. }) = node.lanes[lane].take() {
+            self.counters
+                .spent
+                .cut_short(job, due.saturating_sub(node.clock.read(self.now - Time::ZERO)));
+        }
+        let result = Err(DropReason::Cancelled);
+        self.tell_server(server, server::Event::Finished { lane, result });
     }
 }

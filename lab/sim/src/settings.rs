@@ -25,6 +25,8 @@ pub struct Settings {
     pub most_rebuilt: f32,
     /// Whether cancelling a job also stops it once it has started.
     pub abortable: bool,
+    /// Whether servers compute on their own cores, as they do where no delay is injected.
+    pub on_cores: bool,
     /// Whether queries of one image have the same input. Real uploads never do.
     pub repeat_images: bool,
     pub poison: Option<Poison>,

@@ -81,6 +81,7 @@ fn scenario(seed: u64) -> (String, Settings) {
         round_trip: Duration::from_micros(pick(rng, &[0, 200, 2300])),
         jitter: Duration::from_micros(pick(rng, &[0, 50, 500])),
         abortable: rng.random_bool(0.2),
+        on_cores: false,
         repeat_images: false,
         most_rebuilt: if seed.is_multiple_of(3) { 1.0 } else { 0.05 },
         poison: None,
@@ -172,6 +173,17 @@ fn the_promises_hold_while_poison_is_sent() {
         let (text, settings) = scenario(seed);
         let poison = Some(Poison { harm: Harm::CrashesModel, every: Duration::from_secs(1) });
         assert_eq!(complaint(&text, &Settings { poison, ..settings }), None, "seed {seed}");
+    });
+}
+
+#[test]
+fn the_promises_hold_on_servers_that_stop_jobs_and_report_every_change() {
+    let others = FIRST_WITH_OTHER_HARDWARE..FIRST_WITH_OTHER_HARDWARE + SCHEDULES / 2;
+    others.into_par_iter().for_each(|seed| {
+        let (text, settings) = scenario(seed);
+        let client = if seed.is_multiple_of(2) { Client::Stock } else { Client::Tailcut };
+        let settings = Settings { on_cores: true, client, ..settings };
+        assert_eq!(complaint(&text, &settings), None, "seed {seed}");
     });
 }
 

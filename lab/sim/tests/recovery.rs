@@ -28,6 +28,7 @@ fn a_small_job_that_was_never_timed_is_not_replaced_by_whole_copies_for_long() {
         jitter: Duration::from_micros(50),
         most_rebuilt: Config::DEFAULT_MOST_REBUILT,
         abortable: false,
+        on_cores: false,
         repeat_images: false,
         poison: None,
     };

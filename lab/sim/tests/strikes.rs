@@ -37,6 +37,7 @@ fn settings(policy: Policy) -> Settings {
         jitter: Duration::from_micros(50),
         most_rebuilt: Config::DEFAULT_MOST_REBUILT,
         abortable: false,
+        on_cores: false,
         repeat_images: false,
         poison: None,
     }

@@ -129,6 +129,12 @@ impl Spent {
         *ns = ns.saturating_add(time.as_nanos() as u64);
     }
 
+    /// A job that was counted has been stopped with this long to go.
+    pub fn cut_short(&mut self, job: Job, by: Duration) {
+        let ns = if job == Job::Query { &mut self.query_ns } else { &mut self.parity_ns };
+        *ns = ns.saturating_sub(by.as_nanos() as u64);
+    }
+
     pub fn inferences(&self) -> u64 {
         self.query_runs + self.parity_runs
     }

@@ -70,6 +70,15 @@ impl Lanes {
         self.slots.iter().position(|slot| slot.as_ref().is_some_and(|running| wanted(&running.job)))
     }
 
+    /// Whether a cancelled job should be stopped. A query's first job runs on, as its late output
+    /// checks a reconstruction and clears its input. So does one that might have ended by now, or
+    /// only the quick ones would ever be timed.
+    pub fn is_worth_stopping(&self, lane: usize, now: Time) -> bool {
+        self.slots[lane].as_ref().is_some_and(|it| {
+            it.job.extra && now - it.started < (it.expected_end - it.started) * 3 / 4
+        })
+    }
+
     /// How many jobs may start together now.
     pub fn room(&self) -> usize {
         match (self.batches, self.in_use()) {
@@ -199,6 +208,7 @@ impl Lanes {
             extra_percent: percent(&self.extra),
             crowding_percent: (100.0 * self.times.crowding()).round() as i8,
             opening: Some(self.opening(None, queue, now)),
+            cores: None,
         }
     }
 }

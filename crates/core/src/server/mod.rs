@@ -16,7 +16,8 @@ use retained::Retained;
 use times::Kind;
 
 use crate::protocol::{
-    Class, DropReason, Job, JobId, Keep, QUEUED_PER_LANE, Tag, ToFrontend, ToServer, Update,
+    Class, Cores, DropReason, Job, JobId, Keep, Load, QUEUED_PER_LANE, Tag, ToFrontend, ToServer,
+    Update,
 };
 use crate::{Digest, PeerClock, Role, SMALLER, Time};
 
@@ -24,6 +25,9 @@ use crate::{Digest, PeerClock, Role, SMALLER, Time};
 const LEAST_PATIENCE: Duration = Duration::from_millis(1);
 /// No peer can ask for heartbeats faster than this.
 const SHORTEST_HEARTBEAT: Duration = Duration::from_micros(500);
+/// A report costs about a hundredth of this. So if an inference takes this long for each frontend,
+/// all of them can hear of it, and need not send a row only to have it turned away.
+const INFERENCE_PER_REPORT: Duration = Duration::from_millis(1);
 
 /// One model server. Call [`handle`](Self::handle) for every waiting event and then for
 /// [`Event::Tick`], drain [`poll_action`](Self::poll_action), and sleep until an event or
@@ -37,6 +41,7 @@ pub struct Server<I, O> {
     room: (usize, fn(&I) -> usize),
     class: Option<Class>,
     tolerance: Option<f32>,
+    is_on_cores: bool,
     lanes: Lanes,
     retained: Retained<O>,
     outbox: VecDeque<Action<I, O>>,
@@ -47,6 +52,17 @@ struct Peer {
     clock: PeerClock,
     /// When it should hear from us again, if we hold a job that asked for heartbeats.
     heartbeat: Option<Heartbeat>,
+    /// That of its last job.
+    bundle: Option<Digest>,
+    news: News,
+}
+
+/// What a peer is owed, by [`Cores::reports_changes`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum News {
+    None,
+    Promised,
+    Due,
 }
 
 /// Waking up costs about as much as the message does, so a heartbeat leaves a little early if we are
@@ -98,6 +114,7 @@ impl<I, O: Clone> Server<I, O> {
             room: (usize::MAX, |_| 0),
             class: None,
             tolerance: None,
+            is_on_cores: false,
             lanes,
             retained: Retained::new(),
             outbox: VecDeque::new(),
@@ -124,12 +141,23 @@ impl<I, O: Clone> Server<I, O> {
         Self { tolerance: distance, ..self }
     }
 
+    /// Says whether its jobs are computed on its machine's own [`Cores`].
+    pub fn on_cores(self, is_on_cores: bool) -> Self {
+        Self { is_on_cores: is_on_cores && !self.lanes.batches, ..self }
+    }
+
     /// `now` must never go backwards.
     pub fn handle(&mut self, event: Event<I, O>, now: Time) {
         match event {
             Event::Connected(id) => {
                 let clock = PeerClock::default();
-                self.peers.push(Peer { id, clock, heartbeat: None });
+                self.peers.push(Peer {
+                    id,
+                    clock,
+                    heartbeat: None,
+                    bundle: None,
+                    news: News::None,
+                });
                 if let Some(class) = self.class {
                     self.tell(id, Update::Class(class), now);
                 }
@@ -143,11 +171,15 @@ impl<I, O: Clone> Server<I, O> {
                 self.retained.forget(id);
                 // If it has died, another frontend is about to ask for what can be collected.
                 self.queue.retain(|queued| queued.job.peer != id || queued.job.keep.is_some());
+                self.note_change(id);
             }
             Event::Message { peer, message: ToServer::Run(job) } => self.accept(peer, job, now),
             Event::Message { peer, message: ToServer::Cancel(id) } => {
                 let cancelled = |queued: &Queued<I>| (queued.job.peer, queued.job.id) == (peer, id);
                 self.drop_queued(cancelled, DropReason::Cancelled, now);
+                let lane = self.lane_of(peer, id).filter(|_| self.is_on_cores);
+                let lane = lane.filter(|&it| self.lanes.is_worth_stopping(it, now));
+                self.outbox.extend(lane.map(|lane| Action::Stop { lane }));
             }
             Event::Message { peer, message: ToServer::Collect(tag) } => {
                 self.collect(peer, tag, now)
@@ -181,6 +213,12 @@ impl<I, O: Clone> Server<I, O> {
             self.drop_expired(now);
             self.start_oldest(now);
         }
+        if self.is_on_cores
+            && self.outbox.is_empty()
+            && let Some(peer) = self.peers.iter().find(|peer| peer.news == News::Due)
+        {
+            self.tell(peer.id, Update::Heartbeat, now);
+        }
         self.outbox.pop_front()
     }
 
@@ -213,6 +251,7 @@ impl<I, O: Clone> Server<I, O> {
 
     fn accept(&mut self, from: PeerId, job: Job<I>, now: Time) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
+        peer.bundle = Some(job.bundle);
         let arrival = peer.clock.prompt_arrival(job.sent_at, now);
         let on_our_clock = |time: Time| arrival + (time - job.sent_at);
         let keep = job.keep.map(|keep| Keep { until: on_our_clock(keep.until), ..keep });
@@ -263,6 +302,7 @@ impl<I, O: Clone> Server<I, O> {
         let start_by = last_start.min(start_by + overrun);
         let Job { bundle, role, input, .. } = job;
         self.queue.insert(place, Queued { job: held, bundle, role, input, start_by });
+        self.note_change(from);
     }
 
     /// Starts the oldest job, and in a batch those behind it that are for the same model.
@@ -283,6 +323,9 @@ impl<I, O: Clone> Server<I, O> {
 
     fn finish(&mut self, lane: usize, result: Result<(Digest, O), DropReason>, now: Time) {
         let Some(running) = self.lanes.finish(lane, now) else { return };
+        self.note_change(running.job.peer);
+        // Or it would stop the lane's next job.
+        self.outbox.retain(|it| !matches!(it, Action::Stop { lane: of } if *of == lane));
         if result.is_ok() {
             self.lanes.learn(&running, now);
         }
@@ -340,9 +383,17 @@ impl<I, O: Clone> Server<I, O> {
         while let Some(Queued { job, .. }) =
             self.queue.iter().position(&unwanted).and_then(|index| self.queue.remove(index))
         {
+            self.note_change(job.peer);
             self.pass_on(&job, None, now);
             self.tell(job.peer, Update::Dropped { job: job.id, why }, now);
         }
+    }
+
+    /// The `owner` of the job knows of it anyway.
+    fn note_change(&mut self, owner: PeerId) {
+        let others = self.peers.iter_mut().filter(|peer| peer.id != owner);
+        let promised = others.filter(|peer| peer.news == News::Promised);
+        promised.for_each(|peer| peer.news = News::Due);
     }
 
     fn announce_to_all(&mut self, now: Time) {
@@ -364,13 +415,38 @@ impl<I, O: Clone> Server<I, O> {
 
     /// Any message shows that we are alive, so each one puts off the peer's next heartbeat.
     fn tell(&mut self, to: PeerId, update: Update<O>, now: Time) {
+        let reports_changes = self.is_on_cores && self.can_report_changes(to);
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == to) else { return };
+        peer.news = if reports_changes { News::Promised } else { News::None };
         let held = || self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
         let heartbeat = held().filter(|job| job.peer == to).filter_map(|job| job.heartbeat).min();
         peer.heartbeat = heartbeat.map(|heartbeat| Heartbeat::within(heartbeat, now));
 
         let others = held().filter(|job| job.peer != to).count();
         let load = self.lanes.load(others, self.queue.iter().map(Queued::kind), now);
+        let cores = load.opening.filter(|_| self.is_on_cores).map(|opening| Cores {
+            reports_changes,
+            passed_percent: self.passed_percent(opening.wait, now),
+        });
+        let load = Load { cores, ..load };
         self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, update } });
+    }
+
+    fn can_report_changes(&self, to: PeerId) -> bool {
+        let frontends = self.peers.iter().filter(|peer| peer.bundle.is_some()).count() as u32;
+        let bundle = self.peers.iter().find(|peer| peer.id == to).and_then(|peer| peer.bundle);
+        bundle.is_some_and(|it| {
+            self.lanes.usual((it, Role::Model)) >= INFERENCE_PER_REPORT * frontends
+        })
+    }
+
+    fn passed_percent(&self, wait: Duration, now: Time) -> u8 {
+        let ahead = self.queue.iter().take_while(|it| it.role.is_parity()).count();
+        if ahead == self.queue.len() {
+            return 0;
+        }
+        let ahead = self.queue.iter().take(ahead).map(Queued::kind);
+        let passed = wait.saturating_sub(self.lanes.opening(None, ahead, now).wait);
+        (100.0 * passed.div_duration_f32(wait)) as u8
     }
 }

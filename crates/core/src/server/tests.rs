@@ -88,6 +88,56 @@ fn work_that_expired_or_was_cancelled_during_a_freeze_never_starts() {
 }
 
 #[test]
+fn only_a_redundant_job_that_is_far_from_its_end_is_stopped() {
+    for (extra, ms, is_stopped) in [(true, 25, true), (true, 38, false), (false, 25, false)] {
+        let mut server = server(1).on_cores(true);
+        server.handle(run(1, 0, 100), at(0));
+        drain(&mut server, 0);
+        server.handle(finished(), at(20));
+        let Event::Message { peer, message: ToServer::Run(job) } = run(2, 20, 100) else {
+            unreachable!()
+        };
+        server
+            .handle(Event::Message { peer, message: ToServer::Run(Job { extra, ..job }) }, at(20));
+        server.handle(run(3, 20, 100), at(20));
+        drain(&mut server, 20);
+        let cancel = || Event::Message { peer, message: ToServer::Cancel(JobId(2)) };
+        server.handle(cancel(), at(ms));
+        assert_eq!(drain(&mut server, ms) == ["stop lane 0"], is_stopped);
+
+        // The lane's next job is not stopped in its place.
+        server.handle(cancel(), at(ms));
+        server.handle(finished(), at(ms));
+        assert_eq!(drain(&mut server, ms), ["start 3", "done 2"]);
+    }
+}
+
+#[test]
+fn a_frontend_hears_of_the_others_jobs_unless_they_are_too_quick_to_be_worth_it() {
+    for (ms, reports) in [(20, 1), (1, 0)] {
+        let mut server = server(1).on_cores(true);
+        server.handle(run(1, 0, 100), at(0));
+        drain(&mut server, 0);
+        let peer = PeerId(1);
+        server.handle(Event::Connected(peer), at(0));
+        let run = |id, ms| match run(id, ms, 1000) {
+            Event::Message { message, .. } => Event::Message { peer, message },
+            other => other,
+        };
+        server.handle(run(2, 0), at(0));
+        for end in [ms, 2 * ms] {
+            server.handle(finished(), at(end));
+            drain(&mut server, end);
+        }
+        for (event, ms) in [(run(3, 50), 50), (finished(), 50 + ms)] {
+            server.handle(event, at(ms));
+            let said = drain(&mut server, ms);
+            assert_eq!(said.iter().filter(|it| *it == "heartbeat").count(), reports);
+        }
+    }
+}
+
+#[test]
 fn a_job_that_cannot_start_in_time_is_turned_away_at_once() {
     let mut server = server(1);
     server.handle(run(1, 0, 5), at(0));
