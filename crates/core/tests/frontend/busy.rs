@@ -211,6 +211,16 @@ fn a_long_queue_is_worth_a_gamble_in_a_burst_and_not_in_lasting_overload() {
 }
 
 #[test]
+fn a_second_of_saturation_is_only_a_burst() {
+    let h = &mut Stream::new(32.0, ACCELERATOR, half_busy()).settled();
+    h.load.busy_percent = 99;
+    (1..30).for_each(|input| _ = ask(h, input, |query| query.exact_only = true));
+    fill(h, 18);
+    h.query_with(0, |query| query.exact_only = true);
+    assert_eq!(h.jobs(0).len(), 1);
+}
+
+#[test]
 fn a_job_that_is_turned_away_grows_patient_and_its_last_tries_are_smaller() {
     let h = &mut Stream::new(32.0, CPU, half_busy()).settled();
     h.query(1);

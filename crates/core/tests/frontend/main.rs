@@ -6,6 +6,7 @@ mod chaos;
 mod coding;
 mod collection;
 mod copies;
+mod cores;
 mod evidence;
 mod harness;
 mod network;

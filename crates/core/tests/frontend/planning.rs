@@ -67,7 +67,7 @@ impl Stream {
     }
 
     /// Extra jobs for each of a thousand queries.
-    fn extra_work(&mut self) -> f32 {
+    pub fn extra_work(&mut self) -> f32 {
         self.play(1000);
         self.started.len() as f32 / 1000.0 - 1.0
     }

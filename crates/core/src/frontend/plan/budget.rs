@@ -9,7 +9,8 @@ use crate::frontend::servers::Usage;
 pub struct Budget {
     most_lanes: f32,
     usage: Usage,
-    is_saturated: bool,
+    /// How many in a row have found the servers saturated.
+    saturated_reviews: u32,
     overflow: Overflow,
     spent: f32,
     allowance: f32,
@@ -32,6 +33,8 @@ pub struct Room {
     pub strain: f32,
     /// By what share every job slows for each share of work added.
     pub crowding: f32,
+    /// Whether servers compute on their own cores, and so stop a second job once it has lost.
+    pub is_on_cores: bool,
 }
 
 impl Budget {
@@ -39,7 +42,7 @@ impl Budget {
         Self {
             most_lanes: (spare as f32).max(LEAST_SPARE),
             usage: Usage::default(),
-            is_saturated: false,
+            saturated_reviews: 0,
             overflow: Overflow::default(),
             spent: 0.0,
             allowance: LEAST_SPARE,
@@ -57,9 +60,10 @@ impl Budget {
             busy: blend(self.usage.busy, usage.busy),
             extra: blend(self.usage.extra, usage.extra),
             crowding: blend(self.usage.crowding, usage.crowding),
-            runs_batches: usage.runs_batches,
+            ..usage
         };
-        self.is_saturated = usage.busy >= SATURATED;
+        self.saturated_reviews =
+            if usage.busy >= SATURATED { self.saturated_reviews.saturating_add(1) } else { 0 };
         self.overflow.review();
         if usage.busy < FULL {
             self.resends = (self.resends + RESENDS_PER_REVIEW).min(MOST_RESENDS_SAVED);
@@ -67,8 +71,9 @@ impl Budget {
 
         let needed = self.needed();
         let lanes = self.most_lanes.max(QUIET - needed).min(FULL - needed);
-        self.allowance = (lanes / needed).clamp(ALLOWANCE.0, ALLOWANCE.1);
-        if self.is_saturated && usage.busy - usage.extra >= FULL {
+        let most = if usage.is_on_cores { ALLOWANCE_ON_CORES } else { ALLOWANCE.1 };
+        self.allowance = (lanes / needed).clamp(ALLOWANCE.0, most);
+        if self.is_saturated() && usage.busy - usage.extra >= FULL {
             (self.allowance, self.saved) = (0.0, self.saved.min(0.0));
         }
     }
@@ -89,11 +94,16 @@ impl Budget {
             price: (2.0 * self.needed()).clamp(LEAST_PRICE, 1.0),
             strain: 1.0 + (lateness / LATENESS_BORNE).powi(STRAIN_POWER),
             crowding: crowding / (1.0 - crowding),
+            is_on_cores: self.usage.is_on_cores,
         }
     }
 
     pub fn runs_batches(&self) -> bool {
         self.usage.runs_batches
+    }
+
+    pub fn is_on_cores(&self) -> bool {
+        self.usage.is_on_cores
     }
 
     /// Whether a few servers fewer would be missed.
@@ -102,12 +112,12 @@ impl Budget {
     }
 
     pub fn is_saturated(&self) -> bool {
-        self.is_saturated
+        self.saturated_reviews > 0
     }
 
     /// The same, for longer than a burst.
     pub fn stays_saturated(&self) -> bool {
-        self.usage.busy >= SATURATED
+        self.saturated_reviews >= LONGEST_BURST
     }
 
     /// The recent share of queries that there was room to cover.
@@ -139,6 +149,10 @@ impl Budget {
 
     pub fn spend(&mut self, inferences: f32) {
         self.saved = (self.saved - inferences).max(-MOST_SAVED);
+    }
+
+    pub fn refund(&mut self, inferences: f32) {
+        self.saved = (self.saved + inferences).min(MOST_SAVED);
     }
 
     /// A probe can wait, so it leaves half of the re-sends for the queries that cannot.

@@ -10,6 +10,7 @@ use super::policy::{Rules, Use};
 use super::tools::{Tool, Tools};
 use super::tuning::*;
 use super::{Plan, Seat};
+use crate::SMALLER;
 
 /// How the queries that may share a group come.
 #[derive(Clone, Copy)]
@@ -176,6 +177,10 @@ impl<'a> Planner<'a> {
     fn groupings(&self) -> Vec<Grouping> {
         let (rate, always) = (self.arrivals.rate, self.rules.parity == Use::Always);
         let largest = self.tools.sizes().iter().map(|tool| tool.members).max().unwrap_or(0);
+        // What cores can spare would seat few queries, and a seat rules out a smaller job.
+        if self.room.is_on_cores && !always && self.tools.backups().any(|it| it.cost < SMALLER) {
+            return Vec::new();
+        }
         let is_allowed = |tool: &&Tool| tool.members >= if always { largest } else { 2 };
         let mut groupings = Vec::new();
         for tool in self.tools.sizes().iter().filter(is_allowed) {
@@ -204,8 +209,13 @@ impl<'a> Planner<'a> {
         }
         let heartbeats = draft.heartbeat.map_or(0.0, |every| self.tools.query.median / every);
         misses += self.room.overflow * ((1.0 + spend) / (1.0 + spent)).powf(OVERFLOW_POWER);
-        let price = PRICE_OF_WORK * self.room.price * spend + PRICE_OF_HEARTBEAT * heartbeats;
+        let price = PRICE_OF_WORK * self.room.price * spend + self.heartbeat_price() * heartbeats;
         misses + self.room.strain * price
+    }
+
+    fn heartbeat_price(&self) -> f32 {
+        let as_work = PRICE_OF_WORK * HEARTBEAT_ON_CORES / self.tools.query.median;
+        if self.room.is_on_cores { PRICE_OF_HEARTBEAT.min(as_work) } else { PRICE_OF_HEARTBEAT }
     }
 
     /// The share of queries that are unanswered at this age.
@@ -220,6 +230,12 @@ impl<'a> Planner<'a> {
         };
         match cover {
             Cover::Bare => 0.0,
+            Cover::Backup(age) if self.room.is_on_cores => {
+                // Each quarter of it runs only if its query still waits as that begins.
+                let cost = cost(1, age);
+                let runs = |share| self.waiting(age + share * cost * self.tools.query.median);
+                cost * [0.0, 0.25, 0.5, 0.75].map(runs).iter().sum::<f32>() / 4.0
+            }
             Cover::Backup(age) => self.waiting(age) * cost(1, age),
             Cover::Group(group) => {
                 self.waiting(group.join)
@@ -310,8 +326,15 @@ mod tests {
     use super::*;
     use crate::{ParitySize, Role, Time};
 
-    const ROOMY: Room =
-        Room { allowance: 0.5, spent: 0.0, overflow: 0.0, price: 1.0, strain: 1.0, crowding: 0.0 };
+    const ROOMY: Room = Room {
+        allowance: 0.5,
+        spent: 0.0,
+        overflow: 0.0,
+        price: 1.0,
+        strain: 1.0,
+        crowding: 0.0,
+        is_on_cores: false,
+    };
     const STEADY: Arrivals = Arrivals { rate: 600.0, companions: 0.0 };
 
     /// How many share a parity query within 60 ms, where that takes as long as a query.

@@ -9,6 +9,8 @@ pub const PRICE_OF_WORK: f32 = 1e-4;
 pub const LEAST_PRICE: f32 = 0.1;
 /// The same for one more heartbeat.
 pub const PRICE_OF_HEARTBEAT: f32 = 1e-5;
+/// On a CPU's cores it costs no more than this many seconds of inference would.
+pub const HEARTBEAT_ON_CORES: f32 = 3e-4;
 /// Both prices double when the frontend's timers are late by this share of a query's slack.
 pub const LATENESS_BORNE: f32 = 0.05;
 /// They grow as this power of that, so that a frontend that is short of CPU does only what it must.
@@ -40,8 +42,12 @@ pub const QUIET: f32 = 0.7;
 pub const FULL: f32 = 0.9;
 /// Servers that are busier than this have more queries than they can answer.
 pub const SATURATED: f32 = 0.95;
+/// For up to this many reviews in a row, that may be chance: it is common at 90% busy.
+pub const LONGEST_BURST: u32 = 20;
 /// Extra inferences for each query: enough for the last stragglers, and more than any plan needs.
 pub const ALLOWANCE: (f32, f32) = (0.02, 3.0);
+/// The most on a CPU's cores, where each extra job slows the others however many lanes are idle.
+pub const ALLOWANCE_ON_CORES: f32 = 0.08;
 /// Inferences that can be saved up, for when many queries are late at once.
 pub const MOST_SAVED: f32 = 50.0;
 /// Re-sends earned by each query. However much goes wrong, they add no more than this share.

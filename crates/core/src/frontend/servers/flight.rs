@@ -23,6 +23,8 @@ pub struct Flight {
     pub may_end_quarantine: bool,
     /// Whether it is redundant work.
     pub extra: bool,
+    /// What it took from the budget, in inferences.
+    pub paid: f32,
     pub sent_at: Time,
     /// When its output stops being of use.
     pub expires: Time,
@@ -55,6 +57,7 @@ impl Flight {
             bundle: job.bundle,
             role: job.role,
             extra: job.extra,
+            paid: 0.0,
             sent_at: job.sent_at,
             expires,
             watch: None,

@@ -30,6 +30,7 @@ pub struct Usage {
     /// By what share a query slows for each share of lanes in use.
     pub crowding: f32,
     pub runs_batches: bool,
+    pub is_on_cores: bool,
 }
 
 impl Servers {
@@ -91,6 +92,7 @@ impl Servers {
             busy: mean(|load| load.busy_percent.into()),
             extra: mean(|load| load.extra_percent.into()),
             runs_batches: healthy().any(Link::runs_batches),
+            is_on_cores: self.links.iter().any(|link| link.serves(bundle) && link.is_on_cores()),
             crowding: mean(|load| load.crowding_percent.into()),
         }
     }

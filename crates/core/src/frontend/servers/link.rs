@@ -33,6 +33,8 @@ const TURNS_TO_FADE: u32 = 8;
 const BATCH_TOLL: f32 = 1.5;
 /// What is left of a job that another frontend has sent meanwhile, as a share of a turn.
 const UNSEEN_WAIT: f32 = 0.4;
+/// To be encoded and to catch a lane that opens early, a smaller job needs this share of a turn.
+const LEAD: f32 = 0.125;
 /// Our own jobs would count this many times more if reports were a whole turn old.
 const OWN_WEIGHT: f32 = 32.0;
 
@@ -312,6 +314,19 @@ impl Link {
         self.load.opening.is_some_and(|opening| opening.is_batch)
     }
 
+    pub fn is_on_cores(&self) -> bool {
+        self.load.cores.is_some()
+    }
+
+    /// Whether its load may have changed without our hearing of it.
+    fn is_out_of_touch(&self) -> bool {
+        self.flights.is_empty() && !self.reports_changes()
+    }
+
+    fn reports_changes(&self) -> bool {
+        self.load.cores.is_some_and(|it| it.reports_changes)
+    }
+
     pub fn alarm(&self) -> Option<Time> {
         self.alarm
     }
@@ -360,7 +375,7 @@ impl Link {
     /// is tried again. They must not fade while it owes us answers: it would look emptiest when frozen.
     pub fn fullness(&self, turn: Duration, now: Time) -> f32 {
         let mut others = f32::from(self.load.others);
-        if self.flights.is_empty() {
+        if self.is_out_of_touch() {
             others *=
                 (1.0 - (now - self.last_heard).div_duration_f32(TURNS_TO_FADE * turn)).max(0.0);
         }
@@ -374,6 +389,12 @@ impl Link {
         weight * self.flights.len() as f32 / f32::from(self.lanes)
     }
 
+    /// The most that chance adds to its fullness, so that frontends do not all favour one server.
+    /// Where all hear the same reports at the same moment, that is nearly a job's worth.
+    pub fn noise(&self) -> f32 {
+        if self.reports_changes() { 0.9 / f32::from(self.lanes) } else { 1e-3 }
+    }
+
     /// What to hold against it, besides the wait that we know of.
     pub fn toll(&self, fullness: f32, turn: Duration, now: Time) -> Duration {
         let lanes = f32::from(self.lanes);
@@ -383,12 +404,26 @@ impl Link {
             let booked = f32::from(self.queue.at(self.lanes, turn, now).booked());
             let rows = f32::from(self.load.busy_percent) / 100.0 * lanes;
             turn.mul_f32(BATCH_TOLL * booked * crowding / rows.max(1.0))
-        } else if self.flights.is_empty() && fullness * lanes >= lanes - 1.0 {
+        } else if self.is_out_of_touch() && fullness * lanes >= lanes - 1.0 {
             // It tells us nothing while it has no job of ours, and others may have taken its last lane.
             (now - self.queue.opens()).min(turn).mul_f32(UNSEEN_WAIT * self.shared / lanes)
         } else {
             Duration::ZERO
         }
+    }
+
+    /// How long a smaller job would queue, where a query would `wait` so long.
+    pub fn wait_if_first(&self, wait: Duration, turn: Duration, now: Time) -> Duration {
+        let between_lanes = turn / self.lanes.into();
+        let Some((cores, opening)) = self.load.cores.zip(self.load.opening) else {
+            return wait.min(between_lanes);
+        };
+        let opens = self.last_heard + opening.wait / 100 * u32::from(100 - cores.passed_percent);
+        let unseen = self.flights.iter().filter(|it| it.sent_at >= self.last_heard);
+        let ahead = unseen.filter(|it| it.role.is_parity() || opening.wait.is_zero()).count();
+        // A lane that opens before the job gets there goes to a queued query.
+        let arrives = if cores.passed_percent > 0 { now + turn.mul_f32(LEAD) } else { now };
+        wait.min((opens.max(arrives) - now) + 2 * (arrives - opens) + between_lanes * ahead as u32)
     }
 
     /// How long one more job would queue, or `None` if we have lost track of its batches.
@@ -413,7 +448,7 @@ impl Link {
         // If a lane should have come free and we would have heard so, it is not about to.
         let opens = self.queue.opens();
         let news_due = opens + self.pace.round_trip;
-        let overrun = if self.flights.is_empty() { Duration::ZERO } else { now - news_due };
+        let overrun = if self.is_out_of_touch() { Duration::ZERO } else { now - news_due };
         Some((opens - now).max(overrun.min(turn.mul_f32(excess))))
     }
 }

@@ -32,6 +32,8 @@ pub struct Needs<'a> {
     pub apart_from: &'a [Place],
     /// Servers that have had this job already.
     pub tried: &'a [LinkId],
+    /// Whether it is a smaller job, which goes ahead of the queries.
+    pub goes_first: bool,
     /// Whether to ignore the servers' load.
     pub blind: bool,
     /// What keeps its tenant from some servers.
@@ -79,21 +81,22 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
         let toll = if blind { Duration::ZERO } else { link.toll(fullness, turn, now) };
         let wait = if blind { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
         let own = if blind { 0.0 } else { link.own_load(turn) };
+        let wait_if_first = link.wait_if_first(wait.unwrap_or_default(), turn, now);
+        let its_wait = if needs.goes_first { Some(wait_if_first) } else { wait };
         let cost = Cost {
             suspect: link.is_suspect(),
             leaving: !link.wanted,
-            too_full: wait.is_some_and(|wait| wait > needs.safe_wait),
+            too_full: its_wait.is_some_and(|wait| wait > needs.safe_wait),
             rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
-            delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll),
-            // The noise breaks ties, so that frontends do not all favour the same server.
-            load: fullness + own + UNHEARD * unheard.min(1.0) + rng.random::<f32>() * 1e-3,
+            delay: its_wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll),
+            load: fullness + own + UNHEARD * unheard.min(1.0) + rng.random::<f32>() * link.noise(),
         };
         (
             cost,
             Route {
                 place: link.place(),
                 wait: wait.unwrap_or_default(),
-                wait_if_first: wait.unwrap_or_default().min(turn / link.lanes.into()),
+                wait_if_first,
                 is_batch: link.runs_batches(),
             },
         )

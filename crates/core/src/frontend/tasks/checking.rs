@@ -74,6 +74,7 @@ impl<C: Code, T> Tasks<C, T> {
             safe_wait: CHECK_TIME,
             apart_from: &[],
             tried: &[],
+            goes_first: false,
             blind: false,
             fence,
         };

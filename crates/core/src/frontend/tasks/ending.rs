@@ -197,8 +197,11 @@ impl<C: Code, T> Tasks<C, T> {
         let version = self.versions.get_or_add(&task.code);
         match (&outcome, task.role) {
             (Ok(answer), Role::Model) => {
-                let for_want_of_room =
-                    answer.reconstruction.is_some() && task.setback == Setback::CrowdedOut;
+                let lacked_time =
+                    version.budget.is_on_cores() && task.schedule.is_hurried(task.schedule.began);
+                let for_want_of_room = answer.reconstruction.is_some()
+                    && task.setback == Setback::CrowdedOut
+                    && !lacked_time;
                 version.rebuilt.answered();
                 let timing = task.schedule.timing;
                 self.pen.answered(task.owner, timing.measured.then_some(timing.median));

@@ -155,6 +155,9 @@ impl<C: Code, T> Tasks<C, T> {
             return self.review_rechecks(now);
         }
         self.pardon(link, flight, now);
+        if let Some(version) = self.versions.get_mut(flight.bundle) {
+            version.refund(flight.paid, now - flight.sent_at);
+        }
         if why == DropReason::Failed && flight.role == Role::Model {
             flight.inputs.iter().for_each(|&input| self.failures.add(input));
         }

@@ -53,9 +53,14 @@ impl<C: Code, T> Tasks<C, T> {
         if !self.may_leave(id, why, now)? {
             return Ok(());
         }
-        let route = self.route(id, why, now)?;
-        self.versions.get_or_add(&self.table[&id].code);
-        let attempt = self.most_faithful(id, &route, now);
+        let mut route = self.route(id, why, false, now)?;
+        let is_on_cores = self.versions.get_or_add(&self.table[&id].code).budget.is_on_cores();
+        let mut attempt = self.most_faithful(id, &route, now);
+        if is_on_cores && attempt.role != self.table[&id].role && !route.wait.is_zero() {
+            // The next lane to open need not be at the server with the shortest queue.
+            route = self.route(id, why, true, now)?;
+            attempt = self.most_faithful(id, &route, now);
+        }
         if now >= attempt.start_by {
             return Err(Refusal::Deadline);
         }
@@ -65,7 +70,7 @@ impl<C: Code, T> Tasks<C, T> {
             return Err(Refusal::Overloaded);
         }
         self.pay_for(id, why, attempt.role)?;
-        self.send(id, route, attempt, now);
+        self.send(id, why, route, attempt, now);
         Ok(())
     }
 
@@ -76,18 +81,25 @@ impl<C: Code, T> Tasks<C, T> {
         let version = self.versions.get(task.code.digest()).expect("`next_job` has added it");
         // A short burst is worth a gamble on the deadline. In lasting overload that would only swap
         // prompt refusals for late ones.
-        let is_hopeless = version.budget.is_saturated() && !task.had_trouble();
+        let longest_wait = match &version.budget {
+            budget if task.had_trouble() || !budget.is_saturated() => schedule.risky_wait(now),
+            budget if budget.stays_saturated() => schedule.safe_wait(),
+            _ => schedule.slack,
+        };
         let own = Attempt {
             role: task.role,
             schedule: *schedule,
             wait: route.wait,
-            longest_wait: if is_hopeless { schedule.safe_wait() } else { schedule.risky_wait(now) },
+            longest_wait,
             start_by: schedule.last_start,
         };
         let has_other = self.counted_on(id) > 0;
-        // A deadline that is too short for the model is no want of room. The plan sees to that.
-        let is_only_hurried =
-            schedule.slack.is_zero() && route.wait.is_zero() && task.tried.is_empty();
+        // A deadline that is too short for the model is no want of room. The plan sees to that,
+        // except on cores, where it cannot afford two jobs for each such query.
+        let is_only_hurried = !version.budget.is_on_cores()
+            && schedule.slack.is_zero()
+            && route.wait.is_zero()
+            && task.tried.is_empty();
         let used = version.rebuilt.used(version.budget.stays_saturated());
         if is_only_hurried || !self.may_shrink(task, version, has_other, used, now) {
             return own;
@@ -95,7 +107,8 @@ impl<C: Code, T> Tasks<C, T> {
         let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
         let start_by = schedule.shrinks_at(used);
         let longest_wait = start_by - now;
-        if route.wait < longest_wait && has_tries_to_spare && !has_other {
+        let is_hurried = version.budget.is_on_cores() && schedule.is_hurried(now + route.wait);
+        if route.wait < longest_wait && !is_hurried && has_tries_to_spare && !has_other {
             // It gives up its place in a queue while there is still time for a smaller job.
             return Attempt { longest_wait, start_by, ..own };
         }
@@ -138,7 +151,7 @@ impl<C: Code, T> Tasks<C, T> {
             && self.strikes.leave(task.fingerprints[0].in_parity(), task.owner, now) == Leave::Go
     }
 
-    fn send(&mut self, id: JobId, route: Route, attempt: Attempt, now: Time) {
+    fn send(&mut self, id: JobId, why: Why, route: Route, attempt: Attempt, now: Time) {
         let Attempt { role, schedule, wait, longest_wait, start_by } = attempt;
         let task = &self.table[&id];
         // A job that we have written off still takes up a lane, so its replacement is extra work.
@@ -150,6 +163,12 @@ impl<C: Code, T> Tasks<C, T> {
         } else {
             longest_wait
         };
+
+        let is_on_cores = self.versions.get_or_add(&task.code).budget.is_on_cores();
+        // A smaller job has been sent to the next lane to open, and would be no better off elsewhere.
+        let goes_first = is_on_cores && role != task.role;
+        let least = if goes_first { wait + schedule.timing.turn / 5 } else { Duration::ZERO };
+        let patience = patience.max(least.min(longest_wait));
 
         let overdue_at = now + schedule.overdue_after(patience);
         // With no idea of the queues, a query is as well off in this one as in any other.
@@ -202,7 +221,9 @@ impl<C: Code, T> Tasks<C, T> {
         // Until the model has been timed, nothing shows that a job is overdue but its deadline.
         let (takes, strike_at) =
             if timing.measured { (timing.overdue, overdue_at) } else { (UNTIMED_JOB, expires) };
+        let cost = self.versions.get_or_add(&task.code).latency.cost(role);
         let flight = Flight {
+            paid: if is_on_cores && why == Why::Precaution { cost } else { 0.0 },
             watch,
             inputs,
             strike_at: Some(strike_at.min(expires)),
@@ -237,7 +258,13 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// A server that has not had the task, and if possible runs nothing else that could answer it.
-    fn route(&mut self, id: JobId, why: Why, now: Time) -> Result<Route, Refusal> {
+    fn route(
+        &mut self,
+        id: JobId,
+        why: Why,
+        goes_first: bool,
+        now: Time,
+    ) -> Result<Route, Refusal> {
         let fence = self.fence(id, now);
         let task = &self.table[&id];
         if task.tried.len() + if self.counted_on(id) > 0 { TRIES_KEPT } else { 0 } >= MOST_TRIES {
@@ -258,6 +285,7 @@ impl<C: Code, T> Tasks<C, T> {
             safe_wait: schedule.safe_wait(),
             apart_from: &[],
             tried: &task.tried,
+            goes_first,
             blind: self.rules.is_blind,
             fence,
         };

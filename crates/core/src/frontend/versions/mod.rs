@@ -179,6 +179,13 @@ impl<C: Code> Version<C> {
         }
     }
 
+    /// A job that was `paid` for was turned away or stopped, and ran for no longer than this.
+    pub fn refund(&mut self, paid: f32, lasted: Duration) {
+        if let Some(timing) = self.latency.measured(Role::Model) {
+            self.budget.refund((paid - lasted.div_duration_f32(timing.median)).max(0.0));
+        }
+    }
+
     /// The size to try with this query, if it is time for one.
     fn size_to_try(&mut self) -> Option<SizeId> {
         self.copies = self.copies.saturating_sub(1);
