@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailcut_core::frontend::{Cause, Claim, Policy, Query, Refusal};
+use tailcut_core::frontend::{Cause, Claim, Event, Policy, Query, Refusal};
 use tailcut_core::protocol::{DropReason, Load, Opening, Tag, Update};
 use tailcut_core::{Code, Role};
 
@@ -300,4 +300,16 @@ fn a_query_with_too_little_time_for_the_model_has_a_smaller_job_whether_or_not_t
         assert_eq!(h.outcome(1), Some(&Outcome::Rebuilt(1)));
         assert_eq!(h.frontend.status().stats.rebuilt_for_room, for_want_of_room);
     }
+}
+
+#[test]
+fn a_server_that_turned_a_query_away_is_asked_again_when_the_only_other_dies() {
+    let h = &mut Harness::new(Policy::Resend, 2, 2);
+    h.warm_up(10);
+    h.query(1);
+    let first = h.sent.pop().expect("it has a job");
+    h.turn_away(&first);
+    let second = h.sent.pop().expect("the other server is asked");
+    h.handle(Event::LinkDown(second.link));
+    assert_eq!(h.sent.pop().map(|it| it.link), Some(first.link));
 }

@@ -121,14 +121,18 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// Those that turned it away may have room by now.
     pub(super) fn retry(&mut self, id: JobId, now: Time) {
+        self.allow_second_tries(id);
+        self.try_again(id, Refusal::Unavailable, now);
+    }
+
+    /// Those that turned it away may have room by now.
+    pub(super) fn allow_second_tries(&mut self, id: JobId) {
         if let Some(Task { tried, failed_on, .. }) = self.table.get_mut(&id) {
             tried.retain(|link| {
                 failed_on.contains(link) || self.servers.flight(*link, id).is_some()
             });
         }
-        self.try_again(id, Refusal::Unavailable, now);
     }
 
     /// The task turns to its cover, or is refused if nothing could answer it.

@@ -223,6 +223,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.pen.blame(link, flights.iter().filter_map(Flight::suspect), now);
         for flight in flights {
             self.strike(link, &flight, now);
+            self.allow_second_tries(flight.job);
             let is_owed = might_have_woken && !self.rules.resends && flight.role == Role::Model;
             if is_owed && self.is_needed(flight.job) && self.counted_on(flight.job) == 0 {
                 _ = self.next_job(flight.job, Why::Trouble, now);
@@ -240,6 +241,7 @@ impl<C: Code, T> Tasks<C, T> {
         for flight in self.servers.link_down(link, now) {
             self.pardon(link, &flight, now);
             self.table.entry(flight.job).and_modify(|task| task.servers_left += 1);
+            self.allow_second_tries(flight.job);
             self.job_in_trouble(flight.job, true, now);
             self.wake_copies(&flight.inputs, now);
         }
