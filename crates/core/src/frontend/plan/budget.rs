@@ -1,6 +1,7 @@
 //! What redundancy may cost: lanes that are really idle, whether or not they were labelled spare.
 
 use super::overflow::Overflow;
+use super::policy::{Rules, Use};
 use super::tuning::*;
 use crate::frontend::servers::Usage;
 
@@ -8,6 +9,7 @@ use crate::frontend::servers::Usage;
 /// share of the servers' lanes, not of our queries, so at night a group of one can afford a copy.
 pub struct Budget {
     most_lanes: f32,
+    most_on_cores: f32,
     usage: Usage,
     /// How many in a row have found the servers saturated.
     saturated_reviews: u32,
@@ -38,9 +40,16 @@ pub struct Room {
 }
 
 impl Budget {
-    pub fn new(spare: f64) -> Self {
+    pub fn new(spare: f64, rules: Rules) -> Self {
+        let spare = if rules.is_budgeted() { spare } else { 1.0 };
         Self {
             most_lanes: (spare as f32).max(LEAST_SPARE),
+            // Whoever asks for parity on every query has chosen to pay for it.
+            most_on_cores: if rules.parity == Use::Always || !rules.is_budgeted() {
+                ALLOWANCE.1
+            } else {
+                ALLOWANCE_ON_CORES
+            },
             usage: Usage::default(),
             saturated_reviews: 0,
             overflow: Overflow::default(),
@@ -71,7 +80,7 @@ impl Budget {
 
         let needed = self.needed();
         let lanes = self.most_lanes.max(QUIET - needed).min(FULL - needed);
-        let most = if usage.is_on_cores { ALLOWANCE_ON_CORES } else { ALLOWANCE.1 };
+        let most = if usage.is_on_cores { self.most_on_cores } else { ALLOWANCE.1 };
         self.allowance = (lanes / needed).clamp(ALLOWANCE.0, most);
         if self.is_saturated() && usage.busy - usage.extra >= FULL {
             (self.allowance, self.saved) = (0.0, self.saved.min(0.0));
@@ -170,10 +179,11 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::frontend::Policy;
 
     #[test]
     fn probes_leave_resends_for_the_queries() {
-        let mut budget = Budget::new(0.25);
+        let mut budget = Budget::new(0.25, Policy::Auto.rules());
         while budget.spend_probe() {}
         assert!((0..50).all(|_| budget.spend_resend()));
     }

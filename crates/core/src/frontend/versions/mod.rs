@@ -232,12 +232,13 @@ pub struct Versions<C> {
     list: Vec<Version<C>>,
     chosen_floor: Option<f32>,
     spare: f64,
+    rules: Rules,
 }
 
 impl<C: Code> Versions<C> {
     pub fn new(config: &Config) -> Self {
-        let spare = if config.policy.rules().is_budgeted() { config.spare } else { 1.0 };
-        Self { list: Vec::new(), chosen_floor: config.agreement_floor, spare }
+        let (spare, rules) = (config.spare, config.policy.rules());
+        Self { list: Vec::new(), chosen_floor: config.agreement_floor, spare, rules }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Version<C>> {
@@ -258,7 +259,7 @@ impl<C: Code> Versions<C> {
             self.list.push(Version {
                 code: code.clone(),
                 latency: Latency::new(code.sizes()),
-                budget: Budget::new(self.spare),
+                budget: Budget::new(self.spare, self.rules),
                 rebuilt: Rebuilt::default(),
                 least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
                 queries: 0,
