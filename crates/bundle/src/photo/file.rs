@@ -142,6 +142,10 @@ impl Header {
 
     fn of_gif(file: &[u8]) -> Option<Self> {
         let side = |at| bytes_at(file, at).map(|side| u16::from_le_bytes(side).into());
+        let flags = file.get(10)?;
+        let palette = if flags & 0x80 == 0 { 0 } else { 6 << (flags & 7) };
+        // Any bytes make a size, so it counts only if an extension or a frame follows.
+        file.get(13 + palette).filter(|block| b"!,".contains(block))?;
         Some(Self {
             encoding: Encoding::Gif,
             width: side(6)?,

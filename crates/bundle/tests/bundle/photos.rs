@@ -169,6 +169,7 @@ fn a_cut_off_or_foreign_file_is_refused() {
     for foreign in [&b""[..], b"%PDF-1.7", b"{}"] {
         assert_refused(bundle.input_from_photo(foreign), &["not a JPEG, PNG, WebP or GIF"]);
     }
+    assert_refused(bundle.input_from_photo(&b"GIF89a".repeat(50)), &["damaged or incomplete"]);
     assert_refused(bundle.input_from_photo(b"\0\0\0\x18ftypheic"), &["HEIC", "send a JPEG"]);
 }
 
