@@ -9,7 +9,7 @@ others and stood in their way, which lengthened the tail, which bought more extr
 A server says whether it computes on its own cores, in a byte of its report that version 4 leaves unused. Accelerators, backends and injected
 delays do not, and are planned for as before. On cores:
 
-1. Redundancy may take 8% more inference, whatever is idle.
+1. Redundancy may take 8% more inference, whatever is idle. That is for `auto` and `resend`.
 2. A cancelled redundant job is stopped, and the planner and the budget charge only what ran.
 3. No groups are planned where a smaller job exists.
 4. A query that is short of time gets a smaller job in place of its own.
@@ -47,4 +47,6 @@ The two seconds took misses at 90% busy from 0.41% to 0.16%. Quicker heartbeats 
 three times the weight on a wrong label, ignoring overflow in a plan's odds, gambling longer before shrinking, and noise on the waits of busy servers.
 
 Of the workloads with an injected delay, `surge` went from 10.40% to 10.37%, `overload` from 32.98% to 33.02%, and `busy` from 0.0029% to 0.0026%.
-`small-pods`, `lean`, `crowded` and `storm` did not change.
+`small-pods`, `lean`, `crowded` and `storm` did not change. On 40 random workloads from seed 9100, `auto` lost the same one before and after.
+
+The blocks after the first also have a cheaper server. [1381](1381-the-floor-of-the-real-job.md) says what is still missed, and why.
