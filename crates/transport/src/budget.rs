@@ -30,6 +30,7 @@ const PARTS: usize = 32;
 /// A token that holds less than this may go up to [`Level::SmallHolder`] for anything, so that no
 /// tenant's crowd shuts another out.
 const SMALL_HOLDING: usize = 2;
+const FEW_CONNECTIONS_BYTES: usize = 1 << 20;
 const STRANGERS_HOLDING: usize = 16;
 /// Beyond this, the oldest strangers give way to new connections.
 const MANY_STRANGERS: usize = 12;
@@ -54,6 +55,8 @@ enum Level {
     HttpConnection = 40,
     /// Beyond its reservation, for any connection. It takes a flood of tiny frames to get here.
     AnyGrowth = 44,
+    /// A token, or all strangers, with under [`FEW_CONNECTIONS_BYTES`]. No crowd grows this far.
+    FewConnections = 46,
 }
 
 /// A hash of a connection's token, or `None` until it has shown one.
@@ -148,7 +151,9 @@ impl Budget {
     fn has_room(&self, level: Level, holder: &Arc<AtomicUsize>) -> bool {
         let is_below = |level| self.held.load(Relaxed) < level as usize * self.part;
         let holds_less_than = |parts| holder.load(Relaxed) < parts * self.part;
-        if Arc::ptr_eq(holder, &self.strangers) {
+        if holder.load(Relaxed) < FEW_CONNECTIONS_BYTES && is_below(Level::FewConnections) {
+            true
+        } else if Arc::ptr_eq(holder, &self.strangers) {
             // Any of them may turn out to be a small holder.
             holds_less_than(STRANGERS_HOLDING) && (is_below(level) || is_below(Level::SmallHolder))
         } else if holds_less_than(SMALL_HOLDING) {
@@ -330,4 +335,21 @@ pub fn charged<F: Future>(task: F) -> impl Future<Output = F::Output> {
         Some(payer) => payer.pay_for(|| task.as_mut().poll(cx)),
         None => task.as_mut().poll(cx),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newcomer_gets_in_beside_a_crowd_that_has_grown_as_far_as_it_can() {
+        let budget = Budget::new(256 << 20, Memory::new(80 << 20));
+        let crowd = budget.open(Protocol::Grpc, Some(1)).unwrap();
+        crowd.set_window(WindowBytes { filled: 0, open: Level::AnyGrowth as usize * budget.part });
+        assert!(budget.open(Protocol::Grpc, Some(1)).is_none());
+
+        let newcomer = budget.open(Protocol::Grpc, None).expect("it was shut out");
+        newcomer.assign(2);
+        assert!(newcomer.reserve(0).is_ok());
+    }
 }
