@@ -177,6 +177,8 @@ def _become_a_worker() -> None:
     libc.mallopt(m_trim_threshold, 1 << 30)
     libc.mallopt(m_mmap_threshold, 1 << 25)
     torch.set_flush_denormal(True)
+    # This renews PyTorch's thread pool after the fork, before autograd's threads race to do so.
+    torch.set_num_threads(1)
 
 
 class Soap(torch.optim.Optimizer):
