@@ -614,6 +614,7 @@ The rows and scripts beside an entry have its number.
 - [1361](1361-a-cameras-jpeg-at-a-quarter.md) A camera's JPEG at a quarter, straight from its codes
 - [1362](1362-every-phones-photos.md) Photos as phones and clients send them
 - [1380](1380-real-cores.md) Scheduling for real cores
+- [1381](1381-the-floor-of-the-real-job.md) The floor of the real job, and why we are far above it
 - [1400](1400-peers-get-photos.md) Peers get photos, and every photo is new
 - [1401](1401-a-models-time-beside-its-deadline.md) A model's time beside its deadline
 - [1402](1402-tf32-and-large-uploads.md) TF32, and uploads over Triton's limit
