@@ -20,6 +20,7 @@ Our jobs took 41 to 42 ms where T was 33.5, which is 1.24. At that overhead the 
 ## The causes, largest first
 1. **The seal.** In a profile of `usual`, the runtime had 47.6% of all cores, the rest of the workers' time 8.4%, self-checks 1.7% and the serving loop 1.3%.
    Of that 8.4, `crc32fast` was 6.6. The reader's other checksum is chosen only without `vpclmulqdq`. Zen 3 has that and no AVX-512, so it keeps the slow one.
+   In a trial, choosing the other took the workers' own share from 16.3-16.7% of the runtime's to 13.0-13.5%, in three runs each on a host that stole 4 to 14%.
 2. **Smaller jobs are not small here.** The bundle says 0.45 of the model's time. Without VNNI, and with its own seal, the most faithful took 0.68, and 3 to 4 ms more to encode and send.
    So 5% of them free under 2% of the lanes. When time is short, the sizes with 88 to 93% agreement are often taken in its place.
 3. **The deadline leaves less than it seems.** Decoding and the margin took 8 ms at the median, and 20 ms or more for one query in a hundred.
