@@ -40,3 +40,5 @@ Our jobs took 41 to 42 ms where T was 33.5, which is 1.24. At that overhead the 
 | Jobs a query | 1.47 | 1.01 | 0.78 | 0.65 | 1.05 |
 
 T ranged from 24.7 to 36.6 ms within half an hour. The mean time, or the runtime's throughput, would probably set the points more steadily than the median does.
+
+[This patch](1381-zen3-checksum.patch) gives Zen 3 the quicker checksum. It has not been applied.
