@@ -603,6 +603,7 @@ The rows and scripts beside an entry have its number.
 - [1300](1300-a-jpeg-is-decoded-once.md) A JPEG is decoded once
 - [1301](1301-the-survey-dropped-the-misses.md) The survey dropped the misses
 - [1302](1302-the-audits-one-mistake.md) The audit's one mistake
+- [1303](1303-the-audit-and-the-upgrade.md) The audit and the upgrade, after the redesigns
 - [1320](1320-the-new-designs-checked.md) The new designs, checked
 
 ## Real photos and real models
@@ -618,3 +619,4 @@ The rows and scripts beside an entry have its number.
 - [1400](1400-peers-get-photos.md) Peers get photos, and every photo is new
 - [1401](1401-a-models-time-beside-its-deadline.md) A model's time beside its deadline
 - [1402](1402-tf32-and-large-uploads.md) TF32, and uploads over Triton's limit
+- [1420](1420-the-later-changes-checked.md) The later changes, checked
