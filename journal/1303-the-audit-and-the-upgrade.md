@@ -32,3 +32,7 @@ We take the 338 for a shortage of CPU, since twelve nodes and etcd shared eight 
   A quick machine opened the test's crowd within that second. A holder of under 1 MiB now has room above anything that a crowd can reach.
 - **Fine-tuning lost its workers** in a process that had first exported a hub's model. PyTorch renews its thread pool after a fork without a lock, and autograd's threads raced to do so. Each worker now renews it first.
 - **Junk after a GIF's signature** was called too large, since its bytes made a size.
+- **The server's unit tests once crashed as they exited,** after all had passed. Their servers' threads outlive them, and we suppose that one was in the runtime as its destructors ran. Those are now skipped. We could not reproduce the crash.
+
+Two tests failed once on `0af00e8`, with twelve test processes in place of eight, after passing in three earlier runs. Neither has been traced or changed.
+`test_a_crowd_gets_a_response_each_and_costs_little_memory` measured 12.4 kB a connection, where 10 are allowed. In `test_the_demo_classifies_a_photo_freezes_a_rack_and_rolls_out`, seven tries at a reconstruction failed before one succeeded.
