@@ -174,21 +174,8 @@ mod tests {
         let bundles = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
         manager.keep(bundles.iter().map(|it| it.digest().to_string()).collect(), [].into());
         bundles.iter().for_each(|bundle| manager.load(bundle, false).unwrap());
-        skip_destructors_at_exit();
+        drop(crate::exit::SkipsDestructors);
         (manager, bundles)
-    }
-
-    /// These servers are never stopped, so their threads may be in the runtime as the tests end.
-    #[expect(unsafe_code, reason = "the C library has no safe binding for it")]
-    fn skip_destructors_at_exit() {
-        unsafe extern "C" {
-            safe fn on_exit(handler: extern "C" fn(i32, usize), argument: usize) -> i32;
-            safe fn _exit(status: i32) -> !;
-        }
-        extern "C" fn exit_at_once(status: i32, _: usize) {
-            _exit(status)
-        }
-        assert_eq!(on_exit(exit_at_once, 0), 0);
     }
 
     /// The versions that are left at that time, if all have `jobs` or none has.
