@@ -35,6 +35,6 @@ We take the 338 for a shortage of CPU, since twelve nodes and etcd shared eight 
 - **The server's unit tests once crashed as they exited,** after all had passed. Their servers' threads outlive them, and we suppose that one was in the runtime as its destructors ran. Those are now skipped. We could not reproduce the crash.
 
 Two tests failed once on `0af00e8`, with twelve test processes in place of eight, after passing in three earlier runs. Neither has been traced or changed.
-`test_a_crowd_gets_a_response_each_and_costs_little_memory` measured 12.4 kB a connection, where 10 are allowed. In `test_the_demo_classifies_a_photo_freezes_a_rack_and_rolls_out`, seven tries at a reconstruction failed before one succeeded.
-While the Rust tests ran beside those, two more failed, and are also untraced. One was a Python test, probably `test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_time_to_spare`.
+`test_a_crowd_gets_a_response_each_and_costs_little_memory` measured 12.4 kB a connection at a proxy, where 10 are allowed. In `test_the_demo_classifies_a_photo_freezes_a_rack_and_rolls_out`, seven tries at a reconstruction failed before one succeeded.
+While the Rust tests ran beside those, two more failed, and are also untraced. One was `test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_time_to_spare`.
 In the other, `the_serving_threads_of_idle_nodes_never_wake`, a frontend kept waking for a minute. It passes on a quiet machine.
