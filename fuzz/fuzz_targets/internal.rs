@@ -123,6 +123,7 @@ fn query(now: Time) -> Query<Bundle, ()> {
         input: Bytes::from(vec![0; BUNDLE.input_bytes(Role::Model)]).into(),
         tenant: Default::default(),
         deadline: now + 20 * STEP,
+        priority: Default::default(),
         exact_only: false,
         most_rebuilt: 0.05,
         min_confidence: 0.0,

@@ -161,6 +161,7 @@ impl Frontend {
             deadline: Instant::now() + timeout,
             delay: None,
             tenant: Default::default(),
+            priority: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
             most_rebuilt: Config::DEFAULT_MOST_REBUILT,

@@ -75,5 +75,6 @@ pub(crate) fn is_infer(path: &str) -> bool {
 
 pub(crate) fn timeout_in_query(query: &str) -> Option<Duration> {
     let parameters = form_urlencoded::parse(query.as_bytes());
-    timeout_of(&parameters.filter(|(name, _)| name == "timeout").last()?.1)
+    let last = |wanted| parameters.filter(|(name, _)| name == wanted).last().map(|it| it.1);
+    timeout_of(last("timeout").as_deref(), last("priority").as_deref())
 }

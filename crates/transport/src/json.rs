@@ -41,7 +41,7 @@ struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     fn timeout(mut self) -> Option<Option<Duration>> {
-        let (mut depth, mut name, mut is_within, mut found) = (0_isize, &[][..], false, None);
+        let (mut depth, mut name, mut is_within, mut found) = (0_isize, &[][..], false, [None; 2]);
         while let Some(at) = memchr3(b'"', b'{', b'}', self.rest) {
             let (gap, mark) = (&self.rest[..at], self.rest[at]);
             self.rest = &self.rest[at + 1..];
@@ -57,14 +57,17 @@ impl<'a> Walk<'a> {
                 b'}' => depth -= 1,
                 _ => {
                     name = self.string()?;
-                    if is_within && depth == 2 && self.reads(name, "timeout")? {
-                        // As in the parser, the last counts unless it is `null`.
-                        found = self.value()?.filter(|&it| it != "null").or(found);
+                    for (found, wanted) in found.iter_mut().zip(["timeout", "priority"]) {
+                        if is_within && depth == 2 && self.reads(name, wanted)? {
+                            // As in the parser, the last counts unless it is `null`.
+                            *found = self.value()?.filter(|&it| it != "null").or(*found);
+                        }
                     }
                 }
             }
         }
-        Some(found.and_then(|it| timeout_of(it.trim_matches('"'))))
+        let [timeout, priority] = found.map(|value| value.map(|it| it.trim_matches('"')));
+        Some(timeout_of(timeout, priority))
     }
 
     fn spend(&mut self, steps: usize) -> Option<()> {
@@ -153,7 +156,7 @@ mod tests {
         for round in 0..20_000 {
             let json = object(&mut rng, 0);
             let named = &serde_json::from_str::<Value>(&json).unwrap()["parameters"]["timeout"];
-            let expected = timeout_of(named.to_string().trim_matches('"'));
+            let expected = timeout_of(Some(named.to_string().trim_matches('"')), None);
             assert_eq!(quick_timeout(json.as_bytes()), Some(expected), "{json}");
             if round < 200 && json != "{ }" {
                 let long = format!(r#"{{"many": [{many} 0], {}"#, &json[1..]);

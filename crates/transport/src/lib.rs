@@ -53,7 +53,7 @@ pub use account::Charging;
 pub use budget::charged;
 pub use connection::{Door, Io, Port, Service};
 pub use due::Due;
-pub use limits::{Limits, MAX_TIMEOUT};
+pub use limits::{BACKGROUND, Limits, MAX_TIMEOUT};
 pub use line::{Line, STRANGERS_CALLS};
 pub use origin::Origin;
 pub use socket::{Listener, Reserved};

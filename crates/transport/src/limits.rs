@@ -7,6 +7,8 @@ use rustix::process::{Resource, getrlimit};
 
 /// No request may hold its place for longer than this.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+/// A request with this `priority` has that long, unless it names a `timeout`.
+pub const BACKGROUND: &str = "background";
 
 const MIB: usize = 1 << 20;
 /// Descriptors kept for links to servers, files, and telling clients that there is no room.
@@ -75,8 +77,10 @@ impl Limits {
     }
 }
 
-/// A request's `timeout` parameter, if it is valid and not zero, which asks for the default.
-pub(crate) fn timeout_of(micros: &str) -> Option<Duration> {
-    let timeout = Duration::try_from_secs_f64(micros.parse::<f64>().ok()? / 1e6).ok()?;
-    (!timeout.is_zero() && timeout <= MAX_TIMEOUT).then_some(timeout)
+/// What a request's `timeout` and `priority` allow it, unless they leave that to its model.
+pub(crate) fn timeout_of(micros: Option<&str>, priority: Option<&str>) -> Option<Duration> {
+    let named =
+        micros.and_then(|it| Duration::try_from_secs_f64(it.parse::<f64>().ok()? / 1e6).ok());
+    let named = named.filter(|&it| !it.is_zero() && it <= MAX_TIMEOUT);
+    named.or((priority == Some(BACKGROUND)).then_some(MAX_TIMEOUT))
 }

@@ -70,6 +70,7 @@ impl World<'_> {
             deadline: arrived + self.workload.deadline(),
             tenant: Default::default(),
             batch: None,
+            priority: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
             most_rebuilt: self.settings.most_rebuilt,

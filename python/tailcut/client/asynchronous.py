@@ -17,6 +17,7 @@ from .proxy import Proxy
 
 # The event loop's timers round up to a millisecond, so we give up that much early.
 TIMER_SLACK_S = 0.001
+LONGEST_DEADLINE_S = 60
 
 
 class AsyncClient:
@@ -81,10 +82,11 @@ class AsyncClient:
         """Returns the answer for `batch` [rows, ...], or raises `Refused` or `BadRequest`.
 
         The deadline counts from `since`, a `time.monotonic()`, or else from now. `parameters` are
-        the frontend's: `exact_only`, `min_confidence` and `allow_partial`. Naming any of the
+        the frontend's: `exact_only`, `min_confidence`, `allow_partial` and `priority`. With
+        `priority="background"` the deadline is a minute unless it is given. Naming any of the
         model's `outputs` but its class scores implies `exact_only`.
         """
-        give_up_at = self._begin(deadline, since)
+        give_up_at = self._begin(deadline, since, parameters)
         request = Request.infer(
             self.model,
             version,
@@ -125,14 +127,17 @@ class AsyncClient:
         self._owner.check()
         file = photo if isinstance(photo, bytes) else await asyncio.to_thread(file_of, photo)
         upload = Upload(f"{model_path(self.model, version)}/{route}", self._token, parameters, file)
-        return await self._call(upload, read, self._begin(deadline, since))
+        return await self._call(upload, read, self._begin(deadline, since, parameters))
 
-    def _begin(self, deadline: float | None, since: float | None) -> float:
+    def _begin(
+        self, deadline: float | None, since: float | None, parameters: dict[str, Any]
+    ) -> float:
         """Checks that a call may begin, and returns when to give it up."""
         if not self._is_open:
             raise RuntimeError("the client is closed; call it inside `async with`")
         self._owner.check()
-        deadline = self.deadline if deadline is None else check_deadline(deadline)
+        usual = LONGEST_DEADLINE_S if parameters.get("priority") == "background" else self.deadline
+        deadline = usual if deadline is None else check_deadline(deadline)
         return (since or monotonic()) + deadline - TIMER_SLACK_S
 
     async def _call(
@@ -166,6 +171,6 @@ def time_left(until: float) -> float:
 
 
 def check_deadline(deadline: float) -> float:
-    if not TIMER_SLACK_S < deadline <= 60:
+    if not TIMER_SLACK_S < deadline <= LONGEST_DEADLINE_S:
         raise ValueError(f"deadline is {deadline}; pass seconds, from 0.002 to 60")
     return deadline

@@ -13,6 +13,22 @@ use crate::{Code, SizeId, Time};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Tenant(pub u64);
 
+/// A query with a lower one goes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Priority(pub u8);
+
+impl Priority {
+    /// The default, which nothing goes before.
+    pub const LIVE: Self = Self(0);
+    /// It takes only lanes that no other query needs.
+    pub const BACKGROUND: Self = Self(u8::MAX);
+
+    /// Triton's levels count from 1, and its 0 asks for the default.
+    pub fn of_triton(level: u64) -> Self {
+        Self(level.saturating_sub(1).min(u64::from(Self::BACKGROUND.0) - 1) as u8)
+    }
+}
+
 /// A query that has passed validation.
 ///
 /// `T` is the right to answer it. It moves in here and out again in [`Action::Respond`], so the
@@ -28,6 +44,7 @@ pub struct Query<C: Code, T> {
     pub batch: Option<u64>,
     /// When the client needs the response in hand.
     pub deadline: Time,
+    pub priority: Priority,
     pub exact_only: bool,
     pub min_confidence: f32,
     /// The largest share of its model's answers that may be rebuilt for want of room or time.

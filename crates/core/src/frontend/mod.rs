@@ -25,7 +25,7 @@ use std::time::Duration;
 
 pub use admission::{Admitted, Lag, Shares};
 pub use api::{
-    Action, Answer, Cause, Event, Finding, Miss, Query, Reconstruction, Refusal, Tenant,
+    Action, Answer, Cause, Event, Finding, Miss, Priority, Query, Reconstruction, Refusal, Tenant,
 };
 pub use config::Config;
 pub use plan::{Policy, UnknownPolicy};

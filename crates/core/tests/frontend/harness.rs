@@ -218,6 +218,7 @@ impl Harness {
             input,
             deadline: self.now + Duration::from_millis(DEADLINE_MS),
             tenant: Default::default(),
+            priority: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
             most_rebuilt: Config::DEFAULT_MOST_REBUILT,

@@ -25,8 +25,8 @@ use std::time::Instant;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Point;
 use tailcut_core::frontend::{
-    Cause, Claim, Config, Event, FailedRecheck, LeastTimes, Query, Ring, ServerId, Shares, Suspect,
-    Tenant,
+    Cause, Claim, Config, Event, FailedRecheck, LeastTimes, Priority, Query, Ring, ServerId,
+    Shares, Suspect, Tenant,
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
 use tailcut_core::{Digest, Fingerprint, Output};
@@ -54,6 +54,7 @@ pub struct Request {
     /// When the client needs the response in hand.
     pub deadline: Instant,
     pub delay: Option<Delay>,
+    pub priority: Priority,
     pub exact_only: bool,
     pub min_confidence: f32,
     pub most_rebuilt: f32,
@@ -139,6 +140,7 @@ impl Dispatcher {
             tenant: request.tenant,
             batch,
             deadline: tailcut_wire::time_of(deadline),
+            priority: request.priority,
             exact_only: request.exact_only,
             min_confidence: request.min_confidence,
             most_rebuilt: request.most_rebuilt,

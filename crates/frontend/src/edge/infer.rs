@@ -60,7 +60,7 @@ impl Edge {
         if request.is_photos && caller.timeout.is_none() {
             caller.arrived = caller.uploaded;
         }
-        let timeout = request.options.timeout.into_iter().chain(caller.timeout).min();
+        let timeout = request.options.timeout().into_iter().chain(caller.timeout).min();
         let deadline = caller.arrived + timeout.unwrap_or_else(|| self.timeout_of(&request.bundle));
         caller.due.set(deadline);
         let is_hopeless = deadline <= Instant::now() + TIMER_SLACK;
@@ -156,6 +156,7 @@ impl Edge {
                 tenant: caller.tenant,
                 deadline,
                 delay,
+                priority: options.priority,
                 exact_only: options.exact_only,
                 min_confidence: options.min_confidence.unwrap_or(defaults.min_confidence),
                 most_rebuilt: defaults.most_rebuilt(),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Output;
-use tailcut_core::frontend::{Miss, Refusal, Tenant};
+use tailcut_core::frontend::{Miss, Priority, Refusal, Tenant};
 use tailcut_fleet::rollout::Trial;
 use tailcut_transport::MAX_TIMEOUT;
 use tailcut_transport::error::Error;
@@ -48,6 +48,7 @@ pub struct Sample {
     new: Arc<Bundle>,
     trial: Arc<Trial>,
     id: Option<Arc<str>>,
+    priority: Priority,
     /// `None` if both versions take the same rows.
     originals: Option<Originals>,
 }
@@ -77,7 +78,8 @@ impl Mirror {
             let (rows, is_photos) = (request.rows.clone(), request.is_photos);
             originals = Some(Originals { rows, is_photos, _places });
         }
-        Some(Sample { old: request.bundle.clone(), new, trial, id: request.id.clone(), originals })
+        let (id, priority) = (request.id.clone(), request.options.priority);
+        Some(Sample { old: request.bundle.clone(), new, trial, id, priority, originals })
     }
 
     /// Takes note of how any request of a mirrored model has ended.
@@ -129,7 +131,7 @@ impl Mirror {
             }
         }
         sample.originals = None;
-        let Sample { old, new, trial, .. } = sample;
+        let Sample { old, new, trial, priority, .. } = sample;
         let (deadline, count) = (Instant::now() + allowed, inputs.len());
         let submit = |(index, (input, served))| {
             let copy = self.dispatcher.submit(dispatch::Request {
@@ -137,6 +139,7 @@ impl Mirror {
                 tenant: Tenant::default(),
                 deadline,
                 delay: None,
+                priority,
                 exact_only: true,
                 min_confidence: 0.0,
                 most_rebuilt: 0.0,

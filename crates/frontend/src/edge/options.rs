@@ -4,14 +4,16 @@
 use std::time::Duration;
 
 use hyper::HeaderMap;
-use tailcut_transport::MAX_TIMEOUT;
+use tailcut_core::frontend::Priority;
 use tailcut_transport::error::Error;
+use tailcut_transport::{BACKGROUND, MAX_TIMEOUT};
 
 use super::unsupported;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
-    pub timeout: Option<Duration>,
+    timeout: Option<Duration>,
+    pub priority: Priority,
     // The client then gets no approximation. Off, as a stall may then cost it a refusal; how often
     // was not measured for this parameter. Set it where a wrong label is worse than none (journal
     // 054).
@@ -25,7 +27,13 @@ pub struct Options {
 }
 
 impl Options {
+    /// `priority` is not among them, since headers and forms have that name for other things.
     pub const NAMES: [&str; 4] = ["timeout", "exact_only", "min_confidence", "allow_partial"];
+
+    /// Unless it leaves that to its model. Background work waits as long as any may.
+    pub fn timeout(&self) -> Option<Duration> {
+        self.timeout.or((self.priority == Priority::BACKGROUND).then_some(MAX_TIMEOUT))
+    }
 
     /// Ignores names that are unlike all of [`Options::NAMES`]: clients add parameters for other
     /// servers. A near miss is refused, or a slip in `exact_only` would let reconstructions through.
@@ -36,6 +44,7 @@ impl Options {
                 // As in Triton, zero asks for the default.
                 self.timeout = (micros > 0.0).then(|| Duration::from_secs_f64(micros / 1e6));
             }
+            "priority" => self.priority = priority(value)?,
             "exact_only" => self.exact_only = flag(name, value)?,
             "min_confidence" => {
                 self.min_confidence = Some(number(name, value, 1.0, "a number")? as f32)
@@ -48,7 +57,9 @@ impl Options {
                 return Err(unsupported::error(unsupported::SEQUENCES));
             }
             _ => {
-                if let Some(ours) = Self::NAMES.iter().find(|ours| is_near_miss(name, ours)) {
+                if let Some(ours) =
+                    Self::NAMES.iter().chain(&["priority"]).find(|ours| is_near_miss(name, ours))
+                {
                     let advice = format!("there is no parameter `{name}`; write `{ours}`");
                     return Err(Error::bad_input(advice));
                 }
@@ -90,6 +101,17 @@ fn is_near_miss(name: &str, ours: &str) -> bool {
 fn number(name: &str, value: &str, most: f64, unit: &str) -> Result<f64, Error> {
     value.parse().ok().filter(|number| (0.0..=most).contains(number)).ok_or_else(|| {
         Error::bad_input(format!("`{name}` is `{value:.32}`; give {unit} from 0 to {most}"))
+    })
+}
+
+fn priority(value: &str) -> Result<Priority, Error> {
+    if value == BACKGROUND {
+        return Ok(Priority::BACKGROUND);
+    }
+    value.parse().map(Priority::of_triton).map_err(|_| {
+        Error::bad_input(format!(
+            "`priority` is `{value:.32}`; give `{BACKGROUND}`, or a level, of which 1 goes first"
+        ))
     })
 }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tailcut_bundle::manifest::InputSpec;
 use tailcut_bundle::others::Element;
 use tailcut_bundle::{Bundle, Datatype, Input, MAX_INPUT_BYTES};
+use tailcut_core::frontend::Priority;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::Memory;
 
@@ -65,7 +66,7 @@ impl Request {
             let advice = format!("the `id` is too long; keep it to {MAX_ID_BYTES} bytes");
             return Err(Error::bad_input(advice));
         }
-        options.exact_only |= selection.needs_exact();
+        options.exact_only |= selection.needs_exact() || options.priority == Priority::BACKGROUND;
         let (spec, is_photos) = (&bundle.manifest().input, matches!(images, Images::Photos(_)));
         let rows = match images {
             Images::Photos(files) => files,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::join_all;
 use tailcut_bundle::{Bundle, Input};
-use tailcut_core::frontend::{Cause, Miss, Refusal, Tenant};
+use tailcut_core::frontend::{Cause, Miss, Priority, Refusal, Tenant};
 use tailcut_core::{Code, Digest};
 use tailcut_fleet::rollout::Trial;
 
@@ -38,6 +38,7 @@ pub struct Case {
     pub new: Arc<Bundle>,
     pub rows: Vec<Bytes>,
     pub tenant: Tenant,
+    pub priority: Priority,
     pub allowed: Duration,
     /// Most such requests may be answered by a smaller job, if the model itself is too slow.
     pub may_be_rebuilt: bool,
@@ -200,6 +201,7 @@ impl Retrials {
                 tenant: case.tenant,
                 deadline,
                 delay: None,
+                priority: case.priority,
                 // So it joins no group, where it could spoil a client's reconstruction.
                 exact_only: true,
                 min_confidence: 0.0,

@@ -144,6 +144,7 @@ impl Edge {
                 new: ballot.new.clone(),
                 rows: batch.rows.clone(),
                 tenant,
+                priority: batch.options.priority,
                 allowed: due - sent_at,
                 may_be_rebuilt: !batch.options.exact_only && defaults.most_rebuilt() > 0.5,
                 is_stand_in: ballot.old.manifest().input != ballot.new.manifest().input,

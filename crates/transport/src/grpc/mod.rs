@@ -130,7 +130,8 @@ pub fn peek(message: &[u8]) -> Peeked {
             _ = request.merge(field);
         }
     }
-    let timeout = request.parameters.get("timeout").and_then(|it| timeout_of(&it.text()));
+    let text = |name| request.parameters.get(name).map(|it| it.text());
+    let timeout = timeout_of(text("timeout").as_deref(), text("priority").as_deref());
     Peeked { model: request.model_name, version: request.model_version, id: request.id, timeout }
 }
 

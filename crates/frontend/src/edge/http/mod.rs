@@ -167,6 +167,11 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
         Action::Infer => {
             let query = form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes());
             for (name, _) in query {
+                if name == "priority" {
+                    return Err(Error::bad_input(
+                        "`priority` is not read in the URL of /infer; put it in the request's `parameters`",
+                    ));
+                }
                 check_misplaced(&name, "in the URL of /infer")?;
             }
             let (_intake, bundle) = (intake(), resolve()?);

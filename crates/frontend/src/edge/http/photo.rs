@@ -62,12 +62,14 @@ pub async fn answer(
                     Error::bad_input("`top` is how many labels you want; give 1 or more")
                 })?;
             }
-            name if Options::NAMES.contains(&name) => options.set(name, &value)?,
+            name if name == "priority" || Options::NAMES.contains(&name) => {
+                options.set(name, &value)?
+            }
             _ => {
                 let own = if gives == Gives::Labels { "top" } else { "output" };
                 return Err(Error::bad_input(format!(
-                    "there is no parameter `{name:.64}`; use id, {own}, timeout, exact_only or \
-                     min_confidence"
+                    "there is no parameter `{name:.64}`; use id, {own}, timeout, priority, \
+                     exact_only or min_confidence"
                 )));
             }
         }
@@ -75,7 +77,7 @@ pub async fn answer(
     let file = match form::boundary(&head.headers) {
         Some(boundary) => {
             let work = (file.len() > LIGHT_BODY_BYTES).then_some(Work::Tensor);
-            let timeout = || options.timeout.or(Some(edge.timeout_of(&bundle)));
+            let timeout = || options.timeout().or(Some(edge.timeout_of(&bundle)));
             edge.parse(work, &caller, timeout, move || form::photo(&file, &boundary)).await?
         }
         None => file,
