@@ -37,6 +37,9 @@ pub struct Member {
     pub address: String,
     /// Empty for a frontend.
     pub rack: String,
+    /// Empty if it has none.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub zone: String,
     /// What a model can be placed by, beside the name and the rack.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub labels: BTreeSet<String>,
@@ -63,6 +66,7 @@ impl Member {
             process: None,
             address: address.to_owned(),
             rack: rack.to_owned(),
+            zone: String::new(),
             labels: BTreeSet::new(),
             machine: None,
             class: None,
@@ -233,7 +237,7 @@ impl Report {
         self.member.kind == Kind::Server
     }
 
-    pub(crate) fn is_server_of(&self, model: &str) -> bool {
+    pub fn is_server_of(&self, model: &str) -> bool {
         self.is_server() && !self.elsewhere.contains(model)
     }
 

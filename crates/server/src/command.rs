@@ -30,7 +30,7 @@ pub struct Args {
     /// [default: the advertised address].
     #[arg(long, env = "TAILCUT_NAME")]
     name: Option<String>,
-    /// Names what fails together with this server: a rack, a zone or a machine. A group's queries
+    /// Names what fails together with this server: a rack or a machine, within one zone. A group's queries
     /// go to different ones [default: the advertised host].
     #[arg(long, env = "TAILCUT_RACK")]
     rack: Option<String>,

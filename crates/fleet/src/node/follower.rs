@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailcut_core::Digest;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until};
@@ -13,6 +12,7 @@ use super::Served;
 use super::finishing::Intakes;
 use super::loader::Loader;
 use super::records::Records;
+use super::ring::Placements;
 use super::slots::Slots;
 use super::trials::Trials;
 use crate::epoch::Epoch;
@@ -38,14 +38,6 @@ pub struct State {
     /// The models that have a rollout.
     pub rolling_out: BTreeSet<String>,
     pub placements: Placements,
-}
-
-#[derive(Clone, Default, PartialEq)]
-pub struct Placements {
-    /// Of all the models.
-    pub all: BTreeSet<Placement>,
-    /// Of each loaded bundle that is not held everywhere.
-    pub by_bundle: Vec<(Digest, Vec<Placement>)>,
 }
 
 pub struct Follower {

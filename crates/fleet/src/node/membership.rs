@@ -4,8 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tailcut_core::Digest;
-use tailcut_core::frontend::{Ring, ServerInfo};
 use tailcut_secure::Dialer;
 use tailcut_wire::vital;
 use tokio::sync::watch;
@@ -13,7 +11,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
 use super::Host;
-use super::follower::{Placements, State};
+use super::follower::State;
+use super::ring;
 use super::roll_call;
 use super::roster::Roster;
 use super::suspects;
@@ -21,7 +20,7 @@ use crate::rollout::Driver;
 use crate::server_link::answers;
 use crate::store::{Section, Store};
 use crate::withdrawal::{Ended, confirm};
-use crate::{Kind, Member, Placement};
+use crate::{Kind, Member};
 
 /// However fast a starting fleet changes, a frontend rebuilds its ring no more often than this.
 const REBUILD_INTERVAL: Duration = Duration::from_millis(200);
@@ -91,15 +90,15 @@ pub async fn follow(
             have_expired: roster.has_expired_members(),
         });
 
-        let frontends = roster.members(Kind::Frontend).chain([&me]);
-        let names: BTreeSet<Arc<str>> = frontends.map(|member| (*member.name).into()).collect();
+        let others = roster.members(Kind::Frontend).filter(|other| other.name != me.name);
+        let frontends = Vec::from_iter(others.chain([&me]).cloned());
         let placements = states.borrow().placements.clone();
         let (servers, known) = (roster.servers(), fences.borrow_and_update().clone());
         let fenced = known.map(|it| it.apply(&servers)).unwrap_or_default();
         tell_servers.send_replace((servers.clone(), roster.registered(Kind::Server).count()));
-        let view = (servers, names, placements.clone(), fenced);
+        let view = (servers, frontends, placements.clone(), fenced);
         if routed.as_ref() != Some(&view) {
-            host.route(ring(&view.0, &view.1, &view.2).with_fences(view.3.clone()));
+            host.route(ring::build(&view.0, &view.1, &view.2).with_fences(view.3.clone()));
             has_ring.send_replace(true);
             routed = Some(view);
         }
@@ -113,27 +112,6 @@ pub async fn follow(
             else => return,
         }
     }
-}
-
-fn ring(servers: &[Member], frontends: &BTreeSet<Arc<str>>, placements: &Placements) -> Ring {
-    let ring =
-        Ring::new(servers.iter().map(server_info).collect(), frontends.iter().cloned().collect());
-    if placements.all.iter().all(Placement::is_everywhere) {
-        return ring;
-    }
-    let pool = |placement: &Placement| {
-        servers.iter().filter(|server| placement.includes(server)).map(server_info).collect()
-    };
-    let home = |(bundle, own): &(Digest, Vec<Placement>)| {
-        let holders = servers.iter().filter(|server| own.iter().any(|it| it.includes(server)));
-        (*bundle, holders.map(|server| (*server.name).into()).collect())
-    };
-    ring.with_pools(placements.all.iter().map(pool).collect())
-        .with_homes(placements.by_bundle.iter().map(home).collect())
-}
-
-fn server_info(Member { name, address, rack, .. }: &Member) -> ServerInfo {
-    ServerInfo { name: (**name).into(), address: (**address).into(), rack: (**rack).into() }
 }
 
 async fn drive_rollouts(

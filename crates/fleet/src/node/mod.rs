@@ -14,6 +14,7 @@ mod partners;
 mod pushes;
 mod records;
 mod registration;
+mod ring;
 mod roll_call;
 mod roster;
 mod slots;
@@ -59,6 +60,10 @@ pub struct NodeArgs {
     /// [default: tailcut/bundles in the user's cache folder]
     #[arg(long, env = "TAILCUT_CACHE", value_name = "DIR")]
     pub cache: Option<PathBuf>,
+    /// The availability zone that it runs in, such as us-east-1a. Traffic stays within a zone while
+    /// that has room
+    #[arg(long, env = "TAILCUT_ZONE", value_name = "NAME")]
+    pub zone: Option<String>,
 }
 
 impl NodeArgs {
@@ -175,6 +180,7 @@ pub struct Node {
 impl Node {
     pub fn start(args: &NodeArgs, mut me: Member, host: impl Host) -> Result<Self> {
         crate::check_name(&me.name)?;
+        me.zone = args.zone.clone().unwrap_or_default();
         let address = args.store.address().confirming_nothing();
         let store = address.open()?;
         let dialer = Dialer::new(args.store.credentials.cluster_tls.as_deref())?;

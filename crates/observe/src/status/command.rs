@@ -6,6 +6,7 @@ use anyhow::Result;
 use tailcut_fleet::store::StoreArgs;
 use tailcut_fleet::{Kind, Member, Report, Status};
 
+use super::zones::Zones;
 use super::{Traffic, VersionTiming};
 use crate::metrics::ask;
 use crate::web;
@@ -22,11 +23,21 @@ pub struct Args {
     // in scripts. Nothing was measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
-    /// Print a line for each node: its kind, name, address, rack and release
+    /// Print a line for each node: its kind, name, address, rack, release and zone
     // Shows who is in the fleet. Off, as a large one would fill the screen. Use it to follow an
     // upgrade or find a node. Nothing was measured, and it has no journal entry.
     #[arg(long, conflicts_with = "json")]
     nodes: bool,
+}
+
+#[derive(serde::Serialize)]
+struct Output {
+    #[serde(flatten)]
+    status: Status,
+    #[serde(flatten)]
+    zones: Zones,
+    traffic: Traffic,
+    advice: String,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -39,10 +50,12 @@ async fn show(args: Args) -> Result<()> {
     let status = Status::read(&*args.store.address().open_existing()?).await?;
     if args.nodes {
         for Report { member, release, .. } in &status.nodes {
-            let Member { kind, name, address, rack, .. } = member;
+            let Member { kind, name, address, rack, zone, .. } = member;
             let (kind, rack) =
                 if *kind == Kind::Server { ("server", &**rack) } else { ("frontend", "-") };
-            println!("{kind:8}  {name:24}  {address:21}  {rack:16}  {}", release.name);
+            let line =
+                format!("{kind:8}  {name:24}  {address:21}  {rack:16}  {}  {zone}", release.name);
+            println!("{}", line.trim_end());
         }
         return Ok(());
     }
@@ -53,12 +66,12 @@ async fn show(args: Args) -> Result<()> {
     });
     let traffic = Traffic { timings, ..Traffic::new(&members, &frontends, &servers) };
     let advice = traffic.advice(&status.warnings);
+    let models = Vec::from_iter(status.models.iter().map(|it| &*it.model.name));
+    let zones = Zones::new(&status.nodes, &models, [traffic.servers.busy, traffic.frontends.busy]);
     if args.json {
-        let mut json = serde_json::to_value(&status)?;
-        (json["traffic"], json["advice"]) = (serde_json::to_value(&traffic)?, advice.into());
-        println!("{json}");
+        println!("{}", serde_json::to_string(&Output { status, zones, traffic, advice })?);
     } else {
-        println!("{status}{traffic}\n{advice}");
+        println!("{status}{zones}{traffic}\n{advice}");
     }
     Ok(())
 }

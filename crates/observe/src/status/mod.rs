@@ -7,6 +7,7 @@ mod advice;
 pub mod command;
 mod rates;
 mod timings;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -1,0 +1,38 @@
+//! Turns the members that a frontend knows into the ring that its core routes by.
+
+use std::collections::BTreeSet;
+
+use tailcut_core::Digest;
+use tailcut_core::frontend::{Ring, ServerInfo};
+
+use crate::{Member, Placement};
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Placements {
+    /// Of all the models.
+    pub all: BTreeSet<Placement>,
+    /// Of each loaded bundle that is not held everywhere.
+    pub by_bundle: Vec<(Digest, Vec<Placement>)>,
+}
+
+/// This frontend is among the `frontends`, once.
+pub fn build(servers: &[Member], frontends: &[Member], placements: &Placements) -> Ring {
+    let names = frontends.iter().map(|frontend| (*frontend.name).into());
+    let ring = Ring::new(servers.iter().map(server_info).collect(), names.collect());
+    if placements.all.iter().all(Placement::is_everywhere) {
+        return ring;
+    }
+    let pool = |placement: &Placement| {
+        servers.iter().filter(|server| placement.includes(server)).map(server_info).collect()
+    };
+    let home = |(bundle, own): &(Digest, Vec<Placement>)| {
+        let holders = servers.iter().filter(|server| own.iter().any(|it| it.includes(server)));
+        (*bundle, holders.map(|server| (*server.name).into()).collect())
+    };
+    ring.with_pools(placements.all.iter().map(pool).collect())
+        .with_homes(placements.by_bundle.iter().map(home).collect())
+}
+
+fn server_info(Member { name, address, rack, .. }: &Member) -> ServerInfo {
+    ServerInfo { name: (**name).into(), address: (**address).into(), rack: (**rack).into() }
+}
