@@ -1,6 +1,8 @@
 """A job's time and CPU beside the bare runtime's, in short turns on one core.
 
 PYTHONPATH=harness taskset -c A,B python journal/1341-overhead.py MODEL SECONDS PROGRAM...
+
+The servers may also use any cores after the first two.
 """
 
 import json
@@ -21,7 +23,7 @@ from nodes import ANY_PORT, Nodes
 
 TURN_S = 0.02
 MODEL, SECONDS, *PROGRAMS = sys.argv[1:]
-OURS, OTHER = sorted(os.sched_getaffinity(0))[:2]
+OURS, OTHER, *SPARE = sorted(os.sched_getaffinity(0))
 
 
 def get(url: str, body: bytes | None = None, **headers: str) -> bytes:
@@ -34,7 +36,7 @@ class Served:
     def __init__(self, nodes: Nodes, program: str):
         nodes.run("deploy", MODEL, program=program)
         [self.manifest] = nodes.folder.glob("store/bundles/*/manifest.json")
-        os.sched_setaffinity(0, {OURS})
+        os.sched_setaffinity(0, {OURS, *SPARE})
         server = nodes.start("server", f"--listen={ANY_PORT}", "--lanes=1", program=program)
         os.sched_setaffinity(0, {OTHER})
         flags = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--deadline-ms=20000"]
@@ -57,7 +59,7 @@ class Served:
         nanoseconds = 0
         for thread in Path(f"/proc/{self.pid}/task").iterdir():
             with suppress(OSError):
-                if (thread / "comm").read_text().startswith(("worker", "serving")):
+                if (thread / "comm").read_text().startswith(("worker", "serving", "seal")):
                     nanoseconds += int((thread / "schedstat").read_text().split()[0])
         return nanoseconds / 1e9
 

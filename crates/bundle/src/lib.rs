@@ -42,7 +42,7 @@ pub use manifest::{
 };
 pub use photo::{Metered, Photo, PhotoError};
 pub use runtime::{
-    CodeSeal, Damaged, Device, Endless, Interrupter, NumericClass, Provider, Runtime,
+    CodeSeal, Damaged, Device, Endless, Interrupter, NumericClass, Provider, Reading, Runtime,
 };
 pub use scores::top_class;
 pub use tailcut_core::Output;

@@ -23,7 +23,7 @@ pub use self::class::NumericClass;
 pub use self::device::{Device, Provider};
 pub(crate) use self::outputs::element;
 use self::seal::Seal;
-pub use self::seal::{CodeSeal, Damaged};
+pub use self::seal::{CodeSeal, Damaged, Reading};
 pub(crate) use self::seal::{hear, register_allocator};
 use self::sealed::SealedSession;
 use crate::tensor::floats;
@@ -185,12 +185,23 @@ impl Runtime {
         input: &[u8],
         if_stuck: Option<fn()>,
     ) -> Result<(), Damaged> {
+        self.verify_by(&self.reading(role), role, input, if_stuck)
+    }
+
+    /// The same, with a [reading](Self::reading) that was made after the run.
+    pub fn verify_by(
+        &mut self,
+        reading: &Reading,
+        role: Role,
+        input: &[u8],
+        if_stuck: Option<fn()>,
+    ) -> Result<(), Damaged> {
         /// Or every lane could need the memory for a copy at once.
         static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
         let of_this_model = |(other, _): &mut (Role, _)| other.is_parity() == role.is_parity();
         let mut jobs = Vec::from_iter(self.unverified.extract_if(.., of_this_model));
-        let mut changes = self.session(role).changes();
+        let mut changes = self.session(role).changes(reading);
         if changes.is_empty() {
             return Ok(());
         }
@@ -240,22 +251,17 @@ impl Runtime {
         Ok(())
     }
 
-    /// Whether [`verify`](Self::verify) would find nothing to look into. It holds up no other thread.
-    pub fn is_unchanged(&self, role: Role) -> bool {
-        self.session(role).is_unchanged()
+    /// It holds up no other thread.
+    pub fn reading(&self, role: Role) -> Reading {
+        self.session(role).reading()
     }
 
     fn session(&self, role: Role) -> &SealedSession {
         &self.sessions[usize::from(role.is_parity())]
     }
 
-    fn seal(&self, role: Role) -> RwLockWriteGuard<'_, Seal> {
+    fn seal(&self, role: Role) -> RwLockWriteGuard<'_, Arc<Seal>> {
         self.session(role).seal()
-    }
-
-    /// How much [`verify`](Self::verify) reads.
-    pub fn sealed_bytes(&self, role: Role) -> usize {
-        self.seal(role).bytes()
     }
 
     /// Like [`run`](Self::run), but a model that may loop is stopped as [`Endless`] at the limit.

@@ -28,7 +28,7 @@ pub fn verify_if_due() {
     }
 }
 
-/// It takes eighteen runs of each role, or two if their pages are known.
+/// Call it after the first runs, so that their pages are mapped in. It runs each role once more.
 pub fn learn_used_pages(
     bundle: &Bundle,
     roles: &[Role],
@@ -36,13 +36,13 @@ pub fn learn_used_pages(
     limit: Duration,
     priority: Priority,
 ) {
+    // Another model may be using a page that is about to be unmapped.
+    verify();
     CodeSeal::get().learn_used_pages(|| {
         for &role in roles {
             let input = vec![1; bundle.input_bytes(role)];
             _ = priority.run_or_hurry(|| runtime.run_verified(limit, role, &input));
         }
-        // Another model may be using a page that is about to be unmapped.
-        verify();
     });
 }
 

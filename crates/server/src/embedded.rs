@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::mpsc::RecvTimeoutError::Timeout;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
@@ -17,18 +18,19 @@ use crate::engine::{Engine, Mishap};
 use crate::idle_time::IdleThread;
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
+use crate::readers;
 use crate::settings::Settings;
 use crate::tolerance::Tolerance;
 use crate::watchdog::{self, Hung, Watchdog};
 
 /// However short the timeout, an inference has this many times what it took at first.
 pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
-/// However busy the server, a check gives way to queries for no longer than this.
-const LONGEST_YIELD: Duration = Duration::from_secs(1);
+/// A check gives way to other programs for this long.
+const YIELD: Duration = Duration::from_secs(1);
+/// To our own jobs it gives way this many times as long, so it slows them only in a lasting overload.
+const YIELDS_TO_JOBS: usize = 30;
 /// With no jobs, checks are this many runs of each copy apart. That is about 0.2% of a core.
 const REST_IN_RUNS: u32 = 1500;
-/// Beside a slower model, even a long reading of the runtime's code is under a fiftieth of a job.
-const SLOWEST_TO_LEARN_PAGES: Duration = Duration::from_millis(50);
 
 impl Settings {
     /// How far an output may be from an earlier one.
@@ -56,8 +58,9 @@ pub struct Embedded {
     samples: Mutex<VecDeque<Arc<Probe>>>,
     takes_samples: bool,
     wants_sample: AtomicBool,
-    /// A job has begun since the last check did.
-    has_run: AtomicBool,
+    /// How many have begun, and how many had as the last check did.
+    jobs: AtomicU64,
+    jobs_at_check: AtomicU64,
     watchdog: Watchdog,
     /// Of the slowest kind of job.
     cost: Duration,
@@ -100,7 +103,7 @@ impl Embedded {
         let may_hang = !is_cpu || bundle.roles().any(|role| bundle.graph(role).may_hang);
         let is_inline = cost < Duration::from_micros(settings.inline_below_us) && !may_hang;
         tracing::debug!(bundle = %bundle.dir().display(), ?cost, is_inline, may_hang, "loaded");
-        if is_cpu && model_cost < SLOWEST_TO_LEARN_PAGES {
+        if is_cpu {
             let roles = Vec::from_iter([Role::Model].into_iter().chain(quickest));
             code::learn_used_pages(bundle, &roles, &mut first, limit, priority);
         }
@@ -126,7 +129,8 @@ impl Embedded {
             samples: Mutex::default(),
             takes_samples,
             wants_sample: takes_samples.into(),
-            has_run: false.into(),
+            jobs: 0.into(),
+            jobs_at_check: 0.into(),
             watchdog,
             cost,
             rest: cost * REST_IN_RUNS * copies as u32,
@@ -146,6 +150,7 @@ impl Embedded {
             embedded.check_copy(&mut load()?, &one_of_each, priority)?;
         }
         code::shorten_readings();
+        readers::start();
         Ok(embedded)
     }
 
@@ -175,17 +180,24 @@ impl Embedded {
         let (bundle, tolerance) = (self.bundle.clone(), self.settings.drift_on(share.device()));
         let (copies, interrupter) =
             (Vec::from_iter(probes.iter().copied().cloned()), share.interrupter());
-        let ((report, results), until) = (mpsc::channel(), Instant::now() + LONGEST_YIELD);
+        let (report, results) = mpsc::channel();
         self.idle_thread.start(move || {
             for probe @ Probe { role, input, .. } in &copies {
                 let result = probe.check(&bundle, tolerance, || share.run(*role, input));
-                let is_settled = result.is_err() || share.is_unchanged(*role);
+                let is_settled = result.is_err() || share.reading(*role).finds_no_change();
                 if !is_settled || report.send(result).is_err() {
                     return;
                 }
             }
         });
-        let next = || results.recv_timeout(until.saturating_duration_since(Instant::now())).ok();
+        let mut yields = 0..YIELDS_TO_JOBS;
+        let next = || loop {
+            let jobs = self.jobs.load(Relaxed);
+            match results.recv_timeout(YIELD) {
+                Err(Timeout) if self.jobs.load(Relaxed) > jobs && yields.next().is_some() => {}
+                result => return result.ok(),
+            }
+        };
         let passed = std::iter::from_fn(next).collect::<Result<Vec<()>>>();
         interrupter.interrupt();
         Ok(&probes[passed.map_err(as_fault)?.len()..])
@@ -214,7 +226,7 @@ impl Engine for Embedded {
         cancellation: &Cancellation,
     ) -> Result<Output, Mishap> {
         let mut runtime = self.runtimes[thread].lock().unwrap();
-        self.has_run.store(true, Relaxed);
+        self.jobs.fetch_add(1, Relaxed);
         let began = Instant::now();
         let ran = self.watchdog.over(thread, &mut runtime, |it| {
             // Only a loop that reaches its limit shows an input to be harmful.
@@ -231,11 +243,13 @@ impl Engine for Embedded {
         };
         // After the run, since only that shows that they were whole all through it. The serving
         // loop reads the code once for all the outputs that it has made.
+        let reading = Arc::new(runtime.reading(role));
         if !self.is_inline {
+            readers::ask_for_help(&reading);
             code::verify();
         }
         runtime
-            .verify(role, input, Some(watchdog::stuck))
+            .verify_by(&reading, role, input, Some(watchdog::stuck))
             .map_err(|it| Mishap::Wrong(it.into()))?;
         let (why, problem) = match ran {
             // A frontend would take any other for a broken server, so one odd query could cut off many.
@@ -265,16 +279,16 @@ impl Engine for Embedded {
 
     /// No answer can be wrong while no job runs.
     fn is_at_rest(&self, since_check: Duration) -> bool {
-        !self.has_run.load(Relaxed) && since_check < self.rest
+        self.jobs.load(Relaxed) == self.jobs_at_check.load(Relaxed) && since_check < self.rest
     }
 
     /// A copy is checked just before its turn in service, so one that is wrong never has another.
     fn check(&self, probes: &[&Probe]) -> Result<()> {
-        self.has_run.store(false, Relaxed);
+        self.jobs_at_check.store(self.jobs.load(Relaxed), Relaxed);
         let sample = self.samples.lock().unwrap().front().cloned();
         let probes = &Vec::from_iter(probes.iter().copied().chain(sample.as_deref()));
         let step = self.cost * probes.len() as u32;
-        let priority = Priority::low_within(LONGEST_YIELD, step);
+        let priority = Priority::low_within(YIELD, step);
         let spare = &mut *self.spare.lock().unwrap();
         let mut is_checked = false;
         for runtime in &self.runtimes {

@@ -205,7 +205,8 @@ impl Exam {
             self.period =
                 (PERIOD_IN_CHECKS * began.elapsed()).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
             // Servers load a version together, and must not all be slowed by their checks at once.
-            due = began + self.period.mul_f64(if round == 0 { rand::random() } else { 1.0 });
+            let share = if round == 0 { rand::random() } else { 1.0 };
+            due = Instant::now() + self.period.mul_f64(share);
             self.judge(result, probes);
             code::verify_if_due();
             self.audit(&all);

@@ -27,7 +27,7 @@ impl IdleThread {
 }
 
 #[expect(unsafe_code, reason = "the C library has no safe binding for it")]
-fn enter_idle_class() -> bool {
+pub fn enter_idle_class() -> bool {
     // SAFETY: zeros are valid parameters, and they outlive the call. It acts on this thread alone.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) == 0 }
 }

@@ -29,6 +29,7 @@ mod meter;
 mod model;
 mod priority;
 mod probes;
+mod readers;
 mod reference;
 mod send_queue;
 mod settings;

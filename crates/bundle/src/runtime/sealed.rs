@@ -4,41 +4,41 @@
 
 use std::ffi::CString;
 use std::ptr::{self, NonNull};
-use std::sync::{RwLock, RwLockWriteGuard};
+use std::sync::{Arc, RwLock, RwLockWriteGuard};
 
 use anyhow::{Context, Result};
 use ort::AsPointer;
 use ort::session::{RunOptions, Session, SessionInputValue};
 use ort::value::DynValue;
 
-use super::seal::Seal;
+use super::seal::{Reading, Seal};
 
 pub struct SealedSession {
     session: Session,
     output_names: Vec<CString>,
     /// Each run holds it for reading, so a writer sees the session at rest.
-    seal: RwLock<Seal>,
+    seal: RwLock<Arc<Seal>>,
 }
 
 impl SealedSession {
     pub fn new((session, seal): (Session, Seal)) -> Result<Self> {
         let output_names = c_strings(session.outputs().iter().map(|it| it.name()))?;
-        Ok(Self { session, output_names, seal: seal.into() })
+        Ok(Self { session, output_names, seal: Arc::new(seal).into() })
     }
 
     /// It waits for the runs under way, and holds up the next.
-    pub fn seal(&self) -> RwLockWriteGuard<'_, Seal> {
+    pub fn seal(&self) -> RwLockWriteGuard<'_, Arc<Seal>> {
         self.seal.write().unwrap()
     }
 
-    pub fn is_unchanged(&self) -> bool {
-        self.seal.read().unwrap().changes().is_empty()
+    pub fn reading(&self) -> Reading {
+        Reading::of(self.seal.read().unwrap().clone())
     }
 
     /// As [`Seal::changes`]. Another thread's run may hold a lock or a count that lies in the seal,
     /// so a change counts only if it is still there when nothing runs.
-    pub fn changes(&self) -> Vec<usize> {
-        if self.is_unchanged() {
+    pub fn changes(&self, reading: &Reading) -> Vec<usize> {
+        if reading.finds_no_change() {
             return Vec::new();
         }
         tracing::debug!("reading a seal again, with its model at rest");

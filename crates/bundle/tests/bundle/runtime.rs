@@ -35,7 +35,9 @@ fn a_seal_takes_in_the_weights_and_changes_no_output() {
         assert_eq!(sealed.run(role, &input).unwrap(), plain.run(role, &input).unwrap());
         assert!(sealed.verify(role, &input, None).is_ok());
         // The rest of a file is its graph.
-        assert!(sealed.sealed_bytes(role) > bundle.read_verified(file).unwrap().len() * 95 / 100);
+        assert!(
+            sealed.reading(role).bytes() > bundle.read_verified(file).unwrap().len() * 95 / 100
+        );
     }
 }
 

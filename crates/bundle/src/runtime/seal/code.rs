@@ -8,18 +8,16 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{LazyLock, Mutex};
-use std::{io, iter, ptr};
+use std::{io, ptr};
 
 use rustix::param::page_size;
 
-use super::reader::Reader;
+use super::checksum::{all_match, checksum};
 
 // Flags of a page in `/proc/self/pagemap`.
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const OF_FILE: u64 = 1 << 61;
-/// Linux maps in this many pages around one that is touched.
-const FAULT_AROUND: usize = 16;
 
 pub struct CodeSeal {
     mappings: Vec<Mapping>,
@@ -51,7 +49,7 @@ impl CodeSeal {
     }
 
     fn over(spans: Vec<Range<usize>>, pagemap: io::Result<File>) -> Self {
-        let checksum = |page| Reader::new(iter::empty()).checksum([contents(page)]);
+        let checksum = |page| checksum(contents(page));
         let seal = |span| Mapping { checksums: pages(&span).map(checksum).collect(), span };
         Self { mappings: spans.into_iter().map(seal).collect(), pagemap, used: Mutex::default() }
     }
@@ -61,36 +59,29 @@ impl CodeSeal {
         self.mappings.iter().all(|Mapping { span, checksums }| {
             let all = pages(span).zip(checksums).zip(self.flags(span));
             let mapped = all.filter(|(_, flags)| flags & (PRESENT | SWAPPED) != 0);
-            let mapped =
-                Vec::from_iter(mapped.map(|((page, &sealed), _)| (contents(page), sealed)));
-            let mut reader = Reader::new(mapped.iter().map(|it| it.0));
-            mapped.iter().all(|&(page, sealed)| reader.checksum([page]) == sealed)
+            let mapped = mapped.map(|((page, &sealed), _)| (contents(page), sealed));
+            all_match(Vec::from_iter(mapped).iter().copied())
         })
     }
 
-    /// Tells the pages that `run` uses from those that are only mapped in around them. It unmaps one
-    /// page of each such group at a time, and sees whether another run brings it back.
-    pub fn learn_used_pages(&self, mut run: impl FnMut()) {
-        run();
+    /// Tells the pages that `run` uses from those that Linux only maps in around them. It never does
+    /// that across a change in a mapping's advice, so for this run every other page has another.
+    pub fn learn_used_pages(&self, run: impl FnOnce()) {
+        let unsure = self.unused_pages();
+        let odd = unsure.iter().filter(|&page| page / page_size() % 2 == 1);
+        odd.for_each(|&page| advise(page..page + page_size(), libc::MADV_RANDOM));
         self.unmap_unused_pages();
         run();
-        for place in 0..FAULT_AROUND {
-            let is_tried = |page: &usize| page / page_size() % FAULT_AROUND == place;
-            let tried = Vec::from_iter(self.unused_pages().into_iter().filter(is_tried));
-            // So it is for a new version of a model, which uses the pages that the last one did.
-            if tried.is_empty() {
-                continue;
-            }
-            unmap(&tried);
-            run();
-            let back = self.unused_pages().into_iter().filter(is_tried);
-            self.used.lock().unwrap().extend(back);
-        }
+        let back = self.unused_pages();
+        self.used.lock().unwrap().extend(back);
+        self.mappings.iter().for_each(|it| advise(it.span.clone(), libc::MADV_NORMAL));
     }
 
     /// Lets readings skip them. Any that is used after all is mapped in, and so read, again.
     pub fn unmap_unused_pages(&self) {
-        unmap(&self.unused_pages());
+        for run in self.unused_pages().chunk_by(|a, b| a + page_size() == *b) {
+            advise(run[0]..run[0] + run.len() * page_size(), libc::MADV_DONTNEED);
+        }
     }
 
     /// Those that are mapped in from the file. A private copy, such as a relocated page, must stay.
@@ -116,12 +107,9 @@ fn pages(span: &Range<usize>) -> impl Iterator<Item = usize> + use<> {
     span.clone().step_by(page_size())
 }
 
-fn unmap(pages: &[usize]) {
-    for run in pages.chunk_by(|a, b| a + page_size() == *b) {
-        let start = ptr::with_exposed_provenance_mut(run[0]);
-        // SAFETY: they are read-only pages of a file, and come back from it unchanged.
-        unsafe { libc::madvise(start, run.len() * page_size(), libc::MADV_DONTNEED) };
-    }
+fn advise(span: Range<usize>, advice: libc::c_int) {
+    // SAFETY: they are read-only pages of a file. Any that is unmapped comes back from it unchanged.
+    unsafe { libc::madvise(ptr::with_exposed_provenance_mut(span.start), span.len(), advice) };
 }
 
 fn contents(page: usize) -> &'static [u8] {

@@ -7,23 +7,27 @@
 
 #![expect(unsafe_code, reason = "there is no safe way to give ONNX Runtime an allocator")]
 
+mod checksum;
 mod code;
 mod objects;
-mod reader;
+mod reading;
 mod tensors;
 
 use std::alloc::{self, Layout};
 use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
 use std::ffi::c_void;
 use std::mem;
+use std::ops::Range;
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
 
 use anyhow::Result;
 use ort::sys::OrtAllocator;
 
+use self::checksum::checksum;
 pub use self::code::CodeSeal;
-use self::reader::Reader;
+pub use self::reading::Reading;
 pub use self::tensors::{free_working_space, register_allocator};
 
 /// What a session logs before and after it builds its operators. It gives no other sign of that.
@@ -31,6 +35,10 @@ const OPERATORS_BEGIN: &str = "Saving initialized tensors.";
 const OPERATORS_END: &str = "Session successfully initialized.";
 
 const WORD: usize = 8;
+/// A long block is cut into pieces of this many bytes, so that threads can share its reading.
+const PIECE: usize = 256 << 10;
+/// A piece takes about as long to find as this many more bytes take to read.
+const SEEK: usize = 1 << 10;
 
 thread_local! {
     /// It has no destructor, so it can be read while its thread ends.
@@ -71,22 +79,60 @@ struct Look(usize, Option<[u8; WORD]>);
 pub struct Mask(Look, Vec<usize>);
 
 #[derive(Default)]
-pub struct Seal(Vec<Sealed>);
+pub struct Seal {
+    /// Those of a block are together.
+    pieces: Vec<Piece>,
+    /// Runs of them that take about as long to read as a whole [`PIECE`].
+    batches: Vec<Range<usize>>,
+    bytes: usize,
+}
 
-struct Sealed {
-    block: Arc<Block>,
-    /// The offsets of the words that the checksum leaves out.
-    masked: Box<[usize]>,
+#[derive(Clone)]
+struct Piece {
+    /// Its pieces share one count of the block, so that [`is_in_use`] can tell ONNX Runtime's.
+    #[expect(clippy::redundant_allocation, reason = "there are two counts")]
+    block: Arc<Arc<Block>>,
+    start: usize,
+    len: usize,
     checksum: u32,
 }
 
-impl Sealed {
-    fn new(block: Arc<Block>, masked: &[usize]) -> Self {
-        Self { checksum: block.checksum(masked), masked: masked.into(), block }
+impl Piece {
+    /// The block as it is now, without the words at these offsets.
+    fn all_of(block: Arc<Block>, masked: &[usize]) -> Vec<Self> {
+        let block = Arc::new(block);
+        let parts = block.parts(masked).flat_map(|part| part.chunks(PIECE));
+        Vec::from_iter(parts.map(|it| Self {
+            block: block.clone(),
+            start: it.as_ptr().expose_provenance(),
+            len: it.len(),
+            checksum: checksum(it),
+        }))
+    }
+
+    fn contents(&self) -> &[u8] {
+        // SAFETY: it is a part of the contents of the block, which we hold.
+        unsafe { std::slice::from_raw_parts(ptr::with_exposed_provenance(self.start), self.len) }
     }
 
     fn has_changed(&self) -> bool {
-        self.block.checksum(&self.masked) != self.checksum
+        checksum(self.contents()) != self.checksum && is_in_use(&self.block)
+    }
+}
+
+impl FromIterator<Piece> for Seal {
+    fn from_iter<I: IntoIterator<Item = Piece>>(pieces: I) -> Self {
+        let (pieces, mut cost) = (Vec::from_iter(pieces), PIECE);
+        let mut batches: Vec<Range<usize>> = Vec::new();
+        for (place, piece) in pieces.iter().enumerate() {
+            if cost >= PIECE {
+                batches.push(place..place);
+                cost = 0;
+            }
+            batches.last_mut().expect("the first piece begins one").end += 1;
+            cost += piece.len + SEEK;
+        }
+        Self { bytes: pieces.iter().map(|it| it.len).sum(), pieces, batches }
     }
 }
 
@@ -98,20 +144,31 @@ impl Seal {
         let loaded = load();
         let has_ended = PHASE.replace(Phase::Idle) == Phase::Loading;
         let is_wanted = |it: &Arc<Block>| is_in_use(it) && (has_ended || it.is_tensor());
-        let kept = TAKEN.take().into_iter().filter(is_wanted);
-        (loaded, Self(kept.map(|block| Sealed::new(block, &[])).collect()))
+        let mut kept = Vec::from_iter(TAKEN.take().into_iter().filter(is_wanted));
+        // A network's largest weights tend to be its last, and so are still in the shared cache.
+        kept.sort_by_key(|it| (Reverse(it.len), it.data));
+        (loaded, kept.into_iter().flat_map(|block| Piece::all_of(block, &[])).collect())
     }
 
-    /// Leaves out what the first runs have written to, which is working space and no weight.
-    /// Returns how many blocks that is.
-    pub fn forget_changed(&mut self) -> usize {
-        self.0.retain(|it| is_in_use(&it.block));
-        self.0.extract_if(.., |it| it.has_changed()).count()
+    /// The pieces of each block.
+    fn blocks(&self) -> impl Iterator<Item = (&Arc<Block>, &[Piece])> {
+        let blocks = self.pieces.chunk_by(|a, b| Arc::ptr_eq(&a.block, &b.block));
+        blocks.map(|pieces| (&*pieces[0].block, pieces))
+    }
+
+    /// Leaves out what runs have written to, which is working space and no weight. Returns how
+    /// many blocks that is.
+    pub fn forget_changed(self: &mut Arc<Self>) -> usize {
+        let (changed, kept): (Vec<_>, Vec<_>) = (self.blocks().filter(|it| is_in_use(it.0)))
+            .partition(|it| it.1.iter().any(Piece::has_changed));
+        let (count, kept) = (changed.len(), kept.into_iter().flat_map(|it| it.1).cloned());
+        *self = Arc::new(kept.collect());
+        count
     }
 
     /// The words that every `run` changes, and how their blocks looked before the first.
     pub fn changed_by_each(&self, mut run: impl FnMut() -> Result<()>) -> Result<Vec<Mask>> {
-        let blocks = || self.0.iter().map(|it| &it.block);
+        let blocks = || self.blocks().map(|it| it.0);
         let looks = Vec::from_iter(blocks().map(|it| it.look()));
         // The first two also set up working space.
         run().and_then(|()| run())?;
@@ -126,31 +183,24 @@ impl Seal {
     }
 
     /// Leaves those words out of the operators that look so. The session must not have run yet.
-    pub fn mask_operators(&mut self, masks: &[Mask]) {
-        for sealed in self.0.iter_mut().filter(|it| !it.block.is_tensor()) {
-            if let Some(Mask(_, words)) = masks.iter().find(|it| it.0 == sealed.block.look()) {
-                *sealed = Sealed::new(sealed.block.clone(), words);
+    pub fn mask_operators(self: &mut Arc<Self>, masks: &[Mask]) {
+        let masked = self.blocks().flat_map(|(block, pieces)| {
+            match masks.iter().find(|it| !block.is_tensor() && it.0 == block.look()) {
+                Some(Mask(_, words)) => Piece::all_of(block.clone(), words),
+                None => pieces.to_vec(),
             }
-        }
+        });
+        *self = Arc::new(masked.collect());
     }
 
     /// The size of each block that has changed. A run that is under way may add some.
     pub fn changes(&self) -> Vec<usize> {
-        let mut reader = Reader::new(self.0.iter().map(|it| it.block.contents()));
-        let changed = self
-            .0
-            .iter()
-            .filter(|it| reader.checksum(it.block.parts(&it.masked)) != it.checksum)
-            .filter(|it| is_in_use(&it.block));
-        changed.map(|it| it.block.len).collect()
+        let changed = self.blocks().filter(|it| it.1.iter().any(Piece::has_changed));
+        changed.map(|it| it.0.len).collect()
     }
 
     pub fn has_operators(&self) -> bool {
-        self.0.iter().any(|it| !it.block.is_tensor())
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.0.iter().map(|it| it.block.len).sum()
+        self.blocks().any(|it| !it.0.is_tensor())
     }
 }
 
@@ -191,10 +241,6 @@ impl Block {
     fn contents(&self) -> &[u8] {
         // SAFETY: the range is within the allocation, and a block that gets sealed starts as zeros.
         unsafe { std::slice::from_raw_parts(self.data.as_ptr(), self.len) }
-    }
-
-    fn checksum(&self, masked: &[usize]) -> u32 {
-        Reader::new([self.contents()].into_iter()).checksum(self.parts(masked))
     }
 
     /// What lies between the masked words.

@@ -54,7 +54,7 @@ pub fn free_working_space() {
     let _freed = mem::take(&mut *WORKING_SPACE.lock().unwrap());
 }
 
-fn try_take(len: usize) -> Option<*mut c_void> {
+pub(super) fn try_take(len: usize) -> Option<*mut c_void> {
     let block = match reuse(len) {
         Some(block) => Arc::into_raw(block),
         None => keep(allocate(len)?),
