@@ -621,3 +621,4 @@ The rows and scripts beside an entry have its number.
 - [1402](1402-tf32-and-large-uploads.md) TF32, and uploads over Triton's limit
 - [1420](1420-the-later-changes-checked.md) The later changes, checked
 - [1460](1460-reading-the-seal-at-the-speed-of-memory.md) Reading the seal at the speed of memory
+- [1540](1540-one-decoder-for-baseline-jpegs.md) One decoder for baseline JPEGs, at every scale

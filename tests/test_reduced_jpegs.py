@@ -1,4 +1,4 @@
-"""Under a recipe, a camera's JPEG is decoded at a reduced size by a decoder of our own."""
+"""A baseline JPEG goes to a decoder of our own, which also reduces and crops it."""
 
 import hashlib
 import io
@@ -61,12 +61,36 @@ def test_its_pixels_are_close_to_those_of_pillows_full_decoding(prepared, reduce
         assert levels.max() <= worst and levels.mean() < mean, (name, levels.max(), levels.mean())
 
 
+@pytest.mark.parametrize("reduction", [1, 4, 8])
+def test_without_a_recipe_the_part_that_is_kept_has_just_libjpegs_pixels(tmp_path, reduction):
+    draw, paths = np.random.default_rng(reduction), []
+    for number in range(60):
+        width, height = draw.integers(SIDE, 60 + 400 // reduction, 2) * reduction
+        photo = Image.fromarray(draw.integers(0, 256, (height // 3, width // 3, 3), np.uint8))
+        photo = photo.resize((width, width if number % 5 == 3 else height))
+        options = CODINGS[number % 4] | {"quality": [30, 80, 95][number % 3]}
+        file = saved("JPEG", photo, subsampling=[0, 1, 2, 1, 0][number % 5], **options)
+        file = {3: sampled_downwards(file), 4: saved("JPEG", photo.convert("L"))}.get(
+            number % 5, file
+        )
+        decoded = Image.open(io.BytesIO(file))
+        decoded.draft(None, (decoded.width // reduction, decoded.height // reduction))
+        (jpeg := tmp_path / f"{number}.jpg").write_bytes(file)
+        decoded.save(png := tmp_path / f"{number}.png", compress_level=0)
+        paths.append((jpeg, png, min(decoded.size)))
+    for jpeg, png, side in paths:
+        # Of a reduced photo a crop falls between pixels, where that of its PNG does not.
+        spec = {"resize": "crop" if reduction == 1 else "squeeze", "reduce_to": side}
+        ours, pillows = read_photos([jpeg, png], (3, SIDE, SIDE), spec)
+        assert np.array_equal(ours, pillows), jpeg.name
+
+
 def test_its_pixels_never_change(prepared):
     """Stored bundles' answers depend on them."""
     photo = (ROOT / "demo/photo.jpg").read_bytes()
     side = min(Image.open(io.BytesIO(photo)).size)
     rows = [prepared(photo, reduce_to=side // times)[0] for times in (4, 8)]
-    assert hashlib.sha256(np.stack(rows)).hexdigest()[:16] == "aa74623e96c6a6fd"
+    assert hashlib.sha256(np.stack(rows)).hexdigest()[:16] == "de03b780fb0b7c2f"
 
 
 @pytest.mark.parametrize("options", CODINGS)

@@ -1,6 +1,7 @@
 //! What a job carries to its server.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -9,8 +10,8 @@ use crate::code::Query;
 /// The longest input that a job can carry. A server's largest message has 16 MiB, header and all.
 pub const MAX_INPUT_BYTES: usize = (16 << 20) - 1024;
 
-/// Members of up to this many bytes in all are encoded sooner than another thread could be woken.
-const QUICK_BYTES: usize = 16 << 10;
+/// Encoding that takes no longer is done sooner than another thread could be woken, and heard from.
+const QUICK: Duration = Duration::from_micros(350);
 
 /// One query, or one parity query. As bytes, the first is a [row](crate::manifest::InputSpec::check),
 /// and the second is its [tensors](crate::Bundle::tensors), end to end.
@@ -43,7 +44,7 @@ impl Input {
     }
 
     pub(crate) fn parity(query: &Arc<Query>, members: &[Self]) -> Self {
-        if members.iter().map(|member| member.as_ref().len()).sum::<usize>() <= QUICK_BYTES {
+        if query.time_for(members.iter().map(|member| member.as_ref().len()).sum()) <= QUICK {
             return Bytes::from(query.encode(members)).into();
         }
         let group =

@@ -1,5 +1,7 @@
 //! A parity query of one size: how it is made, and which tensors its bytes are.
 
+use std::time::Duration;
+
 use super::average;
 use super::filter::Filter;
 use super::grid::Grid;
@@ -63,6 +65,16 @@ impl Query {
 
     pub fn pixel_bytes(&self) -> usize {
         self.inputs[0].1.iter().product()
+    }
+
+    /// About how long it takes to encode members of so many bytes in all.
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        let nanos_a_byte = match &self.encoder {
+            Encoder::Window(window) if window.shrinks() => 1.5,
+            Encoder::Window(_) => 0.1,
+            _ => 20.0,
+        };
+        Duration::from_nanos((bytes as f32 * nanos_a_byte) as u64)
     }
 
     /// Draws 1 to k members on black.

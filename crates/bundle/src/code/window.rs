@@ -29,6 +29,11 @@ impl Window {
         Ok(Self { image, window, tile })
     }
 
+    /// Whether its tiles are shrunk, and not only cut out.
+    pub fn shrinks(&self) -> bool {
+        self.tile != self.window[2..]
+    }
+
     pub fn encode(&self, members: &[&[u8]], parity: &mut [u8]) {
         let [top, left, height, width] = self.window.map(|pixels| pixels as f64);
         // Plain interpolation, which aliases: a network loses more to blur than to that.

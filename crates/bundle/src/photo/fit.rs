@@ -34,57 +34,82 @@ impl Span {
     }
 }
 
-/// Converts, resizes, turns upright and normalises an image that is not empty. It is a photo of
-/// the `original` width and height, each divided by `reduction` and rounded up.
-pub fn fit(
-    image: DynamicImage,
-    original: (u32, u32),
-    reduction: u32,
+/// How one photo becomes a model's input.
+pub struct Fit<'a> {
+    spec: &'a InputSpec,
+    recipe: Recipe,
     orientation: Orientation,
-    spec: &InputSpec,
-) -> Bytes {
-    use Orientation::*;
+    is_sideways: bool,
+    /// The decoded image's sides are the photo's, divided by this and rounded up.
+    reduction: u32,
+    sides: [u32; 2],
+    spans: [Span; 2],
+}
 
-    let size = spec.size();
-    let recipe = spec.recipe.unwrap_or(Recipe::implied(spec.resize, [size.height, size.width]));
-    // Turning comes last, when there are the fewest pixels to move. Until then a pair is across and
-    // down in the file, and an axis may run backwards.
-    let is_sideways = matches!(orientation, Rotate90 | Rotate270 | Rotate90FlipH | Rotate270FlipH);
-    let is_reversed = [
-        matches!(orientation, FlipHorizontal | Rotate180 | Rotate270 | Rotate270FlipH),
-        matches!(orientation, FlipVertical | Rotate180 | Rotate90 | Rotate270FlipH),
-    ];
-    let as_stored = |[height, width]: [usize; 2]| {
-        if is_sideways { [height, width] } else { [width, height] }.map(|side| side as f64)
-    };
-    let (from, to) =
-        ([original.0, original.1].map(f64::from), as_stored([size.height, size.width]));
-    let resized = resized_sides(from, as_stored(recipe.resize_to), spec);
-    // Resizing just the part that is kept gives the same pixels for less work.
-    let spans = [0, 1].map(|axis| {
-        let (whole, resized) = (from[axis], resized[axis]);
-        let kept = resized.min(to[axis]);
-        let margin = match recipe.rounding {
-            Rounding::Even => ((resized - kept) / 2.0).round_ties_even(),
-            Rounding::Down => ((resized - kept) / 2.0).floor(),
+impl<'a> Fit<'a> {
+    /// For a photo of this width and height, which is not empty.
+    pub fn new(
+        original: [u32; 2],
+        reduction: u32,
+        orientation: Orientation,
+        spec: &'a InputSpec,
+    ) -> Self {
+        use Orientation::*;
+
+        let size = spec.size();
+        let recipe = spec.recipe.unwrap_or(Recipe::implied(spec.resize, [size.height, size.width]));
+        // Turning comes last, when there are the fewest pixels to move. Until then a pair is across and
+        // down in the file, and an axis may run backwards.
+        let is_sideways =
+            matches!(orientation, Rotate90 | Rotate270 | Rotate90FlipH | Rotate270FlipH);
+        let is_reversed = [
+            matches!(orientation, FlipHorizontal | Rotate180 | Rotate270 | Rotate270FlipH),
+            matches!(orientation, FlipVertical | Rotate180 | Rotate90 | Rotate270FlipH),
+        ];
+        let as_stored = |[height, width]: [usize; 2]| {
+            if is_sideways { [height, width] } else { [width, height] }.map(|side| side as f64)
         };
-        let margin = if is_reversed[axis] { resized - kept - margin } else { margin };
-        let start = margin * whole / resized;
-        let length = (kept * whole / resized).min(whole - start);
-        let [start, length] = [start, length].map(|it| it / f64::from(reduction));
-        Span { start, length, count: kept as u32 }
-    });
+        let (from, to) = (original.map(f64::from), as_stored([size.height, size.width]));
+        let resized = resized_sides(from, as_stored(recipe.resize_to), spec);
+        // Resizing just the part that is kept gives the same pixels for less work.
+        let spans = [0, 1].map(|axis| {
+            let (whole, resized) = (from[axis], resized[axis]);
+            let kept = resized.min(to[axis]);
+            let margin = match recipe.rounding {
+                Rounding::Even => ((resized - kept) / 2.0).round_ties_even(),
+                Rounding::Down => ((resized - kept) / 2.0).floor(),
+            };
+            let margin = if is_reversed[axis] { resized - kept - margin } else { margin };
+            let start = margin * whole / resized;
+            let length = (kept * whole / resized).min(whole - start);
+            let [start, length] = [start, length].map(|it| it / f64::from(reduction));
+            Span { start, length, count: kept as u32 }
+        });
+        let sides = original.map(|side| side.div_ceil(reduction));
+        Self { spec, recipe, orientation, is_sideways, reduction, sides, spans }
+    }
 
-    let image = converted(image, size.channels);
-    let mut fitted = match spec.recipe {
-        Some(_) if reduction > 1 => resample_finely(&image, spans, recipe.interpolation),
-        Some(_) => resample_in_turn(&image, spans, recipe.interpolation, is_sideways.into()),
-        None => resample(&image, spans, recipe.interpolation),
-    };
-    fitted.apply_orientation(orientation);
-    match spec.resize {
-        Resize::Pad => spec.row_from_interleaved(&padded(&fitted, spec, recipe.pad_colour)),
-        _ => spec.row_from_interleaved(fitted.as_bytes()),
+    /// The decoded image's columns and rows that [`Fit::apply`] reads.
+    pub fn part(&self) -> [Range<usize>; 2] {
+        let read =
+            |axis: usize| self.spans[axis].narrowed(self.sides[axis], self.recipe.interpolation).0;
+        [0, 1].map(read).map(|it| it.start as usize..it.end as usize)
+    }
+
+    /// Converts, resizes and turns upright.
+    pub fn apply(&self, image: DynamicImage) -> Bytes {
+        let Self { spec, recipe, orientation, is_sideways, reduction, spans, .. } = *self;
+        let image = converted(image, spec.size().channels);
+        let mut fitted = match spec.recipe {
+            Some(_) if reduction > 1 => resample_finely(&image, spans, recipe.interpolation),
+            Some(_) => resample_in_turn(&image, spans, recipe.interpolation, is_sideways.into()),
+            None => resample(&image, spans, recipe.interpolation),
+        };
+        fitted.apply_orientation(orientation);
+        match spec.resize {
+            Resize::Pad => spec.row_from_interleaved(&padded(&fitted, spec, recipe.pad_colour)),
+            _ => spec.row_from_interleaved(fitted.as_bytes()),
+        }
     }
 }
 

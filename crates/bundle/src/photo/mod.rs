@@ -18,7 +18,7 @@ use image::{DynamicImage, ImageFormat, ImageReader, Limits, RgbImage, imageops};
 
 use self::animation::Frame;
 use self::file::{Encoding, Header};
-pub(crate) use self::fit::{fit, image_of};
+pub(crate) use self::fit::{Fit, image_of};
 pub use self::meter::Metered;
 use self::meter::{Allowance, Rationed};
 use crate::manifest::InputSpec;
@@ -98,7 +98,7 @@ impl<'a> Photo<'a> {
     pub fn decoding_time(&self) -> Duration {
         // Nanoseconds for each byte, each pixel in the file, and each pixel that comes out.
         let [byte, coded, decoded] = match self.header.encoding {
-            Encoding::Jpeg => [7.5, 0.4, 1.3],
+            Encoding::Jpeg => [5.5, 0.35, 1.3],
             Encoding::ProgressiveJpeg => [30.0, 1.5, 1.3],
             Encoding::Png => [3.5, 0.0, 2.0],
             Encoding::Gif => [8.0, 0.0, 4.0],
@@ -149,14 +149,18 @@ impl<'a> Photo<'a> {
         let orientation = orientation::of(self.file, self.header.encoding)?;
         let spare = self.decoding_memory() / 8 + 2 * self.file.len() + SPARE_BYTES;
         let allowance = Allowance::of(self.decoding_memory() + spare);
+        let reduction = self.reduction();
+        let fit =
+            Fit::new([self.header.width, self.header.height], reduction, orientation, self.spec);
         let image = match self.header.encoding {
-            Encoding::Jpeg | Encoding::ProgressiveJpeg => jpeg::decode(
-                self.file,
-                self.header,
-                self.reduction(),
-                self.spec.recipe.is_some(),
-                allowance,
-            )?,
+            Encoding::Jpeg | Encoding::ProgressiveJpeg => {
+                let wanted = jpeg::Wanted {
+                    reduction,
+                    is_sharp: self.spec.recipe.is_some(),
+                    part: fit.part(),
+                };
+                jpeg::decode(self.file, self.header, &wanted, allowance)?
+            }
             Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance)?,
             Encoding::Gif => self.decode_as(ImageFormat::Gif, self.file, allowance)?,
             Encoding::WebP | Encoding::LosslessWebP => match Frame::first(self.file) {
@@ -164,8 +168,7 @@ impl<'a> Photo<'a> {
                 None => self.decode_webp(allowance)?,
             },
         };
-        let size = (self.header.width, self.header.height);
-        Ok(fit(image, size, self.reduction(), orientation, self.spec))
+        Ok(fit.apply(image))
     }
 
     /// How many times shorter each side comes out of the decoder.

@@ -1,8 +1,8 @@
 //! Decodes a JPEG once, and refuses it if that shows it to be damaged.
 
+mod baseline;
 mod damage;
 mod reader;
-mod reduced;
 mod scans;
 mod units;
 
@@ -27,13 +27,19 @@ const PART_MISSING: &str = "a part of it is missing";
 /// The pixels, and the parts of the file that the decoder had no need of.
 type Decoded = (Vec<u8>, Vec<Range<usize>>);
 
-/// Each side comes out `reduction` times shorter. Only a bundle with a recipe may get the pixels of
-/// [`reduced`], since the others' answers were fixed before that.
+pub struct Wanted {
+    /// Each side comes out this many times shorter.
+    pub reduction: u32,
+    /// Whether a reduced photo may differ from libjpeg's, to come closer to a resize of the whole.
+    pub is_sharp: bool,
+    /// The columns and rows that will be looked at. Any others may be left black.
+    pub part: [Range<usize>; 2],
+}
+
 pub fn decode(
     file: &[u8],
     header: Header,
-    reduction: u32,
-    has_recipe: bool,
+    wanted: &Wanted,
     allowance: Allowance,
 ) -> Result<DynamicImage, PhotoError> {
     // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
@@ -43,18 +49,19 @@ pub fn decode(
     };
     let with_guards = header.encoding == Encoding::ProgressiveJpeg || header.is_sampled_in_thirds;
     let input = || Input::new(file, &scans, with_guards);
+    let reduction = wanted.reduction;
     let [width, height] = [header.width, header.height].map(|side| side.div_ceil(reduction));
 
-    let reduced = has_recipe.then(|| reduced::Decoder::new(file, &scans, header, reduction));
-    let (pixels, unread) = if let Some(decoder) = reduced.flatten() {
-        decoder.decode()?
-    } else if header.is_sampled_in_thirds {
-        (pixels_in_thirds(&input(), header, [width, height])?, Vec::new())
-    } else {
-        let (input, mut skipped) = (input(), Vec::new());
-        let pixels = pixels(Reader::new(&input, &mut skipped), header, reduction, allowance)?;
-        (pixels, input.in_file(skipped).ok_or_else(|| damaged(PART_MISSING))?)
-    };
+    let (pixels, unread) =
+        if let Some(decoder) = baseline::Decoder::new(file, &scans, header, wanted) {
+            decoder.decode()?
+        } else if header.is_sampled_in_thirds {
+            (pixels_in_thirds(&input(), header, [width, height])?, Vec::new())
+        } else {
+            let (input, mut skipped) = (input(), Vec::new());
+            let pixels = pixels(Reader::new(&input, &mut skipped), header, reduction, allowance)?;
+            (pixels, input.in_file(skipped).ok_or_else(|| damaged(PART_MISSING))?)
+        };
     if let Some(problem) = damage::find(file, &scans, &unread) {
         return Err(damaged(problem));
     }

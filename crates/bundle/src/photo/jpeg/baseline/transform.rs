@@ -1,0 +1,177 @@
+//! The inverse transform, from coefficients to samples, for sixteen blocks at a time.
+//!
+//! Each block has one lane of a vector, so no lanes change places until the samples are stored.
+
+use fearless_simd::prelude::*;
+use fearless_simd::{Simd, i32x16};
+
+pub const LANES: usize = 16;
+
+/// Sixteen blocks' coefficients, in zigzag order. The rows after the first 64 take what overshoots.
+#[derive(Clone)]
+#[repr(align(64))]
+pub struct Blocks(pub [[i16; LANES]; 256]);
+
+/// How a block's eight frequencies along one axis become its samples there.
+#[derive(Clone, Copy)]
+pub struct Basis {
+    /// What each frequency adds to each sample of the first half. For the sample opposite, the odd
+    /// frequencies change sign.
+    weights: &'static [[i32; 8]],
+    pub samples: usize,
+    /// The weights are in units of `2^-bits / sqrt(8)`.
+    bits: u32,
+}
+
+impl Basis {
+    /// The cosines, averaged over the pixels of each sample, and rounded as in libjpeg's exact transform.
+    pub fn of(samples: usize) -> Self {
+        let (weights, bits): (&[_], _) = match samples {
+            1 => (&[[8192, 0, 0, 0, 0, 0, 0, 0]], 13),
+            2 => (&[[32768, 29692, 0, -10426, 0, 6967, 0, -5906]], 15),
+            4 => (
+                &[
+                    [16384, 20995, 15137, 7373, 0, -4926, -6270, -4176],
+                    [16384, 8697, -15137, -17799, 0, 11893, 6270, -1730],
+                ],
+                14,
+            ),
+            _ => (
+                &[
+                    [8192, 11363, 10703, 9633, 8192, 6437, 4433, 2260],
+                    [8192, 9633, 4433, -2259, -8192, -11362, -10704, -6436],
+                    [8192, 6437, -4433, -11362, -8192, 2261, 10704, 9633],
+                    [8192, 2260, -10703, -6436, 8192, 9633, -4433, -11363],
+                ],
+                13,
+            ),
+        };
+        Self { weights, samples, bits }
+    }
+
+    /// Each of one or two samples is the block's mean.
+    pub fn flat(samples: usize) -> Self {
+        Self { samples, ..Self::of(1) }
+    }
+
+    /// A resize of means of four pixels is too blurred, and one of samples that keep the block's
+    /// centre of brightness too sharp by as much. Two of these are halfway (journal 1361).
+    pub fn sharp(samples: usize) -> Self {
+        match samples {
+            2 => Self { weights: &[[32768, 32875, 0, 3437, 0, 1025, 0, 259]], ..Self::of(2) },
+            _ => Self::of(samples),
+        }
+    }
+
+    /// The samples, less this many of their last bits.
+    #[inline(always)]
+    fn apply<S: Simd>(
+        self,
+        values: [i32x16<S>; 8],
+        shift: u32,
+        mut put: impl FnMut(usize, i32x16<S>),
+    ) {
+        for (sample, it) in self.weights.iter().enumerate() {
+            let even =
+                values[0] * it[0] + values[2] * it[2] + values[4] * it[4] + values[6] * it[6];
+            let odd = values[1] * it[1] + values[3] * it[3] + values[5] * it[5] + values[7] * it[7];
+            let even = even + (1 << (shift - 1));
+            put(sample % 8, (even + odd) >> shift);
+            put((self.samples - 1 - sample) % 8, (even - odd) >> shift);
+        }
+    }
+}
+
+/// For each column and row of a block, its place in zigzag order.
+const ZIGZAG: [[usize; 8]; 8] = {
+    let (mut places, mut next, mut step) = ([[0; 8]; 8], 0, 0);
+    while step < 15 * 8 {
+        let (diagonal, along) = (step / 8, step % 8);
+        if diagonal >= along && diagonal - along < 8 {
+            match diagonal % 2 {
+                0 => places[along][diagonal - along] = next,
+                _ => places[diagonal - along][along] = next,
+            }
+            next += 1;
+        }
+        step += 1;
+    }
+    places
+};
+
+impl Blocks {
+    pub const EMPTY: Self = Self([[0; LANES]; _]);
+
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        self.0[..64].fill([0; LANES]);
+    }
+
+    /// Writes the blocks side by side at the start of `plane`, whose rows are `stride` long.
+    #[inline(always)]
+    pub fn transform<S: Simd>(
+        &self,
+        simd: S,
+        quantisers: &[i32; 64],
+        [across, down]: [Basis; 2],
+        plane: &mut [u8],
+        stride: usize,
+    ) {
+        /// The first pass keeps this many bits of fraction.
+        const KEPT: u32 = 2;
+
+        let zero = i32x16::splat(simd, 0);
+        let mut rows = [[zero; 8]; 8];
+        for column in 0..8 {
+            let mut values = [zero; 8];
+            for row in 0..8 {
+                let at = ZIGZAG[column][row];
+                values[row] =
+                    i32x16::from_fn(simd, |lane| self.0[at][lane].into()) * quantisers[at];
+            }
+            down.apply(
+                values,
+                down.bits - KEPT,
+                #[inline(always)]
+                |row, sample| rows[row][column] = sample,
+            );
+        }
+        for (row, &values) in rows[..down.samples].iter().enumerate() {
+            let mut samples = [zero; 8];
+            across.apply(
+                values,
+                across.bits + KEPT + 3,
+                #[inline(always)]
+                |column, sample| {
+                    samples[column] = (sample + 128).max(0).min(255);
+                },
+            );
+            let (left, line) = (word(&samples[..4]), &mut plane[row * stride..]);
+            match across.samples {
+                1 => store::<1>(left.as_array(), line),
+                2 => store::<2>(left.as_array(), line),
+                4 => store::<4>(left.as_array(), line),
+                _ => {
+                    let (first, second) = left.interleave(word(&samples[4..]));
+                    store::<4>(first.as_array(), line);
+                    store::<4>(second.as_array(), &mut line[4 * LANES..]);
+                }
+            }
+        }
+    }
+}
+
+/// Four samples of each block in its lane.
+#[inline(always)]
+fn word<S: Simd>(samples: &[i32x16<S>]) -> i32x16<S> {
+    samples[0] | samples[1] << 8 | samples[2] << 16 | samples[3] << 24
+}
+
+/// The low `N` bytes of each word.
+#[inline(always)]
+fn store<const N: usize>(words: &[i32; LANES], line: &mut [u8]) {
+    let line = &mut line.as_chunks_mut::<N>().0[..LANES];
+    for lane in 0..LANES {
+        line[lane].copy_from_slice(&words[lane].to_le_bytes()[..N]);
+    }
+}
