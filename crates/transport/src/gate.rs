@@ -25,7 +25,7 @@ use tokio::time::timeout_at;
 
 use crate::effort::Effort;
 use crate::runtime::cpu_time;
-use crate::triage::{HASTY, Triage};
+use crate::triage::{HASTY, LONG_PAUSE, Triage};
 
 /// The CPU time that one round of requests should take, and the bounds on their number.
 const ROUND: Duration = Duration::from_millis(2);
@@ -41,7 +41,8 @@ const FEWEST_REFUSALS: f32 = 32.0;
 const AHEAD: u32 = 16;
 /// If they have in so many rounds in a row, it is a flood, and queues like any other until none waits.
 const FLOOD_ROUNDS: u32 = 3;
-/// With more than this waiting, nobody's `timeout` is looked for, since that would slow the refusals.
+/// With more than this waiting, only a hasty request that has just come may go ahead. A timer for each
+/// of the others would slow the refusals.
 const FEW: usize = 256;
 /// With more than this waiting, accepting a connection is a waste of CPU.
 const CROWD: usize = 8192;
@@ -100,7 +101,8 @@ impl Gate {
             } else if let Some(turn) = queue.pass(arrived, Instant::now()) {
                 return turn;
             }
-            (queue.wait(arrived, waiter), queue.patience(timeout).map(|it| arrived + it))
+            let patience = queue.patience(arrived.elapsed(), timeout);
+            (queue.wait(arrived, waiter), patience.map(|it| arrived + it))
         };
         self.has_waiters.notify_one();
         if let Some(at) = pressing_at {
@@ -221,11 +223,20 @@ impl<W> Queue<W> {
         (arrived, self.waiters_seen)
     }
 
-    /// How long a request waits before it tries to go ahead.
-    fn patience(&self, timeout: impl FnOnce() -> Option<Duration>) -> Option<Duration> {
+    /// How long a request that has `waited` unread waits in all before it tries to go ahead.
+    fn patience(
+        &self,
+        waited: Duration,
+        timeout: impl FnOnce() -> Option<Duration>,
+    ) -> Option<Duration> {
+        let is_crowd = self.waiting.len() >= FEW;
+        if self.flooded_rounds >= FLOOD_ROUNDS || is_crowd && waited > LONG_PAUSE {
+            return None;
+        }
+        let timeout = timeout().unwrap_or(self.deadline);
+        let is_hasty = !timeout.is_zero() && timeout < self.deadline / 2;
         let last_moments = HASTY.min(self.deadline / STALE);
-        (self.waiting.len() <= FEW && self.flooded_rounds < FLOOD_ROUNDS)
-            .then(|| timeout().unwrap_or(self.deadline).saturating_sub(last_moments))
+        (is_hasty || !is_crowd).then(|| timeout.saturating_sub(last_moments))
     }
 
     fn go_ahead(&mut self, place: Place, now: Instant) -> Option<Turn> {
@@ -424,7 +435,7 @@ mod tests {
             queue.start_round(now, |_, _| true);
             queue.end_round(ROUND);
             let places = Vec::from_iter((0..hasty).map(|_| queue.wait(now, now)));
-            let may_try = queue.patience(|| None).is_some();
+            let may_try = queue.patience(Duration::ZERO, || None).is_some();
             places.iter().filter(|&&it| may_try && queue.go_ahead(it, now).is_some()).count() as u32
         });
         assert_eq!([2, 3, 8].map(|round| gone_ahead[round]), [AHEAD, 0, AHEAD]);

@@ -19,13 +19,15 @@ use crate::arrival::Pulse;
 use crate::runtime::cpu_time;
 
 /// A shorter pause leaves a small backlog, much of which can still be answered.
-const LONG_PAUSE: Duration = Duration::from_millis(50);
+pub(crate) const LONG_PAUSE: Duration = Duration::from_millis(50);
 /// What has less time than this never waits. What may have, for all that we know, is first to follow.
 pub(crate) const HASTY: Duration = Duration::from_millis(10);
 /// A backlog that takes longer than this is left to the [gate](crate::gate).
 const LONGEST: Duration = Duration::from_millis(50);
 const ACCEPTED_AT_ONCE: (u64, u64) = (8, 256);
 const LET_GO_AT_ONCE: usize = 4;
+/// What is left then goes there in batches, or a request that came just afterwards would queue behind it all.
+const LEFT_AT_ONCE: usize = 16;
 /// The next few follow when the last are through, or after this if the thread is never at rest.
 const LET_GO_EVERY: Duration = Duration::from_micros(500);
 
@@ -123,16 +125,28 @@ impl Triage {
                 return;
             } else if (is_at_rest && state.waiting.is_empty()) || now > woke + LONGEST {
                 state.paused = None;
-                return std::mem::take(&mut state.waiting).into_values().for_each(Waker::wake);
+                break;
             } else if is_at_rest || now > next_by {
                 state.let_a_few_go();
                 next_by = now + LET_GO_EVERY;
             }
         }
+        while self.0.lock().unwrap().let_a_batch_go() {
+            yield_now().await;
+        }
     }
 }
 
 impl State {
+    /// Returns whether more are left, with no new pause to sort them again.
+    fn let_a_batch_go(&mut self) -> bool {
+        if self.paused.is_none() {
+            let batch = std::iter::from_fn(|| self.waiting.pop_first()).take(LEFT_AT_ONCE);
+            batch.for_each(|(_, task)| task.wake());
+        }
+        self.paused.is_none() && !self.waiting.is_empty()
+    }
+
     /// They all have the same time, so that no long work gets in the way of one that is hasty.
     fn let_a_few_go(&mut self) {
         let Some(&(least, _)) = self.waiting.keys().next() else { return };

@@ -11,6 +11,7 @@ use tailcut_transport::body::{Encoding, read, too_large};
 use tailcut_transport::digest::ContentDigest;
 use tailcut_transport::error::Error;
 use tailcut_transport::memory::Memory;
+use tailcut_transport::triage::wait_turn;
 
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
@@ -53,13 +54,17 @@ impl Edge {
             LIGHT_HASHED_BYTES..=SMALL_INFLATED_BYTES => Work::Tensor,
             _ => Work::LargeTensor,
         };
-        let (start_by, end_by) = self.time_for(caller, peek())?;
+        let (start_by, end_by) = self.time_for(caller, peek()).await?;
         let job = move || digest.check(&body);
         self.workers.run_between(start_by, end_by, work, caller.tenant, job).await
     }
 
     /// By when work on a body that has not been parsed must start, and end.
-    fn time_for(&self, caller: &Caller, allowed: Allowed) -> Result<(Instant, Instant), Error> {
+    async fn time_for(
+        &self,
+        caller: &Caller,
+        allowed: Allowed,
+    ) -> Result<(Instant, Instant), Error> {
         // It may be a photo, whose deadline is the later one.
         let since = caller.uploaded;
         Ok(match allowed {
@@ -68,6 +73,7 @@ impl Edge {
                 if since + timeout <= Instant::now() {
                     return Err(caller.too_late("decoded", since + timeout));
                 }
+                wait_turn(|| (since + timeout).saturating_duration_since(Instant::now())).await;
                 (since + timeout - TIMER_SLACK, since + timeout - TIMER_SLACK)
             }
             // A refusal for waiting must be in time even if it is not a patient request.
@@ -89,7 +95,7 @@ impl Edge {
         if encoding == Encoding::Identity {
             return Ok(body);
         }
-        let (start_by, end_by) = self.time_for(caller, peek(&encoding.start_of(&body)))?;
+        let (start_by, end_by) = self.time_for(caller, peek(&encoding.start_of(&body))).await?;
         let tenant = caller.tenant;
         let attempt = |work, limit| {
             let (body, lease) = (body.clone(), self.memory_of(tenant).lease());

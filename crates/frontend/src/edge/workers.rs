@@ -83,10 +83,14 @@ impl Workers {
             return Err(too_late());
         }
         // A job that must wait is on a busy core, which may be half as quick.
-        self.run_between(end_by - 2 * takes, end_by, work, tenant, job).await
+        let start_by = end_by - 2 * takes;
+        // After a freeze no thread is left, and starting one costs as much as several refusals.
+        wait_turn(|| start_by.saturating_duration_since(Instant::now())).await;
+        self.run_between(start_by, end_by, work, tenant, job).await
     }
 
     /// Gives up at `start_by` if the job is still waiting behind others, and in any case at `end_by`.
+    /// It waits behind no freeze's backlog, since its request may have less time than we know of.
     pub async fn run_between<T: Send + 'static>(
         &self,
         start_by: Instant,
@@ -95,8 +99,6 @@ impl Workers {
         tenant: Tenant,
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        // After a freeze no thread is left, and starting one costs as much as several refusals.
-        wait_turn(|| start_by.saturating_duration_since(Instant::now())).await;
         let now = Instant::now();
         let (sender, mut result) = oneshot::channel();
         let run = Box::new(move || _ = sender.send(job()));
@@ -387,6 +389,15 @@ mod tests {
         let mut job = pin!(workers.run(Work::Tensor, ANN, in_ms(600_000), || Ok(())));
         assert!(job.as_mut().now_or_never().is_none() && workers.queues.lock().unwrap().is_empty());
         assert!(job.await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn after_a_pause_a_job_whose_time_is_unknown_starts_at_once() {
+        let _socket = Listener::unix(&format!("@workers-{}", rand::random::<u64>())).unwrap();
+        thread::sleep(Duration::from_millis(100));
+        let (workers, at_most) = (Workers::new(1), in_ms(600_000));
+        _ = workers.run_between(at_most, at_most, Work::Tensor, ANN, || Ok(())).now_or_never();
+        assert!(!workers.queues.lock().unwrap().is_empty());
     }
 
     #[tokio::test]
