@@ -244,12 +244,18 @@ impl View {
     async fn follow_agreement(&self) {
         loop {
             tokio::time::sleep(READ_AGREEMENT_EVERY).await;
+            let next_event = self.dispatcher.next_event();
             let FrontendSnapshot { agreement: versions, unsettled, .. } =
                 self.dispatcher.snapshot().await.unwrap_or_default();
             let withheld = versions.iter().filter(|version| version.withheld);
             let names = withheld.map(|it| format!("{}/{}", it.model, it.version));
+            let may_lapse = unsettled.is_some() || versions.iter().any(|version| version.withheld);
             self.findings
                 .send_modify(|it| (it.withheld, it.unsettled) = (names.collect(), unsettled));
+            // An idle frontend finds nothing new, and need not wake.
+            if !may_lapse {
+                next_event.await;
+            }
         }
     }
 

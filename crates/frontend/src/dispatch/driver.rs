@@ -108,6 +108,8 @@ pub struct Driver {
     pub tracer: Option<Tracer>,
     pub suspects: watch::Sender<Vec<Suspect>>,
     pub failed_rechecks: watch::Sender<Vec<FailedRecheck>>,
+    /// Told once, when the core next handles an event.
+    pub on_event: Option<oneshot::Sender<()>>,
     /// Some have closed their [`Client::reply`]. The core looks through all of its queries for them,
     /// so once a turn is enough.
     pub clients_have_gone: bool,
@@ -142,6 +144,7 @@ impl Driver {
             tracer: None,
             suspects: watch::Sender::default(),
             failed_rechecks: watch::Sender::default(),
+            on_event: None,
             clients_have_gone: false,
         })
     }
@@ -390,6 +393,7 @@ impl Driver {
             tracer.heard(*link, &message.update, now);
         }
         self.core.handle(event, now);
+        self.on_event.take().map(|waiter| waiter.send(()));
         while let Some(action) = self.core.poll_action() {
             match action {
                 Action::Connect { link, address } => {

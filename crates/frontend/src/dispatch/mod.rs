@@ -200,6 +200,13 @@ impl Dispatcher {
         })
     }
 
+    /// Ends once the core has handled another event. Only one may wait for this at a time.
+    pub fn next_event(&self) -> impl Future<Output = ()> + use<> {
+        let (waiter, event) = oneshot::channel();
+        self.tell(|it| it.on_event = Some(waiter));
+        async { _ = event.await }
+    }
+
     /// Call it once, before there are any servers.
     pub fn track_partners(&self) -> Partners {
         let partners = Partners::default();
