@@ -25,7 +25,6 @@ INFER = "/v2/models/fashion/infer"
 CLASSIFY = "/v2/models/fashion/classify"
 # Longer than any freeze.
 PATIENT_US = 60_000_000
-PATIENT = f"timeout={PATIENT_US}"
 # A door need not look into a request that a freeze has left no time for. These have no such excuse.
 OUTLASTS_A_FREEZE = "hostile: patient "
 GZIP = {"Content-Encoding": "gzip"}
@@ -46,61 +45,72 @@ def _png_claiming(width, height) -> bytes:
     )
 
 
-def _http_cases() -> dict:
-    """For each name: the reason that it deserves, and the path, body and headers."""
+def _http_cases(patient: bool) -> dict:
+    """For each name: the reason that it deserves, and the path, body and headers.
+
+    The `patient` ones have the same flaws, and a `timeout` that outlasts any freeze.
+    """
+    timeout = {"timeout": PATIENT_US} if patient else {}
+    start = b'{"parameters": %s, ' % json.dumps(timeout).encode() if patient else b"{"
+    classify = f"{CLASSIFY}?timeout={PATIENT_US}" if patient else CLASSIFY
+
+    def body(parameters=None, **changes) -> bytes:
+        return _body(timeout | (parameters or {}), **changes)
+
     photo = (DEMO / "photo.jpg").read_bytes()
-    patient_start = b'{"parameters": {"timeout": %d}, ' % PATIENT_US
-    one_bad_row = {"shape": [3, 1, 28, 28], "data": [7] * (3 * 784 - 1) + [256]}
     bad_bodies = {
-        "not json": b'{"inputs": [',
-        "deep json": b'{"inputs": ' + b"[" * 20_000,
-        "wrong name": _body(name="picture"),
-        "wrong type": _body(datatype="FP32"),
-        "wrong shape": _body(shape=[1, 1, 14, 56]),
-        "negative shape": _body(shape=[-1, 1, 28, 28]),
-        "no rows": _body(shape=[0, 1, 28, 28], data=[]),
-        "short data": _body(data=[7] * 783),
-        "one bad row": _body(**one_bad_row),
-        "fraction": _body(data=[0.5] * 784),
-        "negative timeout": _body({"timeout": -1}),
-        "wild confidence": _body({"min_confidence": 1.5}),
-        "nan confidence": _body({"min_confidence": "NaN"}),
-        "misspelt flag": _body({"exact_onyl": True}),
-        "wrong unit": _body({"timeout_ms": 60}),
-        "vague flag": _body({"exact_only": "perhaps"}),
-        "patient deep json": patient_start + b'"inputs": ' + b"[" * 20_000,
-        "patient one bad row": _body({"timeout": PATIENT_US}, **one_bad_row),
+        "not json": start + b'"inputs": [',
+        "deep json": start + b'"inputs": ' + b"[" * 20_000,
+        "wrong name": body(name="picture"),
+        "wrong type": body(datatype="FP32"),
+        "wrong shape": body(shape=[1, 1, 14, 56]),
+        "negative shape": body(shape=[-1, 1, 28, 28]),
+        "no rows": body(shape=[0, 1, 28, 28], data=[]),
+        "short data": body(data=[7] * 783),
+        "one bad row": body(shape=[3, 1, 28, 28], data=[7] * (3 * 784 - 1) + [256]),
+        "fraction": body(data=[0.5] * 784),
+        "wild confidence": body({"min_confidence": 1.5}),
+        "nan confidence": body({"min_confidence": "NaN"}),
+        "misspelt flag": body({"exact_onyl": True}),
+        "wrong unit": body({"timeout_ms": 60}),
+        "vague flag": body({"exact_only": "perhaps"}),
     }
     many_rows = {"shape": [257, 1, 28, 28], "data": [0] * 257 * 784}
-    spaces = b" " * (40 << 20)
-    cut_gzip = gzip.compress(patient_start + spaces[: 1 << 20])[:-100]
+    spaces = start + b" " * (40 << 20)
     long_head = {"Inference-Header-Content-Length": "99999"}
-    return {name: ("bad_input", INFER, body, {}) for name, body in bad_bodies.items()} | {
-        "head past the end": ("bad_input", INFER, _body(), long_head),
-        "not gzip": ("bad_input", INFER, _body(), GZIP),
-        "cut photo": ("bad_input", CLASSIFY, photo[: len(photo) // 2], {}),
-        "patient cut photo": ("bad_input", f"{CLASSIFY}?{PATIENT}", photo[: len(photo) // 2], {}),
-        "not a photo": ("bad_input", CLASSIFY, b"GIF89a" * 50, {}),
-        "photo's flag": ("bad_input", f"{CLASSIFY}?colour=blue", photo, {}),
-        "huge photo": ("too_large", CLASSIFY, _png_claiming(9_000, 9_000), {}),
-        "many rows": ("too_large", INFER, _body(**many_rows), {}),
-        "patient many rows": ("too_large", INFER, _body({"timeout": PATIENT_US}, **many_rows), {}),
+    cases = {name: ("bad_input", INFER, each, {}) for name, each in bad_bodies.items()} | {
+        "head past the end": ("bad_input", INFER, body(), long_head),
+        "cut photo": ("bad_input", classify, photo[: len(photo) // 2], {}),
+        "not a photo": ("bad_input", classify, b"GIF89a" * 50, {}),
+        "photo's flag": ("bad_input", f"{classify}{'&' if patient else '?'}colour=blue", photo, {}),
+        "huge photo": ("too_large", classify, _png_claiming(9_000, 9_000), {}),
+        "many rows": ("too_large", INFER, body(**many_rows), {}),
         "gzip bomb": ("too_large", INFER, gzip.compress(spaces), GZIP),
-        "patient gzip bomb": ("too_large", INFER, gzip.compress(patient_start + spaces), GZIP),
-        "patient cut gzip": ("bad_input", INFER, cut_gzip, GZIP),
-        "encoding": ("unknown_encoding", INFER, _body(), {"Content-Encoding": "rot13"}),
-        "model": ("unknown_model", "/v2/models/nobody/infer", _body(), {}),
-        "version": ("unknown_version", "/v2/models/fashion/versions/0/infer", _body(), {}),
-        "no token": ("unauthenticated", INFER, _body(), {}),
+        "model": ("unknown_model", "/v2/models/nobody/infer", body(), {}),
+        "version": ("unknown_version", "/v2/models/fashion/versions/0/infer", body(), {}),
+    }
+    # No door can read a `timeout` in these bodies, so the patient ones are photos, with one in the URL.
+    path, unreadable = (classify, photo) if patient else (INFER, body())
+    cases |= {
+        "not gzip": ("bad_input", path, unreadable, GZIP),
+        "encoding": ("unknown_encoding", path, unreadable, {"Content-Encoding": "rot13"}),
+        "path": ("unknown_path", classify.replace(CLASSIFY, "/../etc/passwd"), b"", {}),
+        "method": ("wrong_method", classify.replace(CLASSIFY, "/v2/health/live"), b"", {}),
+    }
+    if patient:
+        cases["cut gzip"] = ("bad_input", INFER, gzip.compress(spaces[: 1 << 20])[:-100], GZIP)
+        return {f"patient {name}": case for name, case in cases.items()}
+    # These can have no twin, or need none: a stranger has no excuse.
+    return cases | {
+        "negative timeout": ("bad_input", INFER, body({"timeout": -1}), {}),
+        "no token": ("unauthenticated", INFER, body(), {}),
         "wrong token": (
             "unauthenticated",
             CLASSIFY,
             photo,
             {"authorization": "Bearer " + "0" * 48},
         ),
-        "empty token": ("unauthenticated", INFER, _body(), {"authorization": "Bearer "}),
-        "path": ("unknown_path", "/../etc/passwd", b"", {}),
-        "method": ("wrong_method", "/v2/health/live", b"", {}),
+        "empty token": ("unauthenticated", INFER, body(), {"authorization": "Bearer "}),
     }
 
 
@@ -116,8 +126,11 @@ GRPC_CASES = {
 def run(venue: Venue, server_addresses, seed):
     draw, doors = random.Random(seed), venue.doors
     token = {"authorization": f"Bearer {venue.tokens[TENANTS[0]]}"}
-    cases = [("http", *case) for case in _http_cases().items()]
-    cases += [("grpc", *case) for case in GRPC_CASES.items()]
+    cases = [("http", *case) for case in (_http_cases(False) | _http_cases(True)).items()]
+    for name, case in GRPC_CASES.items():
+        cases.append(("grpc", name, (*case, None)))
+        if name != "no token":
+            cases.append(("grpc", f"patient {name}", (*case, PATIENT_US)))
     ports = server_addresses + [
         tuple(address.split(":")) for door in doors for address in (door.http, door.grpc)
     ]
@@ -159,13 +172,18 @@ def _over_http(door, token, path, body, headers):
     return str(response.status), answer["error"] if agrees else str(answer)
 
 
-def _over_grpc(door, token, model, array):
+def _over_grpc(door, token, model, array, timeout_us):
     tensor = grpc.InferInput("image", array.shape, "UINT8" if array.dtype == np.uint8 else "FP32")
     tensor.set_data_from_numpy(array)
     with grpc.InferenceServerClient(door.grpc, **door.grpc_options) as client:
         try:
             client.infer(
-                model, [tensor], headers=token, request_id="hostile", client_timeout=GIVE_UP_S
+                model,
+                [tensor],
+                headers=token,
+                request_id="hostile",
+                timeout=timeout_us,
+                client_timeout=GIVE_UP_S,
             )
         except InferenceServerException as error:
             return error.status(), error.message()
