@@ -138,7 +138,9 @@ impl<'a> Controls<'a> {
             }
             tokio::time::sleep(2 * BRIEFLY).await;
         }
-        bail!("no copy was rebuilt; while agreement is below its floor, none will be")
+        // The page shows this as it does a frontend's refusal. Its request was not at fault.
+        let why = "no copy was rebuilt; the machine may be too busy, or agreement below its floor";
+        Ok(json!({ "error": why }))
     }
 }
 
