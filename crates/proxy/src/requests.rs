@@ -1,13 +1,14 @@
 //! From a caller's request to its response.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream;
 use http_body_util::Limited;
-use hyper::body::{Frame, Incoming};
+use hyper::body::{Body, Frame};
 use hyper::header::{AUTHORIZATION, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, Request, Version};
@@ -18,7 +19,7 @@ use tailcut_transport::body;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::grpc::stream::{Reader, Received};
-use tailcut_transport::grpc::{CallBody, Peeked, RequestBody};
+use tailcut_transport::grpc::{CallBody, Peeked};
 use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::RequestHead;
 use tailcut_transport::{Due, Limits, Origin, Protocol, Service, grpc, http};
@@ -58,7 +59,7 @@ impl Service for Proxy {
 
     async fn http(
         &self,
-        request: Request<Incoming>,
+        request: Request<impl Body<Data = Bytes, Error = io::Error> + Send>,
         mut origin: Origin,
         gone: impl Future<Output = ()> + Send,
     ) -> http::Response {
@@ -132,7 +133,7 @@ impl Proxy {
     async fn read(
         &self,
         head: &Parts,
-        body: impl RequestBody,
+        body: impl Body<Data = Bytes, Error: Into<Box<dyn std::error::Error + Send + Sync>>>,
         origin: &mut Origin,
     ) -> Result<Bytes, Error> {
         let (limits, lease) = (&self.limits, self.memory.lease());

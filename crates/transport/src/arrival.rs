@@ -6,14 +6,23 @@
 //! The kernel stamps packets, but it joins those that wait and keeps only the last one's stamp, and a
 //! Unix socket has none. So we also note the moments at which we knew how much had come. Whatever
 //! lies beyond that came later.
+//!
+//! That takes a [`Pulse`] of two milliseconds, and so it beats that quickly only while some connection
+//! needs it to. A request that is alone on a TCP connection has its own stamp.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
+use tokio::sync::Notify;
+
 /// Tokio rounds this up, so that beats are two milliseconds apart.
 const BEAT: Duration = Duration::from_millis(1);
+/// While every request has its own stamp, beats only bound a pause: while bytes come, and while none do.
+const SLOW_BEAT: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(125));
 /// A longer time without a look at a socket is a pause of ours, and not the gap between two beats.
 const PAUSE: Duration = Duration::from_millis(3);
 
@@ -126,27 +135,40 @@ impl Ledger {
     pub fn take(&mut self, bytes: usize, stamp: Option<Instant>) -> Arrival {
         let (unseen_since, latest) = (self.unseen_since(), stamp.unwrap_or_else(Instant::now));
         self.read += bytes as u64;
+        self.pulse.has_read.store(true, Relaxed);
         self.forget_passed();
         let earliest = if latest - unseen_since > PAUSE { unseen_since } else { latest };
         Arrival { earliest, latest, is_stamped: stamp.is_some() }
     }
 }
 
-/// The last time at which this thread was seen to run. It beats only while a socket needs it.
-pub(crate) struct Pulse(Mutex<Instant>);
+/// The last time at which this thread was seen to run. It beats only while there is a socket.
+pub(crate) struct Pulse {
+    /// The last beat, and the time until which the thread may sleep without that being a pause.
+    beat: Mutex<(Instant, Instant)>,
+    /// How many hold a [`Quick`].
+    quick: AtomicUsize,
+    quickened: Notify,
+    has_read: AtomicBool,
+}
+
+/// Keeps the pulse quick.
+pub(crate) struct Quick(Arc<Pulse>);
 
 thread_local!(static CURRENT: RefCell<Weak<Pulse>> = const { RefCell::new(Weak::new()) });
 
 impl Pulse {
-    /// This thread's [`last`](Self::last), if it has a pulse.
-    pub fn last_here() -> Option<Instant> {
-        CURRENT.with_borrow(|current| Some(current.upgrade()?.last()))
+    /// If this thread has a pulse, the time from which a silence is a pause.
+    pub fn due_here() -> Option<Instant> {
+        CURRENT.with_borrow(|current| Some(current.upgrade()?.beat.lock().unwrap().1))
     }
 
     pub fn shared() -> Arc<Self> {
         CURRENT.with_borrow_mut(|current| {
             current.upgrade().unwrap_or_else(|| {
-                let pulse = Arc::new(Self(Mutex::new(Instant::now())));
+                let (now, (quick, quickened, has_read)) = (Instant::now(), Default::default());
+                let beat = Mutex::new((now, now));
+                let pulse = Arc::new(Self { beat, quick, quickened, has_read });
                 *current = Arc::downgrade(&pulse);
                 tokio::spawn(tailcut_wire::vital(Self::beat(current.clone())));
                 pulse
@@ -156,16 +178,39 @@ impl Pulse {
 
     async fn beat(pulse: Weak<Self>) {
         while let Some(pulse) = pulse.upgrade() {
-            tokio::time::sleep(BEAT).await;
+            if pulse.quick.load(Relaxed) > 0 {
+                tokio::time::sleep(BEAT).await;
+            } else {
+                let has_read = pulse.has_read.swap(false, Relaxed);
+                let due = pulse.last() + if has_read { SLOW_BEAT.0 } else { SLOW_BEAT.1 };
+                pulse.beat.lock().unwrap().1 = due;
+                _ = tokio::time::timeout_at(due.into(), pulse.quickened.notified()).await;
+            }
             let now = Instant::now();
             // This polls the sockets, and lets the tasks that they wake run first.
             tokio::task::yield_now().await;
-            *pulse.0.lock().unwrap() = now;
+            *pulse.beat.lock().unwrap() = (now, now);
         }
     }
 
     /// Whoever was waiting for bytes that came before this has been to read them.
     pub fn last(&self) -> Instant {
-        *self.0.lock().unwrap()
+        self.beat.lock().unwrap().0
+    }
+}
+
+impl Quick {
+    pub fn new() -> Self {
+        let pulse = Pulse::shared();
+        if pulse.quick.fetch_add(1, Relaxed) == 0 {
+            pulse.quickened.notify_waiters();
+        }
+        Self(pulse)
+    }
+}
+
+impl Drop for Quick {
+    fn drop(&mut self) {
+        self.0.quick.fetch_sub(1, Relaxed);
     }
 }

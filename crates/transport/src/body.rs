@@ -21,8 +21,8 @@ use crate::{Limits, Origin};
 const START_BYTES: usize = 2 << 10;
 /// What a request holds at least while it is under way, apart from its body.
 const REQUEST_BYTES: usize = 16 << 10;
-/// Bounds a request's head, and how much of a body is read in one turn.
-pub(crate) const READ_BUFFER_BYTES: usize = 64 << 10;
+/// What is set aside for the piece of a body that is being read.
+const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// Its time counts from now, since the time that it waited for us is no stall of the client's.
 pub async fn read(

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::task::Context;
 use std::time::{Duration, Instant};
 
+use bytes::{Buf, Bytes};
 use futures::future::join_all;
-use hyper::body::Incoming;
+use hyper::body::Body;
 use hyper::{HeaderMap, Request};
 use tailcut_secure::{EdgeTls, Framing};
 use tailcut_wire::vital;
@@ -18,17 +19,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::budget::{Budget, NO_TOKEN};
-use crate::error::{Error, Reason};
+use crate::error::Error;
 use crate::gate::Gate;
-use crate::glance::{self, Glanced};
-use crate::hangup::{SharedSocket, Wanted};
-use crate::http1::Conversation;
-use crate::line::{Activity, Line, Spare, no_room_for_head};
+use crate::glance::{GLANCE_BYTES, Glanced, glance};
+use crate::http1::{self, After};
+use crate::line::{Line, Spare};
 use crate::memory::Memory;
 use crate::patience::nap;
-use crate::socket::{BACKLOG, Listener, Socket};
+use crate::socket::{BACKLOG, ClientIo, Listener, Socket};
 use crate::strangers::Strangers;
-use crate::triage::{Triage, in_turn, pace, wait_turn};
+use crate::triage::{HASTY, Triage, in_turn, pace, wait_turn};
 use crate::{Limits, MAX_TIMEOUT, Origin, Protocol, grpc, handshake, http, http2};
 
 /// How long open connections still take requests once the listeners have closed.
@@ -60,7 +60,7 @@ pub trait Service: Send + Sync + 'static {
     /// `gone` ends if the client goes. Poll it only once the body has been read.
     fn http(
         &self,
-        request: Request<Incoming>,
+        request: Request<impl Body<Data = Bytes, Error = io::Error> + Send>,
         origin: Origin,
         gone: impl Future<Output = ()> + Send,
     ) -> impl Future<Output = http::Response> + Send;
@@ -134,11 +134,6 @@ pub struct Door<S> {
     stop: watch::Sender<bool>,
 }
 
-enum Ending {
-    Closed,
-    StalledHead,
-}
-
 impl<S: Service> Door<S> {
     /// Serves until `shutdown`. Then it stops accepting, and returns once all that was accepted has
     /// had its response.
@@ -209,35 +204,54 @@ impl<S: Service> Door<S> {
             return self.turn_away(socket, port.protocol, port.tls.is_some(), "--max-connections");
         };
         let (door, protocol, tls) = (self.clone(), port.protocol, port.tls.clone());
-        let awaited_by_drain = self.stop.subscribe();
+        // Boxed, or each step below would keep room for a copy of its own.
+        let (awaited_by_drain, socket) = (self.stop.subscribe(), Box::new(socket));
         tokio::spawn(async move {
-            wait_turn(|| glance::at_new(&socket, protocol, tls.is_some(), &door.gate)).await;
-            Box::pin(door.host(socket, protocol, tls, place)).await;
+            wait_turn(|| door.can_wait(&socket, protocol, tls.is_some())).await;
+            door.host(socket, protocol, tls, place).await;
             drop(awaited_by_drain);
         });
     }
 
+    /// How long a connection that has just been accepted can wait. Setting it up would cost more than this look.
+    fn can_wait(&self, socket: &Socket, protocol: Protocol, has_tls: bool) -> Duration {
+        if has_tls {
+            // No request comes before the handshake.
+            return 2 * HASTY;
+        }
+        let shown = match (socket.peek(&mut [MaybeUninit::uninit(); GLANCE_BYTES]), protocol) {
+            // Nothing would wake it when they come.
+            ([], _) => return Duration::ZERO,
+            (bytes, Protocol::Http) => http1::glance(&Bytes::copy_from_slice(bytes)),
+            (bytes, Protocol::Grpc) => glance(bytes, 0),
+        };
+        shown.can_wait(self.gate.deadline())
+    }
+
     async fn host(
         &self,
-        socket: Socket,
+        socket: Box<Socket>,
         protocol: Protocol,
         tls: Option<EdgeTls>,
         place: OwnedSemaphorePermit,
     ) {
         let is_welcome = self.service.is_welcome(&HeaderMap::new());
         let Some(charge) = self.budget.open(protocol, is_welcome.then_some(NO_TOKEN)) else {
-            return self.turn_away(socket, protocol, tls.is_some(), "--max-buffered-mb");
+            return self.turn_away(*socket, protocol, tls.is_some(), "--max-buffered-mb");
         };
         let line = Line::new(socket.intake.clone(), self.gate.clone(), self.spare.clone(), charge);
         let line = &Arc::new(line);
         if is_welcome {
             line.welcome();
         }
+        if protocol == Protocol::Grpc {
+            line.intake.note_request(false);
+        }
         let connection = async move || {
             let mut conversation = pin!(async {
                 match tls {
                     None => self.converse(socket, line, protocol).await,
-                    Some(it) => Box::pin(self.converse_in_tls(socket, line, protocol, it)).await,
+                    Some(it) => Box::pin(self.converse_in_tls(*socket, line, protocol, it)).await,
                 }
             });
             let place = if line.is_known() {
@@ -299,41 +313,24 @@ impl<S: Service> Door<S> {
         }
     }
 
-    async fn converse(&self, socket: impl Io, line: &Arc<Line>, protocol: Protocol) {
-        let socket = &Glanced::new(socket, line.clone(), protocol);
-        let conversation = async {
-            match protocol {
-                Protocol::Http => self.converse_in_http(socket, line).await,
-                // Boxed, or every HTTP connection would pay for HTTP/2's far larger state.
-                Protocol::Grpc => Box::pin(self.converse_in_grpc(socket, line)).await,
-            }
-        };
-        in_turn(pin!(conversation), |cx, paused| socket.can_wait(cx, paused)).await;
-        let _ = timeout(self.limits.read_timeout(), linger(socket)).await;
-    }
-
-    async fn converse_in_http(&self, socket: impl Io, line: &Arc<Line>) {
-        let (mut socket, patience) =
-            (&SharedSocket::new(socket, line.clone()), self.limits.read_timeout());
-        let conversation = Conversation::new(&*self.service, socket, line, &self.limits);
-        let ending = self.supervise(pin!(conversation.run()), line, patience).await;
-        if conversation.is_upgraded() {
-            socket.want(Wanted::Everything);
-            Box::pin(self.converse_upgraded(socket, line)).await;
-        } else if socket.head_found_no_room() {
-            let error = no_room_for_head();
-            if line.is_known() {
-                self.service.turned_away(&error);
-            }
-            send_error(&mut socket, &error).await;
-        } else if let Ending::StalledHead = ending {
-            let advice = format!(
-                "the request's head was not complete after {} ms; send it at once, and end it \
-                 with an empty line",
-                self.limits.read_timeout_ms
-            );
-            send_error(&mut socket, &Error::new(Reason::Stalled, advice)).await;
+    async fn converse(&self, socket: impl ClientIo, line: &Arc<Line>, protocol: Protocol) {
+        let patience = self.limits.read_timeout();
+        if protocol == Protocol::Grpc {
+            // Boxed, or every HTTP connection would pay for HTTP/2's far larger state.
+            return Box::pin(self.converse_in_grpc(socket, line)).await;
         }
+        let stream = &http1::Stream::new(socket, line.clone());
+        let (service, limits) = (&*self.service, &self.limits);
+        let connection = http1::Connection { service, stream, line, limits };
+        let after = {
+            let requests = pin!(connection.run());
+            let supervised = pin!(self.supervise(requests, line, patience));
+            in_turn(supervised, |cx, paused| connection.can_wait(cx, paused)).await
+        };
+        if after == Some(After::Upgrade) {
+            in_turn(Box::pin(self.converse_upgraded(stream, line)).as_mut(), |_, _| HASTY).await;
+        }
+        let _ = Box::pin(timeout(patience, linger(stream))).await;
     }
 
     async fn converse_upgraded(&self, socket: impl Io, line: &Arc<Line>) {
@@ -356,11 +353,17 @@ impl<S: Service> Door<S> {
         }
     }
 
-    async fn converse_in_grpc(&self, mut socket: impl Io, line: &Arc<Line>) {
-        let conversation = pin!(http2::converse(&self.service, &mut socket, line));
-        self.supervise(conversation, line, self.limits.read_timeout() + SHARED_PATIENCE).await;
+    async fn converse_in_grpc(&self, socket: impl Io, line: &Arc<Line>) {
+        let (socket, patience) = (&Glanced::new(socket, line.clone()), self.limits.read_timeout());
+        {
+            let mut reader = socket;
+            let calls = pin!(http2::converse(&self.service, &mut reader, line));
+            let supervised = pin!(self.supervise(calls, line, patience + SHARED_PATIENCE));
+            in_turn(supervised, |cx, paused| socket.can_wait(cx, paused)).await;
+        }
         // Nobody is left to begin another, and lingering would spin while it waited for one.
         line.intake.end_turns();
+        let _ = timeout(patience, linger(socket)).await;
     }
 
     async fn stopping(&self) {
@@ -369,36 +372,34 @@ impl<S: Service> Door<S> {
 
     /// Runs `connection` until it ends, has stood still for too long, or has had none of what it is
     /// writing taken for `to_read`.
-    async fn supervise(
+    async fn supervise<T>(
         &self,
-        mut connection: impl Future + Unpin,
+        mut connection: impl Future<Output = T> + Unpin,
         line: &Line,
         to_read: Duration,
-    ) -> Ending {
+    ) -> Option<T> {
         let patience = self.limits.read_timeout();
         let opened = Instant::now();
         let mut stop = pin!(async {
             self.stopping().await;
-            wait_for_requests(opened + FIRST_CALL).await;
+            Box::pin(wait_for_requests(opened + FIRST_CALL)).await;
         });
         loop {
             let paused = tokio::select! {
                 biased;
-                _ = &mut connection => return Ending::Closed,
+                outcome = &mut connection => return Some(outcome),
                 () = &mut stop => break,
                 paused = nap(patience / 4) => paused,
             };
             let crowded = self.places.available_permits() <= self.few_places;
             let is_in_the_way = crowded || line.open_calls() > 0;
-            match line.activity() {
-                _ if is_unread(line, to_read + paused) => return Ending::Closed,
+            line.intake.note_silence();
+            match line.idle_for() {
+                _ if is_unread(line, to_read + paused) => return None,
                 _ if line.has_lost_its_token(&*self.service) && is_in_the_way => break,
-                (Activity::ReadingHead, time) if time >= patience + paused => {
-                    return Ending::StalledHead;
-                }
-                (Activity::Idle, time) if time >= patience && crowded => break,
+                Some(time) if time >= patience && crowded => break,
                 // A stream may be silent for as long as nobody needs its place.
-                (Activity::Idle, time) if time >= IDLE_TIMEOUT && line.open_calls() == 0 => break,
+                Some(time) if time >= IDLE_TIMEOUT && line.open_calls() == 0 => break,
                 _ => {}
             }
         }
@@ -407,19 +408,19 @@ impl<S: Service> Door<S> {
         loop {
             let paused = tokio::select! {
                 biased;
-                _ = &mut connection => break,
+                outcome = &mut connection => return Some(outcome),
                 paused = nap(LINGER) => paused,
             };
             let (is_sending, since_sent) = line.sending();
-            let quiet = line.activity().1.min(since_sent).min(wound_down.elapsed());
-            let is_done = !line.is_busy() && !is_sending && quiet >= 4 * LINGER;
+            let quiet =
+                line.idle_for().unwrap_or_default().min(since_sent).min(wound_down.elapsed());
+            let is_done = !is_sending && quiet >= 4 * LINGER;
             // By then any request has been read and has ended, but a slow reader could keep us for ever.
             let is_over = wound_down.elapsed() >= patience + MAX_TIMEOUT;
             if is_done || is_over || is_unread(line, to_read + paused) {
-                break;
+                return None;
             }
         }
-        Ending::Closed
     }
 }
 
@@ -434,10 +435,10 @@ async fn wait_for_requests(until: Instant) {
     tokio::task::yield_now().await;
 }
 
-/// Writes an error for a client whose request hyper never got to see.
+/// Writes an error for a client whose request is not read.
 async fn send_error(socket: &mut impl Io, error: &Error) {
-    let response = http::spell_out(error, true);
-    let _ = timeout(LINGER, socket.write_all(response.as_bytes())).await;
+    let (head, body) = http::encode(http::closing(http::describe(error)));
+    let _ = timeout(LINGER, socket.write_all_buf(&mut Buf::chain(&head[..], body))).await;
 }
 
 /// Discards what the client is still sending. Closing on unread bytes would reset the connection,

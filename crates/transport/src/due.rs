@@ -61,8 +61,8 @@ impl Due {
 
     /// For a request that turns out to have come up to `doubt` before it was thought to.
     pub(crate) fn sooner_by(self, doubt: Duration) -> Self {
-        let deadline = self.deadline.lock().unwrap().map(|deadline| deadline - doubt);
-        Self { deadline: Arc::new(Mutex::new(deadline)), doubt: self.doubt + doubt, ..self }
+        self.deadline.lock().unwrap().iter_mut().for_each(|deadline| *deadline -= doubt);
+        Self { doubt: self.doubt + doubt, ..self }
     }
 
     /// Gives the refusal that must take an answer's place, if it is too late for one.

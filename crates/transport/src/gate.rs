@@ -117,6 +117,10 @@ impl Gate {
         turn.await.unwrap_or_default()
     }
 
+    pub(crate) fn has_queue(&self) -> bool {
+        !self.queue.lock().unwrap().waiting.is_empty()
+    }
+
     pub(crate) fn is_crowded(&self) -> bool {
         self.queue.lock().unwrap().waiting.len() > CROWD
     }

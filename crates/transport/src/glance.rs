@@ -1,5 +1,5 @@
-//! What a connection's next bytes say of their request's time, for a small part of what it costs to
-//! read the request properly. Bytes that mislead us harm only their own sender.
+//! What a gRPC connection's next bytes say of their calls' time, for a small part of what it costs to
+//! read them properly. Bytes that mislead us harm only their own sender.
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
@@ -14,15 +14,11 @@ use memchr::memmem;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::arrival::Arrival;
-use crate::gate::Gate;
 use crate::line::Line;
-use crate::sketch::Sketch;
-use crate::socket::Socket;
-use crate::triage::HASTY;
-use crate::{Io, MAX_TIMEOUT, Protocol, grpc};
+use crate::triage::{HASTY, Shown};
+use crate::{Io, MAX_TIMEOUT, grpc};
 
-/// All of a small request in JSON, whose `timeout` may come last.
-const GLANCE_BYTES: usize = 8 << 10;
+pub(crate) const GLANCE_BYTES: usize = 8 << 10;
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 /// The name `grpc-timeout`, plain and in HPACK's Huffman code.
 const CALL_TIMEOUT: [&[u8]; 2] = [b"grpc-timeout", b"\x9a\xca\xc8\xb2\x4d\x49\x4f\x6a\x7f"];
@@ -38,52 +34,16 @@ const HUFFMAN: [(u32, u64, &str); 7] = [
     (7, 0x6e, "S"),
 ];
 
-/// How long a connection that has just been accepted can wait. Setting it up would cost more than this look.
-pub(crate) fn at_new(socket: &Socket, protocol: Protocol, has_tls: bool, gate: &Gate) -> Duration {
-    if has_tls {
-        // No request comes before the handshake.
-        return 2 * HASTY;
-    }
-    match socket.peek(&mut [MaybeUninit::uninit(); GLANCE_BYTES]) {
-        // Nothing would wake it when they come.
-        [] => Duration::ZERO,
-        bytes => Shown::in_bytes(bytes, protocol, 0).can_wait(gate),
-    }
-}
-
-/// What some bytes say of their requests.
-struct Shown {
-    timeout: Option<Duration>,
-    /// They can hide no shorter one.
-    is_sure: bool,
-    is_long: bool,
-}
-
-impl Shown {
-    fn in_bytes(bytes: &[u8], protocol: Protocol, plain_headers: usize) -> Self {
-        let (timeout, is_sure) = match protocol {
-            Protocol::Http => {
-                let shown = Sketch::of(bytes).and_then(|it| it.timeout());
-                (shown.flatten(), shown.is_some())
-            }
-            Protocol::Grpc => timeout_of_calls(bytes, plain_headers),
-        };
-        Self { timeout, is_sure, is_long: bytes.len() == GLANCE_BYTES }
-    }
-
-    fn can_wait(&self, gate: &Gate) -> Duration {
-        let timeout = self.timeout.unwrap_or_else(|| gate.deadline());
-        // If in doubt it must be read to find out, and short ones are read first.
-        let unknown = HASTY + Duration::from_nanos(self.is_long.into());
-        if self.is_sure { timeout } else { timeout.min(unknown) }
-    }
+/// What these frames say of their calls. Earlier ones that had no `grpc-timeout` had `plain_headers`.
+pub(crate) fn glance(bytes: &[u8], plain_headers: usize) -> Shown {
+    let (timeout, is_sure) = timeout_of_calls(bytes, plain_headers);
+    Shown { timeout, is_sure, is_long: bytes.len() == GLANCE_BYTES }
 }
 
 /// A socket, and what has been read from it for a glance.
 pub(crate) struct Glanced<T> {
     state: Mutex<State<T>>,
     line: Arc<Line>,
-    protocol: Protocol,
 }
 
 struct State<T> {
@@ -92,8 +52,8 @@ struct State<T> {
 }
 
 impl<T: Io> Glanced<T> {
-    pub fn new(socket: T, line: Arc<Line>, protocol: Protocol) -> Self {
-        Self { state: Mutex::new(State { socket, ahead: None }), line, protocol }
+    pub fn new(socket: T, line: Arc<Line>) -> Self {
+        Self { state: Mutex::new(State { socket, ahead: None }), line }
     }
 
     /// How long the connection can wait, after a pause that began at `paused`.
@@ -101,16 +61,10 @@ impl<T: Io> Glanced<T> {
         let line = &self.line;
         let owed = line.is_busy().then(|| line.time_left_at(paused).unwrap_or(HASTY));
         let Some(bytes) = self.glance(cx) else { return owed.unwrap_or(MAX_TIMEOUT) };
-        let shown = Shown::in_bytes(&bytes, self.protocol, line.plain_headers.load(Relaxed));
+        let shown = glance(&bytes, line.plain_headers.load(Relaxed));
         let is_sure = shown.is_sure && owed.is_none() && !line.is_shared();
-        let time = Shown { is_sure, ..shown }.can_wait(&line.gate);
+        let time = Shown { is_sure, ..shown }.can_wait(line.gate.deadline());
         time.min(owed.unwrap_or(time))
-    }
-
-    fn read(&self, socket: &mut T, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (room, read) = (buf.remaining(), Pin::new(socket).poll_read(cx, buf));
-        self.line.intake.with_records(|records| records.gave(room - buf.remaining()));
-        read
     }
 
     fn glance(&self, cx: &mut Context) -> Option<Bytes> {
@@ -119,7 +73,8 @@ impl<T: Io> Glanced<T> {
             let mut bytes = [MaybeUninit::uninit(); GLANCE_BYTES];
             let mut buffer = ReadBuf::uninit(&mut bytes);
             // A connection that has failed will fail again.
-            let arrival = self.line.intake.aside(|| _ = self.read(socket, cx, &mut buffer));
+            let arrival =
+                self.line.intake.aside(|| _ = Pin::new(socket).poll_read(cx, &mut buffer));
             let bytes = Bytes::copy_from_slice(buffer.filled());
             *ahead = (!bytes.is_empty()).then_some((bytes, arrival));
         }
@@ -127,8 +82,7 @@ impl<T: Io> Glanced<T> {
     }
 }
 
-/// The shortest `timeout` that shows in these frames, and whether they can hide no other. Earlier
-/// calls that had no `grpc-timeout` had `plain_headers`.
+/// The shortest `timeout` that shows in these frames, and whether they can hide no other.
 fn timeout_of_calls(mut bytes: &[u8], plain_headers: usize) -> (Option<Duration>, bool) {
     const DATA: u8 = 0;
     const HEADERS: u8 = 1;
@@ -154,7 +108,7 @@ fn timeout_of_calls(mut bytes: &[u8], plain_headers: usize) -> (Option<Duration>
             timeouts.push(named);
             named != Some(None)
         }
-        // Only hyper remembers what later headers stand for, but we can see that there is one more.
+        // Only `h2` remembers what later headers stand for, but we can see that there is one more.
         ([head], Some(Some(_))) => count_headers(head) == Some(plain_headers),
         _ => false,
     };
@@ -209,7 +163,7 @@ impl<T: Io> AsyncRead for &Glanced<T> {
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let State { socket, ahead } = &mut *self.state.lock().unwrap();
-        let Some((bytes, arrival)) = ahead else { return self.read(socket, cx, buf) };
+        let Some((bytes, arrival)) = ahead else { return Pin::new(socket).poll_read(cx, buf) };
         buf.put_slice(&bytes.split_to(bytes.len().min(buf.remaining())));
         // Newer bytes must not share a turn with these.
         self.line.intake.note(*arrival, usize::MAX);

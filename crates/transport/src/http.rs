@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::StatusCode;
-use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE};
+use hyper::header::{
+    CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE,
+};
 use hyper::http::request::Parts;
+use hyper::{StatusCode, Version};
 
 use crate::error::{Error, Reason};
 use crate::json::quick_timeout;
@@ -34,17 +36,29 @@ pub fn describe(error: &Error) -> Response {
     response
 }
 
-/// The bytes of [`describe`]'s response, for a request that hyper has not seen.
-pub(crate) fn spell_out(error: &Error, is_last: bool) -> String {
-    let ((word, status, _), body) = (error.reason.codes(), error.to_json());
-    let (length, closing) = (body.len(), if is_last { "connection: close\r\n" } else { "" });
-    format!(
-        "HTTP/1.1 {status}\r\ncontent-type: application/json\r\nreason: {word}\r\n\
-         content-length: {length}\r\n{closing}\r\n{body}"
-    )
+/// A response's head and body in HTTP/1.
+pub(crate) fn encode(response: Response) -> (Vec<u8>, Bytes) {
+    let (head, body) = response.into_parts();
+    let (status, body) = (head.status, body.into_inner().unwrap_or_default());
+    let version = if head.version == Version::HTTP_10 { "HTTP/1.0 " } else { "HTTP/1.1 " };
+    let mut bytes = Vec::with_capacity(256);
+    let mut line = |parts: &[&[u8]]| {
+        parts.iter().for_each(|part| bytes.extend_from_slice(part));
+        bytes.extend_from_slice(b"\r\n");
+    };
+    let reason = status.canonical_reason().unwrap_or_default();
+    line(&[version, status.as_str(), " ", reason].map(str::as_bytes));
+    for (name, value) in head.headers.iter().filter(|it| it.0 != CONTENT_LENGTH) {
+        line(&[name.as_ref(), b": ", value.as_bytes()]);
+    }
+    if !status.is_informational() {
+        line(&[b"content-length: ", HeaderValue::from(body.len()).as_bytes()]);
+    }
+    line(&[]);
+    (bytes, body)
 }
 
-/// Tells the client not to reuse the connection. Hyper closes one whose body is left unread.
+/// Tells the client not to reuse the connection.
 pub fn closing(mut response: Response) -> Response {
     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     response
@@ -65,15 +79,18 @@ pub fn json_in_doubt(head: &Parts, body: &Bytes) -> Option<Bytes> {
 }
 
 fn json_in<'a>(head: &Parts, body: &'a [u8]) -> &'a [u8] {
-    let length = head.headers.get(&JSON_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-    length.and_then(|length| body.get(..length)).unwrap_or(body)
+    json_length(head).and_then(|length| body.get(..length)).unwrap_or(body)
+}
+
+pub(crate) fn json_length(head: &Parts) -> Option<usize> {
+    head.headers.get(&JSON_LENGTH)?.to_str().ok()?.parse().ok()
 }
 
 pub(crate) fn is_infer(path: &str) -> bool {
     path.trim_end_matches('/').ends_with("/infer")
 }
 
-pub(crate) fn timeout_in_query(query: &str) -> Option<Duration> {
+fn timeout_in_query(query: &str) -> Option<Duration> {
     let parameters = form_urlencoded::parse(query.as_bytes());
     let last = |wanted| parameters.filter(|(name, _)| name == wanted).last().map(|it| it.1);
     timeout_of(last("timeout").as_deref(), last("priority").as_deref())

@@ -60,9 +60,9 @@ pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io,
     let Ok(mut connection) = handshake.await.map(Box::new) else { return };
     let mut writers = FuturesUnordered::new();
     let mut for_refusals = line.spare.refusals.second_lease();
-    let mut closing = pin!(line.closing().fuse());
+    let mut is_closing = false;
     let turns = poll_fn(|cx| {
-        if closing.as_mut().poll(cx).is_ready() {
+        if line.closing_since().is_some() && !std::mem::replace(&mut is_closing, true) {
             connection.graceful_shutdown();
         }
         while let Poll::Ready(Some(_)) = writers.poll_next_unpin(cx) {}

@@ -6,7 +6,7 @@
 //! 1. Its time counts from the `arrival` of its bytes at the `socket`.
 //! 2. Its `connection` speaks `http1` or `http2`, and is closed if its client outlasts our [`patience`]. Until it shows a
 //!    token, it is among the `strangers`, who have a `rota`. When the client goes, the request's future is dropped, which
-//!    cancels its work. `http2` does that for gRPC, and `hangup` for HTTP. A connection, its requests and its
+//!    cancels its work. A connection, its requests and its
 //!    `window` are reserved in a `budget` of memory, and each connection has an `account` of what it holds.
 //! 3. It takes a turn at the [`gate`], which matters only while the process is short of CPU. After a
 //!    freeze there is [`triage`] instead, by a `glance` at its bytes.
@@ -29,7 +29,6 @@ pub mod gate;
 mod glance;
 pub mod grpc;
 mod handshake;
-mod hangup;
 pub mod http;
 mod http1;
 mod http2;
@@ -43,7 +42,6 @@ mod records;
 pub mod relay;
 mod rota;
 pub mod runtime;
-mod sketch;
 mod socket;
 mod strangers;
 pub mod triage;

@@ -10,7 +10,7 @@ use hyper::HeaderMap;
 use hyper::header::{AUTHORIZATION, HeaderValue};
 use hyper::http::request::Parts;
 use tailcut_secure::token_in;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 
 use crate::Service;
 use crate::budget::{Charge, NO_TOKEN};
@@ -42,8 +42,6 @@ pub struct Line {
     pub(crate) charge: Arc<Charge>,
     /// For HTTP/2: backed-up streams have filled its window, and there is no room for a wider one.
     pub(crate) is_window_shut: AtomicBool,
-    /// For HTTP/1: the current request's body has been read to its end.
-    pub(crate) body_was_read: AtomicBool,
     /// For HTTP/2: how many headers its last call had, besides any `grpc-timeout`.
     pub(crate) plain_headers: AtomicUsize,
     /// It has shown a token, or needs none.
@@ -51,8 +49,8 @@ pub struct Line {
     /// It has shown one that [may be good](Service::may_be_welcome).
     may_be_known: AtomicBool,
     pass: Mutex<Pass>,
-    /// With the time of its last change.
-    activity: Mutex<(Activity, Instant)>,
+    /// How many hold a [`Busy`], and when the last of them ended.
+    busy: Mutex<(usize, Instant)>,
     /// How many hold an [`Unsent`], and when the client last took any of that.
     unsent: Mutex<(usize, Instant)>,
     open_calls: AtomicUsize,
@@ -64,7 +62,7 @@ pub struct Line {
     /// It has had a stream, or several calls at once.
     is_shared: AtomicBool,
     /// Since when it has been finishing what it has, in order to close.
-    closing: watch::Sender<Option<Instant>>,
+    closing: SetOnce<Instant>,
 }
 
 /// The last good token that a connection showed, and when that was first found to be good no more.
@@ -72,17 +70,6 @@ pub struct Line {
 struct Pass {
     token: Option<HeaderValue>,
     revoked: Option<Instant>,
-}
-
-/// Tells an idle connection from a stalled one. Hyper's own head timeout cannot: it also closes idle
-/// keep-alive connections, which breaks any request that a client sends at that moment.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Activity {
-    Idle,
-    /// Bytes have come that belong to no request yet.
-    ReadingHead,
-    /// This many hold a [`Busy`].
-    Busy(usize),
 }
 
 /// Keeps its connection from looking idle.
@@ -122,7 +109,7 @@ impl Spare {
     }
 }
 
-pub(crate) fn no_room_for_head() -> Error {
+fn no_room_for_head() -> Error {
     Error::overloaded("this process holds too many long headers; retry later, or send shorter ones")
 }
 
@@ -138,19 +125,18 @@ impl Line {
             gate,
             charge,
             is_window_shut: AtomicBool::new(false),
-            body_was_read: AtomicBool::new(false),
             plain_headers: AtomicUsize::new(0),
             is_known: AtomicBool::new(false),
             may_be_known: AtomicBool::new(false),
             pass: Mutex::default(),
-            activity: Mutex::new((Activity::Idle, Instant::now())),
+            busy: Mutex::new((0, Instant::now())),
             unsent: Mutex::new((0, Instant::now())),
             open_calls: AtomicUsize::new(0),
             work: Mutex::default(),
             spare,
             deadline: Mutex::default(),
             is_shared: AtomicBool::new(false),
-            closing: watch::Sender::new(None),
+            closing: SetOnce::new(),
         }
     }
 
@@ -267,10 +253,10 @@ impl Line {
         self.open_calls.load(Relaxed)
     }
 
-    /// What it is doing, and for how long it has.
-    pub(crate) fn activity(&self) -> (Activity, Duration) {
-        let (activity, since) = *self.activity.lock().unwrap();
-        (activity, since.elapsed())
+    /// `None` while it is busy.
+    pub(crate) fn idle_for(&self) -> Option<Duration> {
+        let (count, since) = *self.busy.lock().unwrap();
+        (count == 0).then(|| since.elapsed())
     }
 
     /// Takes note of a new request.
@@ -296,21 +282,11 @@ impl Line {
     }
 
     pub(crate) fn is_busy(&self) -> bool {
-        matches!(self.activity.lock().unwrap().0, Activity::Busy(_))
-    }
-
-    /// For HTTP/1, where bytes that come between two requests are the start of the second.
-    pub(crate) fn bytes_came(&self) {
-        let mut activity = self.activity.lock().unwrap();
-        if activity.0 == Activity::Idle {
-            *activity = (Activity::ReadingHead, Instant::now());
-        }
+        self.busy.lock().unwrap().0 > 0
     }
 
     pub(crate) fn busy(self: &Arc<Self>) -> Busy {
-        let (activity, _) = &mut *self.activity.lock().unwrap();
-        *activity =
-            Activity::Busy(if let Activity::Busy(count) = *activity { count + 1 } else { 1 });
+        self.busy.lock().unwrap().0 += 1;
         Busy(self.clone())
     }
 
@@ -329,24 +305,23 @@ impl Line {
     }
 
     pub(crate) fn wind_down(&self) {
-        self.closing.send_replace(Some(Instant::now()));
+        _ = self.closing.set(Instant::now());
     }
 
     pub(crate) fn closing_since(&self) -> Option<Instant> {
-        *self.closing.borrow()
+        self.closing.get().copied()
     }
 
+    /// For other tasks. The connection's own is the one that winds it down, and so needs no waking.
     pub(crate) async fn closing(&self) {
-        _ = self.closing.subscribe().wait_for(Option::is_some).await;
+        self.closing.wait().await;
     }
 }
 
 impl Drop for Busy {
     fn drop(&mut self) {
-        match &mut *self.0.activity.lock().unwrap() {
-            (Activity::Busy(count @ 2..), _) => *count -= 1,
-            last => *last = (Activity::Idle, Instant::now()),
-        }
+        let (count, since) = &mut *self.0.busy.lock().unwrap();
+        (*count, *since) = (*count - 1, Instant::now());
     }
 }
 

@@ -100,7 +100,6 @@ impl Origin {
     }
 
     pub(crate) fn body_was_read(&mut self) {
-        self.line.as_ref().inspect(|line| line.body_was_read.store(true, Relaxed));
         self.work = self.line.as_ref().map(Line::work);
     }
 

@@ -2,6 +2,7 @@
 //! that time is not held against it.
 
 use std::pin::pin;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -12,8 +13,11 @@ const STEPS: u32 = 8;
 /// A timeout that is taken in steps, so that a pause of any length uses up only one of them.
 pub async fn within<F: Future>(patience: Duration, future: F) -> Option<F::Output> {
     let mut future = pin!(future);
+    if let Poll::Ready(output) = futures::poll!(&mut future) {
+        return Some(output);
+    }
     for _ in 0..STEPS {
-        if let Ok(output) = timeout(patience / STEPS, &mut future).await {
+        if let Ok(output) = Box::pin(timeout(patience / STEPS, &mut future)).await {
             return Some(output);
         }
     }

@@ -1,7 +1,7 @@
 //! Clients' sockets, which know when their bytes reached this machine.
 
 use std::future::poll_fn;
-use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::io::{self, ErrorKind, IoSlice};
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -10,27 +10,26 @@ use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::{self, UnixListener, UnixStream};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant, SystemTime};
 
 use nix::libc;
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::socket::{setsockopt, sockopt};
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{RecvFlags, Shutdown, SocketFlags, acceptfrom_with};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::unix::AsyncFd;
+use tailcut_secure::TlsStream;
+use tokio::io::unix::{AsyncFd, AsyncFdReadyGuard};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
 use tokio::net::TcpSocket;
 
-use crate::arrival::{Arrival, Ledger, Pulse};
+use crate::arrival::{Arrival, Ledger, Pulse, Quick};
 use crate::records::{ENCRYPTED, Records};
 use crate::rota::Peer;
 use crate::runtime::register;
 
 /// A dropped handshake costs its client a second. Linux trims this to `net.core.somaxconn`.
 pub const BACKLOG: u32 = 65_535;
-/// Room for one timestamp and its header.
-const CONTROL_BYTES: usize = 64;
 /// The kernel holds no more than this that it has yet to send. With megabytes there, a client that
 /// reads slowly would look like one that does not read.
 const UNSENT_BYTES: u32 = 256 << 10;
@@ -42,7 +41,7 @@ pub struct Listener {
     /// Whether it serves only this user.
     is_private: bool,
     /// A Unix socket does not say how long a connection has waited, so we must know how long we were away.
-    pulse: Option<Arc<Pulse>>,
+    pulse: Option<Quick>,
     /// Since when connections may have been waiting. `None` while a task waits for one.
     unseen_since: Mutex<Option<Instant>>,
 }
@@ -59,6 +58,7 @@ impl Reserved {
         // hold a response for 40 ms. Without stamps, bytes count as having come when they are read.
         socket.set_nodelay(true)?;
         _ = setsockopt(&socket, sockopt::ReceiveTimestampns, &true);
+        tell_of_unread_bytes(socket.as_fd());
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
         socket.bind(address)?;
@@ -95,7 +95,7 @@ impl Listener {
         };
         listener.set_nonblocking(true)?;
         let fd = register(listener.into(), Interest::READABLE)?;
-        let (pulse, unseen_since) = (Some(Pulse::shared()), Mutex::new(Some(Instant::now())));
+        let (pulse, unseen_since) = (Some(Quick::new()), Mutex::new(Some(Instant::now())));
         Ok(Self { fd, is_private: path.starts_with('@'), pulse, unseen_since })
     }
 
@@ -125,18 +125,20 @@ impl Listener {
         let fd = register(fd, Interest::READABLE | Interest::WRITABLE)?;
         let now = Instant::now();
         let opened = match &self.pulse {
-            Some(pulse) => *self.unseen_since.lock().unwrap().get_or_insert_with(|| pulse.last()),
+            Some(_) => *self.unseen_since.lock().unwrap().get_or_insert(Pulse::shared().last()),
             None => now.checked_sub(age_of_new(fd.as_fd())).unwrap_or(now),
         };
         let intake = Arc::new(Intake {
             peer: from.map(|it| Peer::at(it.ip())).unwrap_or_default(),
             reads: Mutex::new(Reads { last: Arrival::at(now), turn: None }),
             records: Mutex::default(),
+            stamps: Mutex::new(Stamps::Untried(Quick::new())),
         });
         Ok(Socket {
             fd,
             intake,
             ledger: Ledger::new(opened),
+            is_tcp: self.pulse.is_none(),
             writing: Writing::Free,
             has_encrypted: false,
         })
@@ -149,12 +151,21 @@ impl AsFd for Listener {
     }
 }
 
-/// What a socket shares with those who read it through TLS and hyper.
+/// What a socket shares with those who read it through TLS.
 pub(crate) struct Intake {
     pub peer: Peer,
     reads: Mutex<Reads>,
     /// For HTTP/1 in TLS, the only kind whose stamps we believe and whose bytes we do not all see.
     records: Mutex<Option<Records>>,
+    stamps: Mutex<Stamps>,
+}
+
+/// Whether the kernel's stamps tell when a connection's requests came.
+#[expect(dead_code, reason = "they are only held")]
+enum Stamps {
+    Untried(Quick),
+    Suffice,
+    FallShort(Quick),
 }
 
 #[derive(Clone, Copy)]
@@ -170,7 +181,22 @@ impl Intake {
         self.reads.lock().unwrap().last
     }
 
-    /// Hyper would read all that there is before it tells of any call, and [`last`](Self::last)
+    /// One request that has no stamp of its own makes the pulse quick for the connection's life.
+    pub fn note_request(&self, has_own_stamp: bool) {
+        let stamps = &mut *self.stamps.lock().unwrap();
+        match stamps {
+            Stamps::FallShort(_) => {}
+            _ if has_own_stamp => *stamps = Stamps::Suffice,
+            _ => *stamps = Stamps::FallShort(Quick::new()),
+        }
+    }
+
+    /// One that has been open for a while is taken to send one request at a time, until it does not.
+    pub fn note_silence(&self) {
+        self.note_request(true);
+    }
+
+    /// `h2` would read all that there is before it tells of any call, and [`last`](Self::last)
     /// would then be about other bytes. So a gRPC connection reads in turns, each of which ends once
     /// it has this many `bytes`.
     pub fn begin_turn(&self, bytes: usize) {
@@ -219,12 +245,13 @@ pub struct Socket {
     fd: AsyncFd<OwnedFd>,
     pub(crate) intake: Arc<Intake>,
     ledger: Ledger,
+    is_tcp: bool,
     writing: Writing,
     /// Its last write looked like it held an encrypted TLS record.
     has_encrypted: bool,
 }
 
-/// A gRPC client that takes no responses is not read either, or hyper would queue ever more of them.
+/// A gRPC client that takes no responses is not read either, or `h2` would queue ever more of them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Writing {
     Free,
@@ -252,26 +279,58 @@ impl Socket {
         rustix::net::recv(&self.fd, buffer, RecvFlags::PEEK).map_or(&[], |((bytes, _), _)| bytes)
     }
 
+    /// As [`peek`](Self::peek), once anything has come, and with when it did.
+    pub(crate) fn poll_peek(
+        &mut self,
+        cx: &mut Context,
+        buf: &mut ReadBuf,
+    ) -> Poll<io::Result<Arrival>> {
+        loop {
+            let mut ready = ready!(poll_readable(&self.fd, &mut self.ledger, cx))?;
+            let (before, room) = (Instant::now(), buf.remaining());
+            let peek =
+                |fd: &AsyncFd<OwnedFd>| receive(fd.as_fd(), self.is_tcp, buf, room, libc::MSG_PEEK);
+            match ready.try_io(peek) {
+                Ok(received) => return Poll::Ready(Ok(self.ledger.take(0, received?.stamp))),
+                Err(_) => self.ledger.mark(0, before),
+            }
+        }
+    }
+
     pub async fn first_byte(&self) -> io::Result<u8> {
         let mut byte = [0];
         let peek = |fd: &OwnedFd| Ok(rustix::net::recv(fd, &mut byte[..], RecvFlags::PEEK)?);
         self.fd.async_io(Interest::READABLE, peek).await?;
         Ok(byte[0])
     }
+}
 
-    /// The bytes read, and the kernel's stamp on the last of them.
-    fn receive(&self, buffer: &mut [u8]) -> io::Result<(usize, Option<Instant>)> {
-        let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], [0; CONTROL_BYTES]);
-        let (fd, flags) = (self.fd.as_raw_fd(), MsgFlags::empty());
-        let received = recvmsg::<()>(fd, &mut buffers, Some(&mut control), flags)?;
-        // The kernel's stamp is by the wall clock, so we trust it only for this short wait.
-        let waited = received.cmsgs()?.find_map(|message| match message {
-            ControlMessageOwned::ScmTimestampns(stamp) => {
-                (SystemTime::UNIX_EPOCH + stamp.into()).elapsed().ok()
-            }
-            _ => None,
-        });
-        Ok((received.bytes, waited.and_then(|it| Instant::now().checked_sub(it))))
+fn poll_readable<'a>(
+    fd: &'a AsyncFd<OwnedFd>,
+    ledger: &mut Ledger,
+    cx: &mut Context,
+) -> Poll<io::Result<AsyncFdReadyGuard<'a, OwnedFd>>> {
+    let ready = fd.poll_read_ready(cx);
+    if ready.is_ready() {
+        ledger.stop_awaiting()
+    } else {
+        ledger.await_bytes()
+    }
+    ready
+}
+
+/// A client's connection, with or without TLS.
+pub(crate) trait ClientIo: AsyncRead + AsyncWrite + Unpin + Send {
+    fn plain(&mut self) -> Option<&mut Socket> {
+        None
+    }
+}
+
+impl ClientIo for TlsStream<Socket> {}
+
+impl ClientIo for Box<Socket> {
+    fn plain(&mut self) -> Option<&mut Socket> {
+        Some(self)
     }
 }
 
@@ -283,11 +342,7 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         loop {
-            let Poll::Ready(mut ready) = this.fd.poll_read_ready(cx)? else {
-                this.ledger.await_bytes();
-                return Poll::Pending;
-            };
-            this.ledger.stop_awaiting();
+            let mut ready = ready!(poll_readable(&this.fd, &mut this.ledger, cx))?;
             match (this.intake.left_in_turn(), this.writing) {
                 (None, _) | (Some(1..), Writing::Free) => {}
                 (_, Writing::Stuck) => return Poll::Pending,
@@ -298,27 +353,26 @@ impl AsyncRead for Socket {
                 }
             }
             let (before, room) = (Instant::now(), buf.remaining().min(this.ledger.of_one_age()));
-            let Ok(received) = ready.try_io(|_| this.receive(buf.initialize_unfilled_to(room)))
+            let (start, is_limited) = (buf.filled().len(), room < buf.remaining());
+            let Ok(received) = ready.try_io(|fd| receive(fd.as_fd(), this.is_tcp, buf, room, 0))
             else {
                 this.ledger.mark(0, before);
                 continue;
             };
-            let (bytes, stamp) = received?;
+            let (Received { stamp, unread }, read) = (received?, &buf.filled()[start..]);
+            let is_full = read.len() == room;
             // Newer bytes must not share a turn with these.
-            let spent = if room < buf.remaining() && bytes == room { usize::MAX } else { bytes };
-            let arrival = this.ledger.take(bytes, stamp);
-            this.intake.note(arrival, spent);
-            let read = buf.initialize_unfilled_to(bytes);
+            let spent = if is_limited && is_full { usize::MAX } else { read.len() };
+            this.intake.note(this.ledger.take(read.len(), stamp), spent);
             this.intake.with_records(|records| records.follow(read));
-            // A short read has emptied the socket. Telling tokio so saves the read that would find
-            // nothing.
-            if 0 < bytes && bytes < room {
-                ready.clear_ready_matching(Ready::READABLE);
-                this.ledger.mark(0, before);
-            } else if let Ok(waiting) = rustix::io::ioctl_fionread(&this.fd) {
-                this.ledger.mark(waiting, before);
+            let ask = || unread.or_else(|| rustix::io::ioctl_fionread(&this.fd).ok());
+            if let Some(unread) = if is_full { ask() } else { Some(0) } {
+                this.ledger.mark(unread, before);
+                // Telling tokio that the socket is empty saves the read that would find nothing.
+                if unread == 0 && !read.is_empty() {
+                    ready.clear_ready_matching(Ready::READABLE);
+                }
             }
-            buf.advance(bytes);
             return Poll::Ready(Ok(()));
         }
     }
@@ -367,6 +421,69 @@ impl AsyncWrite for Socket {
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(Ok(rustix::net::shutdown(&self.fd, Shutdown::Write)?))
     }
+}
+
+/// What the kernel says with a read, on a TCP socket.
+#[derive(Default)]
+struct Received {
+    /// When the last of the bytes came.
+    stamp: Option<Instant>,
+    unread: Option<u64>,
+}
+
+#[expect(unsafe_code, reason = "no crate of ours has a safe binding for `TCP_INQ`")]
+fn tell_of_unread_bytes(socket: BorrowedFd) {
+    let (on, size): (libc::c_int, _) = (1, size_of::<libc::c_int>() as libc::socklen_t);
+    // SAFETY: the kernel reads `size` bytes of `on`.
+    unsafe {
+        let on = (&raw const on).cast();
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INQ, on, size);
+    }
+}
+
+/// Reads at most `room` bytes. A Unix socket gets no room for messages, which could bring descriptors.
+#[expect(unsafe_code, reason = "the safe bindings would have us zero the buffer before each read")]
+fn receive(
+    socket: BorrowedFd,
+    is_tcp: bool,
+    buf: &mut ReadBuf,
+    room: usize,
+    flags: libc::c_int,
+) -> io::Result<Received> {
+    let (mut control, mut received) = ([0_u64; 8], Received::default());
+    // SAFETY: the kernel writes no more than `room` bytes of `buf`, says how many, and leaves whole
+    // messages in `control`, each with the type that its name stands for.
+    unsafe {
+        let unfilled = &mut buf.unfilled_mut()[..room];
+        let mut slice = libc::iovec { iov_base: unfilled.as_mut_ptr().cast(), iov_len: room };
+        let mut header: libc::msghdr = std::mem::zeroed();
+        (header.msg_iov, header.msg_iovlen) = (&raw mut slice, 1);
+        header.msg_control = control.as_mut_ptr().cast();
+        header.msg_controllen = if is_tcp { size_of_val(&control) as _ } else { 0 };
+        let read = libc::recvmsg(socket.as_raw_fd(), &raw mut header, flags);
+        let read = usize::try_from(read).map_err(|_| io::Error::last_os_error())?;
+        buf.assume_init(read);
+        buf.advance(read);
+        let mut next = libc::CMSG_FIRSTHDR(&header);
+        while let Some(message) = next.as_ref() {
+            let data = libc::CMSG_DATA(next);
+            match (message.cmsg_level, message.cmsg_type) {
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                    let time = data.cast::<libc::timespec>().read_unaligned();
+                    let time = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
+                    // It is by the wall clock, so we trust it only for this short wait.
+                    let waited = (SystemTime::UNIX_EPOCH + time).elapsed().ok();
+                    received.stamp = waited.and_then(|it| Instant::now().checked_sub(it));
+                }
+                (libc::SOL_TCP, libc::TCP_CM_INQ) => {
+                    received.unread = Some(data.cast::<u32>().read_unaligned().into());
+                }
+                _ => {}
+            }
+            next = libc::CMSG_NXTHDR(&header, next);
+        }
+    }
+    Ok(received)
 }
 
 /// How long ago a TCP connection was opened, if we have sent nothing on it. Zero for any other socket.

@@ -31,6 +31,23 @@ const LEFT_AT_ONCE: usize = 16;
 /// The next few follow when the last are through, or after this if the thread is never at rest.
 const LET_GO_EVERY: Duration = Duration::from_micros(500);
 
+/// What a request's first bytes say of its time.
+pub(crate) struct Shown {
+    pub timeout: Option<Duration>,
+    /// They can hide no shorter one.
+    pub is_sure: bool,
+    pub is_long: bool,
+}
+
+impl Shown {
+    pub fn can_wait(&self, usual_timeout: Duration) -> Duration {
+        let timeout = self.timeout.unwrap_or(usual_timeout);
+        // If in doubt it must be read to find out, and short ones are read first.
+        let unknown = HASTY + Duration::from_nanos(self.is_long.into());
+        if self.is_sure { timeout } else { timeout.min(unknown) }
+    }
+}
+
 /// How long a task can wait, and a number that tells it from others.
 type Key = (Duration, u64);
 
@@ -166,7 +183,7 @@ impl Place {
         cx: &mut Context,
         can_wait: impl FnOnce(&mut Context, Instant) -> Duration,
     ) -> Poll<()> {
-        let paused = Pulse::last_here().and_then(|beat| self.triage.notice(beat));
+        let paused = Pulse::due_here().and_then(|beat| self.triage.notice(beat));
         let was_let_go = self.key.take().is_some_and(|key| !self.leave(key));
         if let Some(paused) = paused.filter(|&it| self.let_go != Some(it) && !was_let_go)
             && let time = can_wait(cx, paused)

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use hyper::body::Incoming;
 use hyper::{Request, StatusCode};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::{Door, Limits, Listener, Origin, Port, Protocol, Service, grpc, http};
@@ -25,7 +24,7 @@ struct Unlucky;
 impl Service for Unlucky {
     const NAME: &str = "test";
 
-    async fn http(&self, _: Request<Incoming>, by: Origin, _: impl Future) -> http::Response {
+    async fn http(&self, _: Request<impl Send>, by: Origin, _: impl Future) -> http::Response {
         by.due.set(Instant::now() + TIMEOUT);
         by.due.on_leaving(|_| std::thread::sleep(TIMEOUT));
         http::json_response(StatusCode::OK, Vec::new())

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use futures::future::join_all;
 use hyper::Request;
-use hyper::body::Incoming;
 use tailcut_transport::gate::Gate;
 use tailcut_transport::{
     Door, Limits, Listener, Origin, Port, Protocol, Service, grpc, http, runtime,
@@ -25,7 +24,12 @@ struct Broken;
 impl Service for Broken {
     const NAME: &str = "test";
 
-    async fn http(&self, _: Request<Incoming>, _: Origin, _: impl Future + Send) -> http::Response {
+    async fn http(
+        &self,
+        _: Request<impl Send>,
+        _: Origin,
+        _: impl Future + Send,
+    ) -> http::Response {
         pending().await
     }
 

@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use clap::Parser;
-use hyper::body::Incoming;
 use hyper::{HeaderMap, Request, StatusCode};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::runtime::{self, cpu_time};
@@ -48,7 +47,7 @@ struct Counting {
 impl Service for Counting {
     const NAME: &str = "test";
 
-    async fn http(&self, request: Request<Incoming>, _: Origin, _: impl Future) -> http::Response {
+    async fn http(&self, request: Request<impl Send>, _: Origin, _: impl Future) -> http::Response {
         if request.uri().path() == "/hasty" {
             self.asked_before_the_hasty.store(self.asked.load(Relaxed), Relaxed);
             self.has_seen_the_hasty.notify_one();
@@ -102,7 +101,7 @@ struct Slow {
 impl Service for Slow {
     const NAME: &str = "test";
 
-    async fn http(&self, request: Request<Incoming>, _: Origin, _: impl Future) -> http::Response {
+    async fn http(&self, request: Request<impl Send>, _: Origin, _: impl Future) -> http::Response {
         let (served, until) = (self.served.fetch_add(1, Relaxed), cpu_time() + SLOW);
         if request.uri().path() == "/hasty" {
             self.served_before_the_hasty.send_replace(Some(served));

@@ -38,13 +38,15 @@ mod unsupported;
 mod workers;
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 pub use access::{Access, AccessArgs};
-use hyper::body::Incoming;
+use bytes::Bytes;
+use hyper::body::Body;
 use hyper::{HeaderMap, Request};
 pub use settings::Settings;
 use tailcut_core::frontend::{Cause, Tenant};
@@ -165,7 +167,7 @@ impl Service for Edge {
 
     async fn http(
         &self,
-        request: Request<Incoming>,
+        request: Request<impl Body<Data = Bytes, Error = io::Error> + Send>,
         origin: Origin,
         gone: impl Future<Output = ()> + Send,
     ) -> tailcut_transport::http::Response {
