@@ -622,3 +622,5 @@ The rows and scripts beside an entry have its number.
 - [1420](1420-the-later-changes-checked.md) The later changes, checked
 - [1460](1460-reading-the-seal-at-the-speed-of-memory.md) Reading the seal at the speed of memory
 - [1540](1540-one-decoder-for-baseline-jpegs.md) One decoder for baseline JPEGs, at every scale
+- [1480](1480-a-crowd-and-a-late-refusal.md) A crowd's memory, a late refusal, and three flaky tests
+- [1481](1481-the-frontends-path.md) The frontend's path

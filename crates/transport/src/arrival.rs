@@ -21,8 +21,10 @@ use tokio::sync::Notify;
 
 /// Tokio rounds this up, so that beats are two milliseconds apart.
 const BEAT: Duration = Duration::from_millis(1);
-/// While every request has its own stamp, beats only bound a pause: while bytes come, and while none do.
-const SLOW_BEAT: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(125));
+/// While every request has its own stamp, beats only show a long pause: while bytes come, and once none
+/// have for so many beats.
+const SLOW_BEAT: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(125));
+const IDLE_BEATS: u32 = 16;
 /// A longer time without a look at a socket is a pause of ours, and not the gap between two beats.
 const PAUSE: Duration = Duration::from_millis(3);
 
@@ -144,8 +146,7 @@ impl Ledger {
 
 /// The last time at which this thread was seen to run. It beats only while there is a socket.
 pub(crate) struct Pulse {
-    /// The last beat, and the time until which the thread may sleep without that being a pause.
-    beat: Mutex<(Instant, Instant)>,
+    beat: Mutex<Instant>,
     /// How many hold a [`Quick`].
     quick: AtomicUsize,
     quickened: Notify,
@@ -158,16 +159,16 @@ pub(crate) struct Quick(Arc<Pulse>);
 thread_local!(static CURRENT: RefCell<Weak<Pulse>> = const { RefCell::new(Weak::new()) });
 
 impl Pulse {
-    /// If this thread has a pulse, the time from which a silence is a pause.
-    pub fn due_here() -> Option<Instant> {
-        CURRENT.with_borrow(|current| Some(current.upgrade()?.beat.lock().unwrap().1))
+    /// This thread's [`last`](Self::last), if it has a pulse.
+    pub fn last_here() -> Option<Instant> {
+        CURRENT.with_borrow(|current| Some(current.upgrade()?.last()))
     }
 
     pub fn shared() -> Arc<Self> {
         CURRENT.with_borrow_mut(|current| {
             current.upgrade().unwrap_or_else(|| {
-                let (now, (quick, quickened, has_read)) = (Instant::now(), Default::default());
-                let beat = Mutex::new((now, now));
+                let (quick, quickened, has_read) = Default::default();
+                let beat = Mutex::new(Instant::now());
                 let pulse = Arc::new(Self { beat, quick, quickened, has_read });
                 *current = Arc::downgrade(&pulse);
                 tokio::spawn(tailcut_wire::vital(Self::beat(current.clone())));
@@ -177,25 +178,26 @@ impl Pulse {
     }
 
     async fn beat(pulse: Weak<Self>) {
+        let mut idle_beats = 0;
         while let Some(pulse) = pulse.upgrade() {
             if pulse.quick.load(Relaxed) > 0 {
                 tokio::time::sleep(BEAT).await;
             } else {
-                let has_read = pulse.has_read.swap(false, Relaxed);
-                let due = pulse.last() + if has_read { SLOW_BEAT.0 } else { SLOW_BEAT.1 };
-                pulse.beat.lock().unwrap().1 = due;
-                _ = tokio::time::timeout_at(due.into(), pulse.quickened.notified()).await;
+                idle_beats = if pulse.has_read.swap(false, Relaxed) { 0 } else { idle_beats + 1 };
+                idle_beats = idle_beats.min(IDLE_BEATS);
+                let beat = if idle_beats < IDLE_BEATS { SLOW_BEAT.0 } else { SLOW_BEAT.1 };
+                _ = tokio::time::timeout(beat, pulse.quickened.notified()).await;
             }
             let now = Instant::now();
             // This polls the sockets, and lets the tasks that they wake run first.
             tokio::task::yield_now().await;
-            *pulse.beat.lock().unwrap() = (now, now);
+            *pulse.beat.lock().unwrap() = now;
         }
     }
 
     /// Whoever was waiting for bytes that came before this has been to read them.
     pub fn last(&self) -> Instant {
-        self.beat.lock().unwrap().0
+        *self.beat.lock().unwrap()
     }
 }
 

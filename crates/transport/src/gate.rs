@@ -80,6 +80,7 @@ pub struct Gate {
 impl Gate {
     /// `deadline` is what requests usually have, since their own cannot be seen yet.
     pub fn new(deadline: Duration) -> Self {
+        Triage::shared().set_usual_timeout(deadline);
         Self { queue: Mutex::new(Queue::new(deadline)), has_waiters: Notify::new() }
     }
 
@@ -88,6 +89,7 @@ impl Gate {
     }
 
     pub fn set_deadline(&self, deadline: Duration) {
+        Triage::shared().set_usual_timeout(deadline);
         self.queue.lock().unwrap().deadline = deadline;
     }
 

@@ -22,12 +22,13 @@ use crate::runtime::cpu_time;
 pub(crate) const LONG_PAUSE: Duration = Duration::from_millis(50);
 /// What has less time than this never waits. What may have, for all that we know, is first to follow.
 pub(crate) const HASTY: Duration = Duration::from_millis(10);
-/// A backlog that takes longer than this is left to the [gate](crate::gate).
+/// A backlog that takes longer than this, or than requests usually have, is left to the [gate](crate::gate).
 const LONGEST: Duration = Duration::from_millis(50);
 const ACCEPTED_AT_ONCE: (u64, u64) = (8, 256);
 const LET_GO_AT_ONCE: usize = 4;
-/// What is left then goes there in batches, or a request that came just afterwards would queue behind it all.
-const LEFT_AT_ONCE: usize = 16;
+/// What is left then goes there in batches, or a request that came just afterwards would queue behind it
+/// all. They grow until each takes this long, which is more than the gate lets through, so that it sees them.
+const BATCH: Duration = Duration::from_millis(3);
 /// The next few follow when the last are through, or after this if the thread is never at rest.
 const LET_GO_EVERY: Duration = Duration::from_micros(500);
 
@@ -63,6 +64,7 @@ struct State {
     /// When the last pause began, until its backlog is through.
     paused: Option<Instant>,
     waiting: BTreeMap<Key, Waker>,
+    usual_timeout: Option<Duration>,
 }
 
 /// One task's place in the order.
@@ -111,6 +113,10 @@ impl Triage {
         CURRENT.with(Arc::clone)
     }
 
+    pub fn set_usual_timeout(&self, timeout: Duration) {
+        self.0.lock().unwrap().usual_timeout = Some(timeout);
+    }
+
     /// While a backlog is being sorted, how often a task has been woken for that.
     pub fn under_way(&self) -> Option<u64> {
         let state = self.0.lock().unwrap();
@@ -138,9 +144,10 @@ impl Triage {
             yield_now().await;
             let (state, now) = (&mut *self.0.lock().unwrap(), cpu_time());
             let is_at_rest = std::mem::replace(&mut polls, state.polls) == state.polls;
+            let longest = state.usual_timeout.map_or(LONGEST, |it| it.clamp(HASTY, LONGEST));
             if state.paused != Some(paused) {
                 return;
-            } else if (is_at_rest && state.waiting.is_empty()) || now > woke + LONGEST {
+            } else if (is_at_rest && state.waiting.is_empty()) || now > woke + longest {
                 state.paused = None;
                 break;
             } else if is_at_rest || now > next_by {
@@ -148,17 +155,20 @@ impl Triage {
                 next_by = now + LET_GO_EVERY;
             }
         }
-        while self.0.lock().unwrap().let_a_batch_go() {
+        let mut batch = LET_GO_AT_ONCE;
+        while self.0.lock().unwrap().let_a_batch_go(batch) {
+            let before = cpu_time();
             yield_now().await;
+            batch = if cpu_time() < before + BATCH { 2 * batch } else { batch.div_ceil(2) };
         }
     }
 }
 
 impl State {
     /// Returns whether more are left, with no new pause to sort them again.
-    fn let_a_batch_go(&mut self) -> bool {
+    fn let_a_batch_go(&mut self, size: usize) -> bool {
         if self.paused.is_none() {
-            let batch = std::iter::from_fn(|| self.waiting.pop_first()).take(LEFT_AT_ONCE);
+            let batch = std::iter::from_fn(|| self.waiting.pop_first()).take(size);
             batch.for_each(|(_, task)| task.wake());
         }
         self.paused.is_none() && !self.waiting.is_empty()
@@ -183,7 +193,7 @@ impl Place {
         cx: &mut Context,
         can_wait: impl FnOnce(&mut Context, Instant) -> Duration,
     ) -> Poll<()> {
-        let paused = Pulse::due_here().and_then(|beat| self.triage.notice(beat));
+        let paused = Pulse::last_here().and_then(|beat| self.triage.notice(beat));
         let was_let_go = self.key.take().is_some_and(|key| !self.leave(key));
         if let Some(paused) = paused.filter(|&it| self.let_go != Some(it) && !was_let_go)
             && let time = can_wait(cx, paused)

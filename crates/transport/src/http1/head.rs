@@ -57,7 +57,7 @@ impl Head {
         };
         let has = |name, value: &[u8]| values(name).any(|it| it.eq_ignore_ascii_case(value));
         let mut lengths = values(CONTENT_LENGTH).map(number);
-        let (length, coding) = (lengths.next(), values(TRANSFER_ENCODING).last());
+        let (length, coding) = (lengths.next(), values(TRANSFER_ENCODING).next_back());
         let body_bytes = match coding {
             Some(last) if last.eq_ignore_ascii_case(b"chunked") && !is_old => None,
             None if lengths.all(|it| Some(it) == length) => Some(length.unwrap_or(Some(0))?),
