@@ -89,7 +89,7 @@ def _http_cases(patient: bool) -> dict:
         "model": ("unknown_model", "/v2/models/nobody/infer", body(), {}),
         "version": ("unknown_version", "/v2/models/fashion/versions/0/infer", body(), {}),
     }
-    # No door can read a `timeout` in these bodies, so the patient ones are photos, with one in the URL.
+    # No `timeout` can be read in these bodies, so the patient ones are photos, with it in the URL.
     path, unreadable = (classify, photo) if patient else (INFER, body())
     cases |= {
         "not gzip": ("bad_input", path, unreadable, GZIP),
