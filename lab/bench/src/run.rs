@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tailcut_fleet::store::LocalEtcd;
-use tailcut_workload::{Change, FaultEvent, Node};
+use tailcut_workload::{Change, FaultEvent, Network, Node};
 
 use crate::assets::Images;
 use crate::cluster::{Cluster, Setup};
@@ -36,6 +36,12 @@ pub fn run(setup: &Setup, workload_text: &str, images: &Images) -> Result<Record
         homes.len(),
         setup.policy
     );
+    let Network { zone_round_trip_ms, packet_us, frontend_us, .. } = workload.network;
+    if zone_round_trip_ms + packet_us + frontend_us > 0.0 {
+        eprintln!(
+            "warning: of `[network]`, real processes get only `round_trip_ms` and `jitter_ms`"
+        );
+    }
     let launched = Instant::now();
     let mut cluster = Cluster::start(setup, &faults)?;
     let startup = launched.elapsed();

@@ -36,7 +36,7 @@ impl World<'_> {
         }
         let refusal = outcome.as_ref().err().map(|miss| miss.refusal);
         let cause = match &outcome {
-            Err(miss) if !excused && !cut => miss.cause,
+            Err(miss) if !cut => miss.cause,
             _ => Cause::OwnPause,
         };
         if refusal == Some(Refusal::Quarantined) && image_of(input) != POISON {

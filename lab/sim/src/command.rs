@@ -70,7 +70,7 @@ impl Scenario {
         let mut settings = self.assumptions.settings_for(&bundle, policy);
         if workload.faults.iter().any(|fault| fault.kind == FaultKind::Starve) {
             eprintln!(
-                "warning: the simulator charges no CPU, so it leaves out `starve` faults; use `tailcut bench`"
+                "warning: the simulator leaves out `starve` faults; use short `stalls` with a `count`, or `tailcut bench`"
             );
         }
         if workload.service.median_ms == 0.0 {

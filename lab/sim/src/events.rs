@@ -42,6 +42,8 @@ pub enum Event {
     /// The store tells this frontend that another has changed its list.
     Suspects(usize),
     Tick(Node),
+    /// The node has spent the CPU time of its last events.
+    Idle(Node),
     Fault(Node, Change),
     /// A restarted node has its bundles, and opens its port.
     Boot(Node),

@@ -28,18 +28,22 @@ impl World<'_> {
             Event::Relayed { channel, ref message } => {
                 let node = Node::Frontend(self.channels[channel].frontend);
                 let (is_inbound, condition) = (message.is_for_frontend(), self.condition(node));
-                return (condition.cut || (condition.paused && is_inbound)).then_some(node);
+                return (condition.cut || (condition.is_deaf() && is_inbound)).then_some(node);
             }
             Event::Suspects(index) => ([Some(Node::Frontend(index)), None], Node::Frontend(index)),
             Event::Rollout(node) => ([Some(node), None], node),
             Event::Finished { server, .. } => ([None; 2], Node::Server(server)),
             Event::Tick(node) | Event::Boot(node) => ([None; 2], node),
-            Event::Due { .. } | Event::Poison(_) | Event::ProxyTick(_) | Event::Fault(..) => {
+            Event::Due { .. }
+            | Event::Idle(_)
+            | Event::Poison(_)
+            | Event::ProxyTick(_)
+            | Event::Fault(..) => {
                 return None;
             }
         };
         let cut = crosses.into_iter().flatten().find(|&node| self.condition(node).cut);
-        cut.or_else(|| self.condition(reaches).paused.then_some(reaches))
+        cut.or_else(|| self.condition(reaches).is_deaf().then_some(reaches))
     }
 
     pub fn apply_fault(&mut self, node: Node, change: Change) {
@@ -49,13 +53,13 @@ impl World<'_> {
             Change::Pause => (condition.paused, condition.held_up_at) = (true, now),
             Change::Cut => (condition.cut, condition.held_up_at) = (true, now),
             Change::Slow { factor } => condition.slowdown = Some(factor),
-            // Nothing here costs CPU, so none can be taken away.
+            // Nodes here share no cores. Short `stalls` stand in for a neighbour.
             Change::Starve { .. } => {}
             Change::StallModel | Change::ResumeModel => {
                 self.set_model_stalled(node, change == Change::StallModel)
             }
             Change::Resume => condition.paused = false,
-            Change::Reconnect => condition.cut = false,
+            Change::Reconnect => (condition.cut, condition.reconnected_at) = (false, now),
             Change::Kill => {
                 (condition.dead, condition.paused, condition.slowdown) = (true, false, None);
                 self.set_model_stalled(node, false);

@@ -11,9 +11,10 @@ use tailcut_core::{Point, Time};
 use tailcut_workload::{Ending, Node};
 
 use crate::events::{self, Packet, Receipt, Relayed, Request, Symbolic};
+use crate::network::HOP;
 use crate::nodes::{Accepted, Channel, Connection, ProxyCall};
 use crate::symbols::Symbol;
-use crate::world::World;
+use crate::world::{START, World};
 
 const THROUGH_THE_STORE: Duration = Duration::from_millis(50);
 
@@ -59,9 +60,11 @@ impl World<'_> {
         proxy_call: Option<ProxyCall>,
     ) -> Option<Node> {
         let node = &mut self.frontends[index];
+        // The kernel notes when a request comes, however late it is read.
+        let arrived = (START + request.due + HOP).max(node.condition.reconnected_at);
         let (version, arrived) = proxy_call
             .as_ref()
-            .map_or((node.version, self.now), |it| (it.receipt.version, it.arrived));
+            .map_or((node.version, arrived), |it| (it.receipt.version, it.arrived));
         let query = Query {
             client: request.input,
             code: self.codes[version].clone(),

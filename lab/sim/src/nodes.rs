@@ -22,6 +22,9 @@ pub struct Condition {
     pub dead: bool,
     pub paused: bool,
     pub cut: bool,
+    /// Since when it has been spending CPU time, and so reading nothing.
+    pub busy_since: Option<Time>,
+    pub reconnected_at: Time,
     pub slowdown: Option<f64>,
     pub ready_at: Time,
     /// The last time that a pause or a cut began.
@@ -35,6 +38,10 @@ pub struct Condition {
 }
 
 impl Condition {
+    pub fn is_deaf(&self) -> bool {
+        self.paused || self.busy_since.is_some()
+    }
+
     /// Whether a load balancer would send queries here.
     pub fn looks_ready(&self, now: Time) -> bool {
         let silent = (self.paused || self.cut) && now - self.held_up_at > BALANCER_PATIENCE;
@@ -53,6 +60,10 @@ pub struct FrontendNode {
     /// The queries that it has taken and not responded to.
     pub accepted: FxHashMap<u64, Accepted>,
     pub suspects: Vec<Suspect>,
+    /// When its machine will have passed on all of the messages to and from it.
+    pub network_free_at: Time,
+    /// The queries and messages whose CPU time it has yet to spend.
+    pub unpaid_events: u32,
 }
 
 pub struct Accepted {

@@ -12,6 +12,9 @@ use crate::events::{Event, Packet, Relayed};
 use crate::nodes::Channel;
 use crate::world::{START, World};
 
+/// A frontend that is busy for this long on end cannot keep time, as if it had been paused.
+const SWAMPED: Duration = Duration::from_millis(1);
+
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {
     #[serde(flatten)]
@@ -89,8 +92,17 @@ impl World<'_> {
             Event::Fault(node, change) => {
                 self.apply_fault(node, change);
                 if matches!(change, Change::Resume | Change::Reconnect | Change::Kill) {
+                    self.condition(node).last_held_up = self.now;
                     self.release_backlog(node);
                 }
+            }
+            Event::Idle(node) => {
+                let now = self.now;
+                let condition = self.condition(node);
+                if condition.busy_since.take().is_some_and(|since| now - since > SWAMPED) {
+                    condition.last_held_up = now;
+                }
+                self.release_backlog(node);
             }
             Event::Boot(node) => return self.boot(node),
             Event::Rollout(node) => return self.follow_rollouts(node),
@@ -100,7 +112,6 @@ impl World<'_> {
 
     /// A waking process reads everything that waits before it looks at its timers or acts.
     fn release_backlog(&mut self, node: Node) {
-        self.condition(node).last_held_up = self.now;
         let mut backlog = std::mem::take(&mut self.condition(node).backlog);
         backlog.sort_by_key(|event| matches!(event, Event::Tick(_)));
         let mut stirred: Vec<Node> =
@@ -171,11 +182,25 @@ impl World<'_> {
             Node::Server(index) => self.drive_server(index),
             Node::Control(_) => None,
         };
+        if let Node::Frontend(index) = node {
+            self.spend_cpu(index);
+        }
         let Some(at) = next_tick.map(|at| at.max(self.now)) else { return };
         let alarm = &mut self.condition(node).alarm;
         if alarm.is_none_or(|set| at < set) {
             *alarm = Some(at);
             self.agenda.add(at, Event::Tick(node));
+        }
+    }
+
+    fn spend_cpu(&mut self, index: usize) {
+        let node = &mut self.frontends[index];
+        let us =
+            f64::from(std::mem::take(&mut node.unpaid_events)) * self.workload.network.frontend_us;
+        if us > 0.0 {
+            node.condition.busy_since = Some(self.now);
+            let idle_at = self.now + Duration::from_secs_f64(us / 1e6);
+            self.agenda.add(idle_at, Event::Idle(Node::Frontend(index)));
         }
     }
 
@@ -194,6 +219,8 @@ impl World<'_> {
         self.settle_open_queries();
         let mut summary = self.clients.tally.summary(self.counters.spent, self.servers.len());
         summary.violations = self.clients.violations;
+        summary.cross_zone =
+            self.counters.cross_zone_rows as f64 / self.counters.rows.max(1) as f64;
         summary.rollouts_finished = self.rollouts_finished();
         let per_call = |count: fn(Stats) -> u64| {
             let all = || self.proxies.iter().map(|proxy| proxy.core.status(self.now).stats);

@@ -49,6 +49,9 @@ pub struct Counters {
     pub heartbeats: u64,
     pub messages: u64,
     pub jobs: u64,
+    /// The messages with an input in them, which are nearly all of the bytes.
+    pub rows: u64,
+    pub cross_zone_rows: u64,
     pub most_frontend_links: usize,
     pub most_server_links: usize,
 }
@@ -122,7 +125,9 @@ impl<'a> World<'a> {
         index: usize,
         event: frontend::Event<SymbolCode, u64>,
     ) -> Option<Node> {
-        self.frontends[index].core.as_mut()?.handle(event, self.now);
+        let node = &mut self.frontends[index];
+        node.unpaid_events += u32::from(!matches!(event, frontend::Event::Tick));
+        node.core.as_mut()?.handle(event, self.now);
         Some(Node::Frontend(index))
     }
 

@@ -4,8 +4,11 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
+use rand::Rng;
+use rand_distr::Exp1;
 use serde::{Deserialize, Serialize};
 
+use crate::Node;
 use crate::service::{Service, one};
 
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +42,8 @@ pub struct Workload {
     pub service: Service,
     pub traffic: Traffic,
     #[serde(default)]
+    pub network: Network,
+    #[serde(default)]
     pub faults: Vec<Fault>,
     #[serde(default)]
     pub rollouts: Vec<Rollout>,
@@ -51,6 +56,35 @@ pub struct Fleet {
     pub spare: f64,
     pub frontends: usize,
     pub racks: usize,
+    #[serde(default = "one_zone")]
+    pub zones: usize,
+}
+
+/// What lies between nodes, on top of what the machine or the simulator has anyway.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Network {
+    pub round_trip_ms: f64,
+    pub jitter_ms: f64,
+    pub zone_round_trip_ms: f64,
+    pub packet_us: f64,
+    pub frontend_us: f64,
+}
+
+impl Network {
+    /// Draws one message's delay.
+    pub fn delay(&self, crosses_zones: bool, rng: &mut impl Rng) -> Duration {
+        let mut ms =
+            (self.round_trip_ms + self.zone_round_trip_ms * f64::from(crosses_zones)) / 2.0;
+        if self.jitter_ms > 0.0 {
+            ms += self.jitter_ms * rng.sample::<f64, _>(Exp1);
+        }
+        Duration::from_secs_f64(ms / 1e3)
+    }
+
+    pub fn delays(&self) -> bool {
+        self.round_trip_ms + self.jitter_ms > 0.0
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -64,6 +98,9 @@ pub struct Traffic {
     pub image_zipf: f64,
     #[serde(default = "one")]
     pub burst: f64,
+    /// How busy each zone's frontends are, beside the others'.
+    #[serde(default)]
+    pub zone_weights: Vec<f64>,
 }
 
 /// One `[[faults]]` table. Which keys must or may be present depends on `kind`; loading checks it.
@@ -75,6 +112,7 @@ pub struct Fault {
     pub for_s: Option<f64>,
     pub target: Option<Target>,
     pub count: Option<Count>,
+    pub zone: Option<usize>,
     pub wipe: Option<bool>,
     pub factor: Option<f64>,
     pub share: Option<f64>,
@@ -108,6 +146,8 @@ pub enum Thief {
 pub enum Target {
     Server,
     Rack,
+    /// Its servers, its frontends and its members of the control plane.
+    Zone,
     Frontend,
     Control,
     /// A server's inference, while its process keeps talking.
@@ -141,6 +181,10 @@ pub struct Rollout {
 }
 
 fn default_seed() -> u64 {
+    1
+}
+
+fn one_zone() -> usize {
     1
 }
 
@@ -195,12 +239,29 @@ impl Fleet {
     pub fn rack_of(&self, server: usize) -> usize {
         server % self.racks
     }
+
+    /// Racks, frontends and members of the control plane are dealt over the zones in the same way.
+    pub fn zone_of(&self, node: Node) -> usize {
+        match node {
+            Node::Server(index) => self.rack_of(index) % self.zones,
+            Node::Frontend(index) | Node::Control(index) => index % self.zones,
+        }
+    }
+
+    /// What the node's `--zone` says. A fleet of one zone names none.
+    pub fn zone_name(&self, node: Node) -> Option<String> {
+        (self.zones > 1).then(|| format!("zone-{}", self.zone_of(node)))
+    }
 }
 
 impl Traffic {
     /// The share of all queries that goes to one of `frontends`.
     pub fn share_of(&self, frontend: usize, frontends: usize) -> f64 {
-        let weight = |index: usize| ((index + 1) as f64).powf(-self.frontend_zipf);
+        let zones = &self.zone_weights;
+        let weight = |index: usize| {
+            let of_zone = index.checked_rem(zones.len()).map_or(1.0, |zone| zones[zone]);
+            of_zone * ((index + 1) as f64).powf(-self.frontend_zipf)
+        };
         weight(frontend) / (0..frontends).map(weight).sum::<f64>()
     }
 

@@ -22,7 +22,8 @@ pub use args::{WorkloadArgs, share};
 pub use arrivals::{Arrival, Arrivals};
 pub use client::Client;
 pub use file::{
-    Count, Fault, FaultKind, Fleet, Rollout, Target, Thief, Traffic, Workload, WorkloadError,
+    Count, Fault, FaultKind, Fleet, Network, Rollout, Target, Thief, Traffic, Workload,
+    WorkloadError,
 };
 pub use histogram::Histogram;
 pub use schedule::{Change, FaultEvent, Node};

@@ -85,15 +85,13 @@ impl Workload {
             };
             let from_s = fault.at_s.unwrap_or(0.0);
             let until_s = fault.for_s.map(|for_s| from_s + for_s);
-            let units = self.units(fault.target.unwrap_or(Target::Server), servers, control);
-            if fault.kind == FaultKind::Stalls {
-                for (unit, nodes) in units.iter().enumerate() {
+            let units = self.units(fault, servers, control);
+            for unit in self.victims(index, units.len()) {
+                if fault.kind == FaultKind::Stalls {
                     for (from_s, until_s) in self.stalls(index, unit, from_s, until_s) {
-                        nodes.iter().for_each(|&node| add(node, from_s, Some(until_s)));
+                        units[unit].iter().for_each(|&node| add(node, from_s, Some(until_s)));
                     }
-                }
-            } else {
-                for unit in self.victims(index, units.len()) {
+                } else {
                     units[unit].iter().for_each(|&node| add(node, from_s, until_s));
                 }
             }
@@ -109,19 +107,29 @@ impl Workload {
         events
     }
 
-    /// All that a fault on `target` can strike, each as the nodes that go down together.
-    fn units(&self, target: Target, servers: usize, control: usize) -> Vec<Vec<Node>> {
+    /// All that a fault can strike, each as the nodes that go down together.
+    pub(crate) fn units(&self, fault: &Fault, servers: usize, control: usize) -> Vec<Vec<Node>> {
         let singly = |count, node: fn(usize) -> Node| (0..count).map(|at| vec![node(at)]).collect();
         let rack = |rack| {
             let members = (0..servers).filter(|&server| self.fleet.rack_of(server) == rack);
             members.map(Node::Server).collect()
         };
-        match target {
+        let zone = |zone| {
+            let nodes = (0..servers).map(Node::Server).chain((0..control).map(Node::Control));
+            let nodes = nodes.chain((0..self.fleet.frontends).map(Node::Frontend));
+            nodes.filter(|&node| self.fleet.zone_of(node) == zone).collect()
+        };
+        let mut units: Vec<Vec<Node>> = match fault.target.unwrap_or(Target::Server) {
             Target::Server | Target::Model => singly(servers, Node::Server),
             Target::Frontend => singly(self.fleet.frontends, Node::Frontend),
             Target::Control => singly(control, Node::Control),
             Target::Rack => (0..self.fleet.racks).map(rack).collect(),
+            Target::Zone => (0..self.fleet.zones).map(zone).collect(),
+        };
+        if let Some(zone) = fault.zone {
+            units.retain(|nodes| nodes.iter().all(|&node| self.fleet.zone_of(node) == zone));
         }
+        units
     }
 
     /// One unit's stalls: lognormal lengths, with exponential gaps that make up the share.
@@ -156,7 +164,9 @@ impl Workload {
     }
 
     fn victims(&self, index: usize, among: usize) -> impl Iterator<Item = usize> {
-        let count = match self.faults[index].count.unwrap_or(Count::Some(1)) {
+        let Fault { kind, count, .. } = self.faults[index];
+        let usual = if kind == FaultKind::Stalls { Count::All } else { Count::Some(1) };
+        let count = match count.unwrap_or(usual) {
             Count::Some(count) => count.min(among),
             Count::All => among,
         };

@@ -64,6 +64,8 @@ pub struct Summary {
     pub refusal_p99_ms: Option<f64>,
     pub work: f64,
     pub cost: f64,
+    /// The share of the bytes between nodes that left their zone.
+    pub cross_zone: f64,
     pub servers: usize,
     pub rollouts_finished: usize,
     /// Queries by the measured second in which they were due.
@@ -98,6 +100,10 @@ impl Summary {
             ("time to refuse, p50", ms(self.refusal_p50_ms, "-")),
             ("inferences per query", format!("{:.3}", self.work)),
             ("cost per query", format!("{:.3}", self.cost)),
+            (
+                "left their zone",
+                Some(self.cross_zone).filter(|&it| it > 0.0).map(percent).unwrap_or_default(),
+            ),
             ("servers", self.servers.to_string()),
             ("rollouts finished", self.rollouts_finished.to_string()),
         ];

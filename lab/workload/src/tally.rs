@@ -120,7 +120,7 @@ impl Tally {
     }
 
     /// `spent` is for the inferences started in the measured time, on all of the `servers` that ran.
-    /// The caller fills in `violations` and `rollouts_finished`.
+    /// The caller fills in `violations`, `cross_zone` and `rollouts_finished`.
     pub fn summary(&self, spent: Spent, servers: usize) -> Summary {
         let mut counts = Counts::default();
         self.seconds.iter().for_each(|second| counts.add(second));
@@ -142,6 +142,7 @@ impl Tally {
             refusal_p99_ms: self.refusals.quantile_ms(0.99),
             work: counts.per_query(spent.inferences() as f64),
             cost: counts.per_query(spent.in_query_runs()),
+            cross_zone: 0.0,
             servers,
             rollouts_finished: 0,
             seconds: self.seconds.clone(),

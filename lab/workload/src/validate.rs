@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{Count, Fault, FaultKind, Service, Target, Workload, WorkloadError};
+use crate::{Count, Fault, FaultKind, Network, Service, Target, Workload, WorkloadError};
 
 type Checked = Result<(), WorkloadError>;
 
@@ -48,6 +48,19 @@ impl Workload {
         within("fleet.spare", self.fleet.spare, 0.0..=10.0)?;
         within("fleet.frontends", self.fleet.frontends as f64, NODES)?;
         within("fleet.racks", self.fleet.racks as f64, 1.0..=self.fleet.with_spares() as f64)?;
+        within("fleet.zones", self.fleet.zones as f64, 1.0..=self.fleet.racks as f64)?;
+
+        let Network { round_trip_ms, jitter_ms, zone_round_trip_ms, packet_us, frontend_us } =
+            self.network;
+        for (name, value) in [
+            ("round_trip_ms", round_trip_ms),
+            ("jitter_ms", jitter_ms),
+            ("zone_round_trip_ms", zone_round_trip_ms),
+            ("packet_us", packet_us),
+            ("frontend_us", frontend_us),
+        ] {
+            within(&format!("network.{name}"), value, 0.0..=1e4)?;
+        }
 
         self.service.validate()?;
         self.validate_traffic()?;
@@ -75,6 +88,15 @@ impl Workload {
         if !traffic.qps.is_sorted_by(|a, b| a.0 <= b.0) {
             return impossible("traffic.qps", "must list its points in order of time");
         }
+        if ![0, self.fleet.zones].contains(&traffic.zone_weights.len()) {
+            return impossible(
+                "traffic.zone_weights",
+                "needs one number for each of `fleet.zones`",
+            );
+        }
+        for (zone, &weight) in traffic.zone_weights.iter().enumerate() {
+            within(&format!("traffic.zone_weights[{zone}]"), weight, FACTOR)?;
+        }
         within("traffic.frontend_zipf", traffic.frontend_zipf, ZIPF)?;
         within("traffic.image_zipf", traffic.image_zipf, ZIPF)?;
         within("traffic.burst", traffic.burst, 1.0..=10_000.0)
@@ -93,7 +115,7 @@ impl Workload {
 
     fn validate_fault(&self, fault: &Fault, key: impl Fn(&str) -> String) -> Checked {
         let (required, optional): (&[&str], &[&str]) = match fault.kind {
-            FaultKind::Stalls => (&["share", "median_ms", "sigma"], &["at_s", "target"]),
+            FaultKind::Stalls => (&["share", "median_ms", "sigma"], &["at_s", "target", "count"]),
             FaultKind::Kill => (&["target", "at_s"], &["count", "wipe"]),
             FaultKind::Slow => (&["target", "at_s", "factor"], &["count"]),
             FaultKind::Starve => (&["target", "at_s", "share"], &["count", "by"]),
@@ -126,15 +148,16 @@ impl Workload {
             ("share", fault.share, 0.0..=0.999),
             ("median_ms", fault.median_ms, 0.01..=1e6),
             ("sigma", fault.sigma, SIGMA),
+            ("zone", fault.zone.map(|zone| zone as f64), 0.0..=(self.fleet.zones - 1) as f64),
         ] {
             value.map_or(Ok(()), |value| within(&key(name), value, range))?;
         }
 
         let available = match (fault.kind, fault.target) {
-            (FaultKind::Slow, Some(Target::Frontend | Target::Control | Target::Model)) => {
+            (FaultKind::Slow, Some(target)) if !matches!(target, Target::Server | Target::Rack) => {
                 return impossible(&key("target"), "must be `server` or `rack` for a `slow` fault");
             }
-            (FaultKind::Starve, Some(Target::Control | Target::Model)) => {
+            (FaultKind::Starve, Some(Target::Control | Target::Model | Target::Zone)) => {
                 return impossible(
                     &key("target"),
                     "must be `server`, `rack` or `frontend` for `starve`",
@@ -143,18 +166,15 @@ impl Workload {
             (FaultKind::Stalls, Some(Target::Control)) => {
                 return impossible(
                     &key("target"),
-                    "must be `server`, `rack`, `frontend` or `model` for `stalls`",
+                    "must be `server`, `rack`, `zone`, `frontend` or `model` for `stalls`",
                 );
             }
-            (FaultKind::Stalls, _) => return Ok(()),
-            (_, Some(Target::Model)) => {
+            (kind, Some(Target::Model)) if kind != FaultKind::Stalls => {
                 return impossible(&key("target"), "can be `model` only for `stalls`");
             }
-            (_, Some(Target::Server)) => self.fleet.with_spares(),
-            (_, Some(Target::Rack)) => self.fleet.racks,
-            (_, Some(Target::Frontend)) => self.fleet.frontends,
             // The size of the control plane is the runner's choice, not the file's.
-            (_, Some(Target::Control) | None) => return Ok(()),
+            (_, Some(Target::Control)) => return Ok(()),
+            _ => self.units(fault, self.fleet.with_spares(), 0).len(),
         };
         match fault.count {
             Some(Count::Some(count)) => within(&key("count"), count as f64, 1.0..=available as f64),

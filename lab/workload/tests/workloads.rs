@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tailcut_core::frontend::Cause;
@@ -35,12 +36,31 @@ fn every_shipped_workload_loads() {
 }
 
 #[test]
+fn a_fault_strikes_a_whole_zone_or_some_of_one() {
+    let struck = |keys| {
+        let text = format!("{}{}", BASE.replace("racks = 5", "racks = 5\nzones = 2"), fault(keys));
+        let events = text.parse::<Workload>().unwrap().fault_schedule(10, 3);
+        Vec::from_iter(BTreeSet::from_iter(events.iter().map(|event| event.node)))
+    };
+    let servers = [1, 3, 6, 8].map(Node::Server);
+    let zone = struck("kind = 'cut', target = 'zone', zone = 1, at_s = 1");
+    assert_eq!(zone, [&servers[..], &[Node::Frontend(1), Node::Control(1)]].concat());
+    let stalled =
+        struck("kind = 'stalls', count = 2, zone = 1, share = 0.5, median_ms = 99, sigma = 0");
+    assert!(stalled.len() == 2 && stalled.iter().all(|node| servers.contains(node)));
+}
+
+#[test]
 fn errors_name_the_key() {
     let with = |keys| format!("{BASE}{}", fault(keys));
     for (text, key) in [
         (BASE.replace("lanes", "lames"), "lames"),
         (BASE.replace("racks = 5", ""), "racks"),
         (BASE.replace("racks = 5", "racks = 11"), "fleet.racks"),
+        (BASE.replace("racks = 5", "racks = 5\nzones = 6"), "fleet.zones"),
+        (format!("{BASE}zone_weights = [2, 1]"), "traffic.zone_weights"),
+        (format!("{BASE}[network]\njitter_ms = -1"), "network.jitter_ms"),
+        (with("kind = 'kill', target = 'rack', at_s = 1, zone = 1"), "faults[0].zone"),
         (BASE.replace("servers = 8", "servers = -8"), "servers"),
         (BASE.replace("sigma = 0.1", "sigma = nan"), "service.sigma"),
         (BASE.replace("[[0, 2000]]", "[[5, 1], [2, 1]]"), "traffic.qps"),
@@ -233,7 +253,7 @@ fn a_missed_query_is_infinitely_slow() {
         "violations": 0, "missed": 0.004, "good": 0.995, "worst_second_missed": 1.0,
         "worst_frontend_missed": 0.8, "p50_ms": 2.0, "p99_ms": 2.0, "p999_ms": null,
         "refusal_p50_ms": 1.0, "refusal_p99_ms": 1.0, "work": 1.25, "cost": 1.0625,
-        "servers": 10, "rollouts_finished": 0, "rebuilt": 0.001,
+        "cross_zone": 0.0, "servers": 10, "rollouts_finished": 0, "rebuilt": 0.001,
         "missed_by": { "socket": 2, "no_room": 2 },
     });
     assert_eq!(summary, expected);

@@ -150,7 +150,11 @@ impl ControlPlane {
         };
         let relay = |endpoint: &String| {
             let member = endpoint.to_socket_addrs()?.find(SocketAddr::is_ipv4);
-            Ok(Relay::start(LOOPBACK, member.context("etcd has no IPv4 address")?)?)
+            Ok(Relay::start(
+                LOOPBACK,
+                member.context("etcd has no IPv4 address")?,
+                Default::default(),
+            )?)
         };
         endpoints.iter().map(relay).collect()
     }

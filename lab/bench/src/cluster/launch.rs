@@ -24,9 +24,9 @@ pub struct Home {
     /// A server's one port, or a frontend's for HTTP.
     main: Port,
     pub grpc: Option<Port>,
-    /// In front of `main`, for a node that will be cut off.
+    /// In front of `main`, for a node that will be cut off or is far away.
     relay: Option<Relay>,
-    /// Between such a node and each member of etcd.
+    /// Between a node that will be cut off and each member of etcd.
     store_relays: Vec<Relay>,
     store: Address,
     /// For a node that other hosts reach.
@@ -38,21 +38,25 @@ impl Home {
     pub fn reserve(
         node: Node,
         will_be_cut: bool,
-        client: Client,
+        setup: &Setup,
         control: &ControlPlane,
         addresses: &mut Addresses,
     ) -> Result<Self> {
         // A frontend's stock clients are on its own host.
-        let is_reached = matches!(node, Node::Server(_)) || client == Client::Tailcut;
+        let is_reached = matches!(node, Node::Server(_)) || setup.client == Client::Tailcut;
+        let network = if is_reached { setup.workload.network } else { Default::default() };
+        let is_relayed = will_be_cut || network.delays();
         let host = addresses.host.clone().filter(|_| is_reached);
         let public = if host.is_some() { addresses.next() } else { LOOPBACK };
-        let main = Port::reserve_at(if will_be_cut { LOOPBACK } else { public })?;
+        let main = Port::reserve_at(if is_relayed { LOOPBACK } else { public })?;
         let grpc = matches!(node, Node::Frontend(_)).then(Port::reserve).transpose()?;
         let (store, disk) = (control.address.clone(), control.disk(node));
         let mut home =
             Self { main, grpc, relay: None, store_relays: Vec::new(), store, host, disk };
+        if is_relayed {
+            home.relay = Some(Relay::start(public, home.main.address, network)?);
+        }
         if will_be_cut {
-            home.relay = Some(Relay::start(public, home.main.address)?);
             home.store_relays = control.relays()?;
             let endpoints = home.store_relays.iter().map(|relay| relay.address.to_string());
             if let Address::Etcd { endpoints: direct, .. } = &mut home.store {
@@ -134,6 +138,7 @@ impl Launcher {
         }
         command.args([format!("--name={node}"), format!("--store={}", home.store)]);
         command.arg(format!("--advertise={}", home.advertised()));
+        command.args(self.workload.fleet.zone_name(node).map(|zone| format!("--zone={zone}")));
         if let Some(certificates) = &self.certificates {
             let kind = if matches!(node, Node::Server(_)) { "server" } else { "frontend" };
             command.arg("--cluster-tls").arg(certificates.join(kind));

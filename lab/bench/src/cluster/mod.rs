@@ -123,7 +123,7 @@ impl Cluster {
         for &node in servers.iter().chain(&frontends) {
             let will_be_cut =
                 faults.iter().any(|event| event.node == node && event.change == Change::Cut);
-            let home = Home::reserve(node, will_be_cut, setup.client, &control, &mut addresses)
+            let home = Home::reserve(node, will_be_cut, setup, &control, &mut addresses)
                 .with_context(|| format!("cannot get a port for {node}"));
             homes.insert(node, home?);
         }
