@@ -132,6 +132,7 @@ fn job(id: u64, start_within: Duration) -> Job<Bytes> {
         extra: false,
         patience: Duration::from_secs(3600),
         heartbeat: None,
+        quiet: Duration::ZERO,
         keep: None,
     }
 }

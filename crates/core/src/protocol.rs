@@ -143,13 +143,26 @@ pub struct Job<I> {
     pub extra: bool,
     /// While it holds this job, the server stays silent for no longer than this.
     pub heartbeat: Option<Duration>,
+    /// Once it has spoken, though, it need not again until it has held the job for this long.
+    pub quiet: Duration,
     pub keep: Option<Keep>,
 }
 
 impl<I> Job<I> {
     pub fn map_input<J>(self, map: impl FnOnce(I) -> J) -> Job<J> {
-        let Self { id, bundle, role, input, sent_at, start_by, patience, extra, heartbeat, keep } =
-            self;
+        let Self {
+            id,
+            bundle,
+            role,
+            input,
+            sent_at,
+            start_by,
+            patience,
+            extra,
+            heartbeat,
+            quiet,
+            keep,
+        } = self;
         Job {
             id,
             bundle,
@@ -160,6 +173,7 @@ impl<I> Job<I> {
             patience,
             extra,
             heartbeat,
+            quiet,
             keep,
         }
     }

@@ -177,6 +177,7 @@ fn job(id: u64, bundle: &Bundle, role: Role) -> Job<Bytes> {
         extra: false,
         patience: Duration::from_secs(3600),
         heartbeat: None,
+        quiet: Duration::ZERO,
         keep: None,
     }
 }

@@ -70,7 +70,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
         }
     }
 
-    fn encode(&self, _: Version, out: &mut Vec<u8>) {
+    fn encode(&self, version: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
                 out.put_u8(RUN);
@@ -87,6 +87,9 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u8(job.heartbeat.is_some().into());
                 if let Some(heartbeat) = job.heartbeat {
                     put_duration(out, heartbeat);
+                }
+                if version >= Version::V5 {
+                    put_duration(out, job.quiet);
                 }
                 out.put_u8(UNUSED);
                 out.put_u8(job.keep.is_some().into());
@@ -174,6 +177,7 @@ impl Decode for ToServer<Bytes> {
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
+                quiet: if version >= Version::V5 { get_duration(rest)? } else { Duration::ZERO },
                 keep: if skip_unused(rest).and_then(|()| get_flag(rest))? {
                     Some(Keep {
                         tag: get_tag(rest)?,

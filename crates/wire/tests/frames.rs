@@ -91,6 +91,7 @@ fn request() -> impl Strategy<Value = Request> {
             extra,
             patience: heartbeat.unwrap_or_default(),
             heartbeat,
+            quiet: heartbeat.unwrap_or_default() / 2,
             keep: keep.map(|(tag, [until, owner])| Keep {
                 tag,
                 until: Time::from_nanos(until),

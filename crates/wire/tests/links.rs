@@ -33,6 +33,7 @@ fn megabyte(id: u64) -> Request {
         extra: false,
         patience: Duration::from_secs(3600),
         heartbeat: None,
+        quiet: Duration::ZERO,
         keep: None,
     })
 }

@@ -4,6 +4,7 @@ use clap::Parser;
 use tailcut_core::frontend::Policy;
 use tailcut_sim::command::Assumptions;
 use tailcut_sim::{Report, simulate};
+use tailcut_workload::Workload;
 
 const WORKLOAD: &str = "seed = 1\nduration_s = 5\nwarmup_s = 2\ndeadline_ms = 60
     fleet = { servers = 60, spare = 0.25, frontends = 20, racks = 15 }
@@ -14,6 +15,19 @@ const WORKLOAD: &str = "seed = 1\nduration_s = 5\nwarmup_s = 2\ndeadline_ms = 60
 struct Flags {
     #[command(flatten)]
     assumptions: Assumptions,
+}
+
+#[test]
+fn a_slow_rack_among_stuttering_ones_is_left_and_pauses_buy_no_heartbeats() {
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/noisy.toml");
+    let (workload, _) = Workload::load_with(file, &["duration_s=6".into()]).unwrap();
+    let play = |round_trip_ms| {
+        let flags = Flags::parse_from(["sim", "--round-trip-ms", round_trip_ms]);
+        simulate(&workload, &flags.assumptions.settings(Policy::Auto).unwrap())
+    };
+    // With the rack in use it is over 2%. With alarms that cost nothing there are four heartbeats.
+    let (missed, heartbeats) = (play("4").summary.missed, play("0.2").health_messages);
+    assert!(missed < 0.007 && heartbeats < 1.0, "{missed}, {heartbeats}");
 }
 
 #[test]

@@ -29,8 +29,16 @@ pub struct Held {
     pub received: Time,
     pub extra: bool,
     pub heartbeat: Option<Duration>,
+    pub quiet: Duration,
     /// On our own clock.
     pub keep: Option<Keep>,
+}
+
+impl Held {
+    /// For how long its frontend need hear nothing more, having heard from us `now`.
+    pub fn silence(&self, now: Time) -> Option<Duration> {
+        Some(self.heartbeat?.max((self.received + self.quiet) - now))
+    }
 }
 
 pub struct Running {

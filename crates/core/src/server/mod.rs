@@ -295,8 +295,15 @@ impl<I, O: Clone> Server<I, O> {
         let heartbeat = job.heartbeat.map(|heartbeat| heartbeat.max(SHORTEST_HEARTBEAT));
         peer.heartbeat =
             peer.heartbeat.into_iter().chain(heartbeat.map(|it| Heartbeat::within(it, now))).min();
-        let held =
-            Held { peer: from, id: job.id, received: now, extra: job.extra, heartbeat, keep };
+        let held = Held {
+            peer: from,
+            id: job.id,
+            received: now,
+            extra: job.extra,
+            heartbeat,
+            quiet: job.quiet,
+            keep,
+        };
         // If our estimate was short, the lane is about to open, and elsewhere it would wait afresh.
         let overrun = if job.extra { Duration::ZERO } else { usual / 2 };
         let start_by = last_start.min(start_by + overrun);
@@ -419,8 +426,8 @@ impl<I, O: Clone> Server<I, O> {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == to) else { return };
         peer.news = if reports_changes { News::Promised } else { News::None };
         let held = || self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
-        let heartbeat = held().filter(|job| job.peer == to).filter_map(|job| job.heartbeat).min();
-        peer.heartbeat = heartbeat.map(|heartbeat| Heartbeat::within(heartbeat, now));
+        let silence = held().filter(|job| job.peer == to).filter_map(|job| job.silence(now)).min();
+        peer.heartbeat = silence.map(|silence| Heartbeat::within(silence, now));
 
         let others = held().filter(|job| job.peer != to).count();
         let load = self.lanes.load(others, self.queue.iter().map(Queued::kind), now);

@@ -33,6 +33,7 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         patience: Duration::MAX,
         extra: false,
         heartbeat: Some(Duration::from_millis(50)),
+        quiet: Duration::ZERO,
         keep: None,
     };
     Event::Message { peer: PEER, message: ToServer::Run(job) }
@@ -245,6 +246,20 @@ fn it_sends_heartbeats_only_while_it_holds_a_job() {
     server.handle(finished(), at(70));
     assert_eq!(drain(&mut server, 70), ["heartbeat", "done 1"]);
     assert_eq!(server.next_tick(), None);
+}
+
+#[test]
+fn a_quiet_job_gets_one_heartbeat_and_no_more_until_it_is_overdue() {
+    let mut server = server(1);
+    let Event::Message { peer, message: ToServer::Run(job) } = run(1, 0, 5) else { panic!() };
+    let message = ToServer::Run(Job { quiet: Duration::from_millis(300), ..job });
+    server.handle(Event::Message { peer, message }, at(0));
+    drain(&mut server, 0);
+    for due_ms in [50, 300, 350] {
+        assert_eq!(server.next_tick(), Some(at(due_ms)));
+        server.handle(Event::Tick, at(due_ms));
+        assert_eq!(drain(&mut server, due_ms), ["heartbeat"]);
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod collection;
 mod copies;
 mod cores;
 mod evidence;
+mod gray;
 mod harness;
 mod network;
 mod planning;

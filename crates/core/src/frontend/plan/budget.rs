@@ -31,6 +31,8 @@ pub struct Room {
     pub overflow: f32,
     /// Multiplies the price of work, which is nearly free on servers that are nearly idle.
     pub price: f32,
+    /// Multiplies that of heartbeats, where most alarms are for pauses that end by themselves.
+    pub alarms_per_stall: f32,
     /// Multiplies that of work and heartbeats alike, as each costs this frontend CPU that it may lack.
     pub strain: f32,
     /// By what share every job slows for each share of work added.
@@ -79,7 +81,8 @@ impl Budget {
         }
 
         let needed = self.needed();
-        let lanes = self.most_lanes.max(QUIET - needed).min(FULL - needed);
+        let filled = if usage.is_on_cores { FULL } else { FILLED };
+        let lanes = self.most_lanes.max(QUIET - needed).min(filled - needed);
         let most = if usage.is_on_cores { self.most_on_cores } else { ALLOWANCE.1 };
         self.allowance = (lanes / needed).clamp(ALLOWANCE.0, most);
         if self.is_saturated() && usage.busy - usage.extra >= FULL {
@@ -92,13 +95,15 @@ impl Budget {
         (self.usage.busy - self.usage.extra).max(0.01)
     }
 
-    /// Our own timers have lately been late by this share of a query's slack.
-    pub fn room(&self, lateness: f32) -> Room {
+    /// Our own timers have lately been late by this share of a query's slack, and there have been so
+    /// many `false_alarms` for each stall.
+    pub fn room(&self, lateness: f32, false_alarms: f32) -> Room {
         // Slower jobs hold their lanes for longer, which slows them again.
         let crowding = self.usage.crowding.clamp(0.0, 0.8);
         Room {
             allowance: self.allowance,
             spent: self.spent,
+            alarms_per_stall: 1.0 + false_alarms,
             overflow: self.overflow.share(),
             price: (2.0 * self.needed()).clamp(LEAST_PRICE, 1.0),
             strain: 1.0 + (lateness / LATENESS_BORNE).powi(STRAIN_POWER),

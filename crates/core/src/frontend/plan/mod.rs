@@ -32,6 +32,8 @@ pub struct Plan {
     pub seat: Option<Seat>,
     /// How long its servers may stay silent. With `None`, nobody looks out for stalls.
     pub heartbeat: Option<Duration>,
+    /// Whether a server that has spoken once since it took the job need not again, until that is overdue.
+    pub is_one_heartbeat_enough: bool,
     /// The share of queries that there is room to do this for.
     pub cover: f32,
 }
@@ -48,7 +50,13 @@ pub struct Seat {
 }
 
 impl Plan {
-    pub const NONE: Self = Self { backup_after: None, seat: None, heartbeat: None, cover: 1.0 };
+    pub const NONE: Self = Self {
+        backup_after: None,
+        seat: None,
+        heartbeat: None,
+        is_one_heartbeat_enough: false,
+        cover: 1.0,
+    };
 
     /// The plan that needs no odds, and so is also the one for a model that is still being timed.
     /// `k` is 1 for a query that takes no reconstruction.

@@ -100,7 +100,15 @@ impl<'a> Planner<'a> {
             }
             cover => (self.room.allowance / self.cost(cover)).min(1.0),
         };
-        let plan = Plan { heartbeat: draft.heartbeat.map(time), cover: share, ..Plan::NONE };
+        let is_covered_at_once = share > 0.5
+            && matches!(draft.cover, Cover::Backup(0.0) | Cover::Group(Grouping { join: 0.0, .. }));
+        let plan = Plan {
+            heartbeat: draft.heartbeat.map(time),
+            // By its second one, a stall would be noticed too late for anything but the cover.
+            is_one_heartbeat_enough: is_covered_at_once && draft.heartbeat == slowest,
+            cover: share,
+            ..Plan::NONE
+        };
         match draft.cover {
             Cover::Bare => plan,
             // With no other way to notice a stall, a copy does not wait longer than it must.
@@ -209,7 +217,8 @@ impl<'a> Planner<'a> {
         }
         let heartbeats = draft.heartbeat.map_or(0.0, |every| self.tools.query.median / every);
         misses += self.room.overflow * ((1.0 + spend) / (1.0 + spent)).powf(OVERFLOW_POWER);
-        let price = PRICE_OF_WORK * self.room.price * spend + self.heartbeat_price() * heartbeats;
+        let price = PRICE_OF_WORK * self.room.price * spend
+            + self.heartbeat_price() * heartbeats * self.room.alarms_per_stall;
         misses + self.room.strain * price
     }
 
@@ -331,6 +340,7 @@ mod tests {
         spent: 0.0,
         overflow: 0.0,
         price: 1.0,
+        alarms_per_stall: 1.0,
         strain: 1.0,
         crowding: 0.0,
         is_on_cores: false,

@@ -40,6 +40,8 @@ pub const LEAST_SPARE: f32 = 0.25;
 pub const QUIET: f32 = 0.7;
 /// Past this share of the lanes, queues grow quickly. Redundancy never fills more.
 pub const FULL: f32 = 0.9;
+/// Where it may be a large share of the work, it stops here: the queues would cost more than it saves.
+pub const FILLED: f32 = 0.84;
 /// Servers that are busier than this have more queries than they can answer.
 pub const SATURATED: f32 = 0.95;
 /// For up to this many reviews in a row, that may be chance: it is common at 90% busy.

@@ -74,6 +74,10 @@ impl Flight {
 /// The signs that a job is in trouble.
 #[derive(Clone, Copy)]
 pub struct Watch {
-    pub longest_silence: Duration,
+    pub heartbeat: Duration,
+    /// See [`Job::quiet`].
+    pub quiet: Duration,
+    /// How late a heartbeat may be.
+    pub grace: Duration,
     pub overdue_at: Time,
 }

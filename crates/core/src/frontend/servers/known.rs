@@ -3,7 +3,7 @@
 use rustc_hash::FxHashSet;
 
 use super::link::{Link, State};
-use super::{Health, ServerInfo, Servers};
+use super::{Flight, Health, ServerInfo, Servers};
 use crate::protocol::{LinkId, Load};
 use crate::{Digest, Time};
 
@@ -62,7 +62,14 @@ impl Servers {
     }
 
     fn healthy(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
-        self.links.iter().filter(move |link| link.serves(bundle) && !link.is_suspect())
+        self.links
+            .iter()
+            .filter(move |link| link.serves(bundle) && link.health() == Health::Healthy)
+    }
+
+    /// Those that show how full the fleet is. One that we do not use is not idle for saying nothing.
+    fn sample(&self, bundle: Digest, now: Time) -> impl Iterator<Item = &Link> {
+        self.healthy(bundle).filter(move |link| !link.is_spare || link.recent_load(now).is_some())
     }
 
     pub fn is_silent(&self, id: LinkId) -> bool {
@@ -74,14 +81,20 @@ impl Servers {
         self.stall_risk.max(LEAST_STALL_RISK)
     }
 
+    /// The share of jobs whose server fell silent, and then answered in time.
+    pub fn false_alarms(&self) -> f32 {
+        self.false_alarms
+    }
+
     /// Suspects' times are not typical, unless most servers are suspects: then the model has slowed.
-    pub fn is_typical(&self, id: LinkId, bundle: Digest) -> bool {
-        self.link(id).is_some_and(|link| !link.is_suspect())
+    /// Nor is a gray server's time for a probe, though it is for the queries that go there.
+    pub fn is_typical(&self, id: LinkId, &Flight { bundle, extra, .. }: &Flight) -> bool {
+        self.link(id).is_some_and(|link| !(link.is_suspect() || link.lag.is_gray() && extra))
             || self.healthy(bundle).count() * 2 < self.holding(bundle)
     }
 
     pub fn usage(&self, bundle: Digest, now: Time) -> Usage {
-        let healthy = || self.healthy(bundle);
+        let healthy = || self.sample(bundle, now);
         let count = healthy().count().max(1) as f32;
         let mean = |percent: fn(Load) -> f32| {
             healthy().filter_map(|link| link.recent_load(now)).map(percent).sum::<f32>()
@@ -99,14 +112,19 @@ impl Servers {
 
     pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
         let (mut lanes, mut jobs) = (0.0, 0.0);
-        for link in self.healthy(bundle) {
+        for link in self.sample(bundle, now) {
             let others = link.recent_load(now).map_or(0, |load| load.others);
             lanes += f32::from(link.lanes);
             jobs += f32::from(others) + link.flights().len() as f32;
         }
         // Our servers are a sample of the fleet's.
         let ours = self.ring.servers_per_frontend() / self.links.len() as f32;
-        (lanes > 0.0).then(|| Room { lanes: lanes * ours, reached: lanes, in_use: jobs / lanes })
+        let reached = self.healthy(bundle).map(|link| f32::from(link.lanes)).sum::<f32>();
+        (reached > 0.0).then(|| Room {
+            lanes: reached * ours,
+            reached,
+            in_use: jobs / f32::max(lanes, 1.0),
+        })
     }
 
     pub fn info(&self, id: LinkId) -> Option<&ServerInfo> {

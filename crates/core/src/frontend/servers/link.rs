@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::exclusion::Notices;
 use super::flight::{Flight, Watch};
+use super::lag::Lag;
 use super::queue::{Pace, Queue};
 use super::ring::ServerInfo;
 use crate::frontend::trust::{Culprit, Held};
@@ -37,6 +38,14 @@ const UNSEEN_WAIT: f32 = 0.4;
 const LEAD: f32 = 0.125;
 /// Our own jobs would count this many times more if reports were a whole turn old.
 const OWN_WEIGHT: f32 = 32.0;
+/// A server that we have not heard from for a turn is ranked as this much fuller. It may have frozen.
+const UNHEARD: f32 = 0.25;
+/// One whose next output will do for a new job's heartbeat is ranked as this much emptier.
+const SPEAKS_SOON: f32 = 0.4;
+/// One whose jobs take a tenth longer than is usual is ranked as this many tenths fuller.
+const LAG_WEIGHT: f32 = 2.0;
+/// A spare link is ranked as if it had this many more jobs.
+const SPARE_JOBS: f32 = 2.0;
 
 pub struct Link {
     pub id: LinkId,
@@ -48,6 +57,8 @@ pub struct Link {
     pub state: State,
     /// An unwanted link takes no new jobs, and closes once its last one ends.
     pub wanted: bool,
+    /// Our load does not need it. Fewer links have fresher reports, and need fewer heartbeats.
+    pub is_spare: bool,
     /// Connections that failed since the last one that served a job.
     pub failures: u32,
     pub lanes: u16,
@@ -55,6 +66,7 @@ pub struct Link {
     pub offered: SmallVec<[Digest; 2]>,
     pub bundles: SmallVec<[Digest; 2]>,
     pub notices: Notices,
+    pub lag: Lag,
     flights: Vec<Flight>,
     load: Load,
     /// The recent share of its reports in which other frontends had jobs there.
@@ -141,11 +153,13 @@ impl Link {
             rack,
             state: State::Down { retry_at: now },
             wanted: true,
+            is_spare: false,
             failures: 0,
             lanes: 1,
             offered: SmallVec::new(),
             bundles: SmallVec::new(),
             notices: Notices::default(),
+            lag: Lag::default(),
             flights: Vec::new(),
             load: Load::default(),
             shared: 0.0,
@@ -193,14 +207,17 @@ impl Link {
         match self.state {
             State::Silent => Health::Silent,
             State::Up if self.bundles.is_empty() => Health::Out,
-            State::Up if self.lapses >= LAPSES_TO_SUSPECT => Health::Slow,
+            State::Up if self.lapses >= LAPSES_TO_SUSPECT || self.lag.is_gray() => Health::Slow,
             State::Up => Health::Healthy,
             State::Down { .. } | State::Connecting { .. } => Health::Out,
         }
     }
 
     pub fn is_suspect(&self) -> bool {
-        matches!(self.health(), Health::Slow | Health::Silent)
+        match self.state {
+            State::Up => self.lapses >= LAPSES_TO_SUSPECT && !self.bundles.is_empty(),
+            state => state == State::Silent,
+        }
     }
 
     /// Whether the server is known to be of no use for now, so that another should stand in.
@@ -235,7 +252,8 @@ impl Link {
     }
 
     pub fn is_due_a_probe(&self, now: Time) -> bool {
-        self.lapses >= LAPSES_TO_SUSPECT && now >= self.next_probe && self.flights.is_empty()
+        let is_avoided = self.lapses >= LAPSES_TO_SUSPECT || self.lag.is_gray();
+        is_avoided && now >= self.next_probe && self.flights.is_empty()
     }
 
     pub fn probed(&mut self, now: Time) {
@@ -302,10 +320,6 @@ impl Link {
         self.set_alarm();
     }
 
-    pub fn last_heard(&self) -> Time {
-        self.last_heard
-    }
-
     pub fn recent_load(&self, now: Time) -> Option<Load> {
         (now - self.last_heard < REPORT_LIFE).then_some(self.load)
     }
@@ -339,9 +353,26 @@ impl Link {
     /// will be overdue.
     fn alarms(&self) -> impl Iterator<Item = (Time, Time)> {
         self.flights.iter().filter(|flight| !flight.written_off).filter_map(|flight| {
-            let Watch { longest_silence, overdue_at } = flight.watch?;
-            let owed_since = (flight.sent_at + self.pace.round_trip).max(self.last_heard);
-            Some((owed_since + longest_silence, overdue_at))
+            let watch = flight.watch?;
+            Some((self.heartbeat_due(flight, watch) + watch.grace, watch.overdue_at))
+        })
+    }
+
+    fn heartbeat_due(&self, flight: &Flight, watch: Watch) -> Time {
+        let (earliest, round_trip) = (flight.sent_at + self.pace.round_trip, self.pace.round_trip);
+        let due = earliest.max(self.last_heard) + watch.heartbeat;
+        // The job may have got there sooner than most do.
+        let is_quiet = self.last_heard > flight.sent_at + round_trip / 2;
+        if is_quiet { due.max(earliest + watch.quiet) } else { due }
+    }
+
+    /// Whether it will soon speak anyway, and so owe one more job no heartbeat of its own.
+    fn speaks_soon(&self, turn: Duration, now: Time) -> bool {
+        self.flights.iter().any(|flight| {
+            let Some(watch) = flight.watch.filter(|it| !it.quiet.is_zero()) else { return false };
+            let at = self.heartbeat_due(flight, watch).min(flight.sent_at + turn);
+            let soon = now + self.pace.round_trip;
+            (soon..soon + watch.heartbeat).contains(&at)
         })
     }
 
@@ -382,11 +413,16 @@ impl Link {
         (others + self.flights.len() as f32) / f32::from(self.lanes)
     }
 
-    /// How much fuller it ranks for our own jobs. Frontends that act on old reports all choose the
-    /// same server, but what each knows of its own jobs is never old.
-    pub fn own_load(&self, turn: Duration) -> f32 {
+    /// How much fuller it ranks than it is. Frontends that act on old reports all choose the same
+    /// server, but what each knows of its own jobs is never old.
+    pub fn handicap(&self, turn: Duration, now: Time) -> f32 {
         let weight = OWN_WEIGHT * self.pace.round_trip.div_duration_f32(turn);
-        weight * self.flights.len() as f32 / f32::from(self.lanes)
+        let (lanes, spare) = (f32::from(self.lanes), SPARE_JOBS * f32::from(self.is_spare));
+        let unheard = (now - self.last_heard).div_duration_f32(turn).min(1.0);
+        weight * self.flights.len() as f32 / lanes
+            + (1.0 + weight) * (spare / lanes + LAG_WEIGHT * self.lag.evident())
+            + UNHEARD * unheard
+            - SPEAKS_SOON * f32::from(self.speaks_soon(turn, now))
     }
 
     /// The most that chance adds to its fullness, so that frontends do not all favour one server.

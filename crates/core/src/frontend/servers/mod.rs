@@ -4,6 +4,7 @@ mod exclusion;
 mod flight;
 mod homes;
 mod known;
+mod lag;
 mod link;
 mod queue;
 mod ring;
@@ -30,6 +31,8 @@ use crate::{Digest, Time};
 
 /// Enough for a group to find different racks, and a free lane on each.
 const SMALLEST: usize = 16;
+/// The rest of those are spares, unless the load needs them.
+const FEWEST_IN_USE: usize = 12;
 /// A frontend's own jobs should fill no more than this share of its servers' lanes.
 const OWN_SHARE: f32 = 0.4;
 /// What is left of a past peak in load after each round of upkeep.
@@ -43,6 +46,7 @@ const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The share of jobs that meet a stall is measured over about this many jobs.
 const STALL_WINDOW: f32 = 8192.0;
+const FALSE_ALARM_WINDOW: f32 = 1024.0;
 
 /// Links to a subset of the ring: as many servers as this frontend's load needs.
 pub struct Servers {
@@ -65,6 +69,7 @@ pub struct Servers {
     next_upkeep: Time,
     suspicions: u64,
     stall_risk: f32,
+    false_alarms: f32,
 }
 
 /// What [`Servers::upkeep`] wants done to a link.
@@ -92,6 +97,7 @@ impl Servers {
             next_upkeep: Time::ZERO,
             suspicions: 0,
             stall_risk: 0.0,
+            false_alarms: 0.0,
         }
     }
 
@@ -126,6 +132,7 @@ impl Servers {
         if !self.ring.homes.is_empty() {
             self.prefer_homes();
         }
+        self.compare_lags(now);
         self.choose_servers(now);
         let chores = self.links.iter_mut().filter_map(|link| match link.state {
             State::Down { retry_at } if link.wanted && now >= retry_at => {
@@ -172,11 +179,10 @@ impl Servers {
         let flights: usize = self.links.iter().map(|link| link.flights().len()).sum();
         self.peak_flights = (self.peak_flights * PEAK_DECAY).max(flights as f32);
         let lanes = self.links.iter().map(|link| link.lanes).max().unwrap_or(1);
-        let for_load = (self.peak_flights / OWN_SHARE / f32::from(lanes)) as usize;
-        for_load.max(SMALLEST)
+        (self.peak_flights / OWN_SHARE / f32::from(lanes)) as usize
     }
 
-    /// Marks the first servers that it is dealt as wanted, passing over those that are out.
+    /// Marks the first servers that it is dealt as wanted, with one more for each that is out or gray.
     fn choose_servers(&mut self, now: Time) {
         let (ring, size) = (self.ring.clone(), self.size_needed());
         let mut hands = std::mem::take(&mut self.hands);
@@ -184,15 +190,17 @@ impl Servers {
         self.links.iter_mut().for_each(|link| link.wanted = false);
         self.is_searching = false;
         for (pool, hand) in ring.pools().iter().zip(&mut hands) {
-            let mut needed = size.max(pool.covering_size());
+            let in_use = size.max(pool.covering_size()).max(FEWEST_IN_USE);
+            let mut needed = in_use.max(SMALLEST);
+            let spares = needed - in_use;
             let most = needed + MOST_STAND_INS;
             if hand.len() < most.min(pool.size()) {
                 *hand = pool.dealt_to(&self.frontend, most);
             }
             for server in hand.iter().take(most) {
                 let link = self.link_to(server, now);
-                link.wanted = true;
-                needed -= usize::from(!link.is_out());
+                (link.wanted, link.is_spare) = (true, needed <= spares);
+                needed -= usize::from(!link.is_out() && !link.lag.is_gray());
                 if needed == 0 {
                     break;
                 }
@@ -275,6 +283,8 @@ impl Servers {
         // A busy machine pauses often and briefly, which costs nothing and should buy no redundancy.
         let is_lost = flight.stalled && now > flight.expires;
         self.stall_risk += (f32::from(is_lost) - self.stall_risk) / STALL_WINDOW;
+        let was_in_vain = flight.stalled && !is_lost;
+        self.false_alarms += (f32::from(was_in_vain) - self.false_alarms) / FALSE_ALARM_WINDOW;
         Some(flight)
     }
 

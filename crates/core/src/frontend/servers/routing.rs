@@ -12,9 +12,6 @@ use crate::{Digest, Time};
 /// Where we have lost track of a server's batches, it is ranked as if this share of one were left.
 /// It may well be idle, and if it is not, it says so at once.
 const UNKNOWN_WAIT: f32 = 0.3;
-/// A server that we have not heard from for a turn is ranked as this much fuller. It may have frozen
-/// meanwhile, and it would owe us heartbeats that a server with our other jobs sends already.
-const UNHEARD: f32 = 0.25;
 
 /// A hot frontend has hundreds of links. It compares only this many, if one of them has nothing
 /// against it.
@@ -57,6 +54,7 @@ struct Cost {
     suspect: bool,
     leaving: bool,
     too_full: bool,
+    /// Where a job is in danger anyway, only its delay counts.
     rack_mates: usize,
     delay: Duration,
     load: f32,
@@ -77,19 +75,24 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
     let links = links[first..].iter().chain(&links[..first]);
     let mut cost = |link: &Link| {
         let fullness = if blind { 0.0 } else { link.fullness(turn, now) };
-        let unheard = if blind { 0.0 } else { (now - link.last_heard()).div_duration_f32(turn) };
         let toll = if blind { Duration::ZERO } else { link.toll(fullness, turn, now) };
         let wait = if blind { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
-        let own = if blind { 0.0 } else { link.own_load(turn) };
+        let handicap = if blind { 0.0 } else { link.handicap(turn, now) };
         let wait_if_first = link.wait_if_first(wait.unwrap_or_default(), turn, now);
         let its_wait = if needs.goes_first { Some(wait_if_first) } else { wait };
+        let lag = if blind { Duration::ZERO } else { link.lag.delay(turn) };
+        let too_full = its_wait.unwrap_or_default() + lag > needs.safe_wait;
         let cost = Cost {
             suspect: link.is_suspect(),
             leaving: !link.wanted,
-            too_full: its_wait.is_some_and(|wait| wait > needs.safe_wait),
-            rack_mates: needs.apart_from.iter().filter(|place| place.rack == link.rack).count(),
-            delay: its_wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll),
-            load: fullness + own + UNHEARD * unheard.min(1.0) + rng.random::<f32>() * link.noise(),
+            too_full,
+            rack_mates: needs
+                .apart_from
+                .iter()
+                .filter(|it| it.rack == link.rack && !too_full)
+                .count(),
+            delay: its_wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll) + lag,
+            load: fullness + handicap + rng.random::<f32>() * link.noise(),
         };
         (
             cost,

@@ -89,6 +89,7 @@ impl<C: Code, T> Tasks<C, T> {
             patience: CHECK_TIME,
             extra: true,
             heartbeat: Some(SLOWEST_HEARTBEAT),
+            quiet: Duration::ZERO,
             keep: None,
         };
         let (check, expires) = (job.id, job.start_by + 2 * takes);

@@ -1,5 +1,7 @@
 //! The jobs of [spot checks](crate::frontend::trust::SpotChecks), and what follows when outputs differ.
 
+use std::time::Duration;
+
 use rand::Rng;
 
 use super::Tasks;
@@ -157,6 +159,7 @@ impl<C: Code, T> Tasks<C, T> {
             patience: CHECK_TIME,
             extra: true,
             heartbeat: None,
+            quiet: Duration::ZERO,
             keep: None,
         };
         let flight = Flight::of(&job, job.start_by);

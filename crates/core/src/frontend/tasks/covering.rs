@@ -155,7 +155,7 @@ impl<C: Code, T> Tasks<C, T> {
         let most_patient = members().max_by_key(|task| task.schedule.expires).expect("one waits");
         let (code, role, expires) =
             (group.code().clone(), Role::Parity(size), most_patient.schedule.expires);
-        let plan = Plan { heartbeat: most_patient.plan.heartbeat, ..Plan::NONE };
+        let plan = Plan { backup_after: None, seat: None, ..most_patient.plan };
         let (batch, fence) = (most_patient.batch, most_patient.fence);
         let version = self.versions.get_or_add(&code);
         let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);

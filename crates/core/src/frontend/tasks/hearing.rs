@@ -31,7 +31,12 @@ impl<C: Code, T> Tasks<C, T> {
                     return self.cut_off(link, fault, now);
                 }
                 let flight = self.servers.land(link, job, now).expect("it has been checked");
-                self.time_job(link, &flight, Sample { total: now - flight.sent_at, queued, ran });
+                self.time_job(
+                    link,
+                    &flight,
+                    Sample { total: now - flight.sent_at, queued, ran },
+                    now,
+                );
                 if !self.servers.is_link_excluded(link, bundle) {
                     self.job_done(link, &flight, output, now);
                 } else if !self.recheck_with(link, job, &output, now) {
@@ -76,7 +81,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    fn time_job(&mut self, link: LinkId, flight: &Flight, sample: Sample) {
+    fn time_job(&mut self, link: LinkId, flight: &Flight, sample: Sample, now: Time) {
         let Some(version) = self.versions.get_mut(flight.bundle) else { return };
         let usual = version.latency.measured(flight.role);
         let is_prompt = usual.is_none_or(|it| sample.service() <= it.overdue + it.grace / 2);
@@ -84,10 +89,13 @@ impl<C: Code, T> Tasks<C, T> {
         if flight.role == Role::Model {
             version.latency.note(sample);
         }
-        if flight.stalled || flight.sent_at < self.woke_at {
+        if flight.sent_at < self.woke_at {
             return;
         }
-        if self.servers.is_typical(link, flight.bundle) {
+        if let Some(usual) = usual.filter(|_| flight.role == Role::Model) {
+            self.servers.time_answer(link, flight, sample.service(), usual.median, now);
+        }
+        if !flight.stalled && self.servers.is_typical(link, flight) {
             version.latency.record(flight.role, sample);
         }
     }

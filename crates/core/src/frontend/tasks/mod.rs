@@ -135,6 +135,7 @@ impl<C: Code, T> Tasks<C, T> {
             most_rebuilt: query.most_rebuilt,
             schedule: &schedule,
             stall_risk: self.servers.stall_risk(),
+            false_alarms: self.servers.false_alarms(),
             lateness: self.lateness,
             trial: self
                 .groups

@@ -195,6 +195,9 @@ impl<C: Code, T> Tasks<C, T> {
             }
         }
         let heartbeat = task.plan.heartbeat;
+        let Schedule { timing, expires, .. } = schedule;
+        let overdue = (overdue_at - now).saturating_sub(timing.round_trip + timing.grace);
+        let quiet = overdue.min(SLOWEST_HEARTBEAT) * task.plan.is_one_heartbeat_enough.into();
         let job = Job {
             id,
             bundle: task.code.digest(),
@@ -205,13 +208,15 @@ impl<C: Code, T> Tasks<C, T> {
             patience,
             extra,
             heartbeat: Some(heartbeat.unwrap_or(Duration::MAX).min(SLOWEST_HEARTBEAT)),
+            quiet,
             keep: task.keep(role),
         };
 
-        let Schedule { timing, expires, .. } = schedule;
         let watch = heartbeat.map(|heartbeat| Watch {
             // Where heartbeats are far apart, there is no hurry to call a late one missed.
-            longest_silence: heartbeat + timing.grace.max(heartbeat / 8),
+            grace: timing.grace.max(heartbeat / 8),
+            heartbeat,
+            quiet,
             overdue_at,
         });
         let mut inputs = task.fingerprints.clone();

@@ -47,6 +47,7 @@ pub struct Occasion<'a> {
     pub schedule: &'a Schedule,
     pub most_rebuilt: f32,
     pub stall_risk: f32,
+    pub false_alarms: f32,
     /// Of the frontend's own timers.
     pub lateness: Duration,
     /// The size that the tenant's group is filling up to try, if any.
@@ -160,7 +161,8 @@ impl<C: Code> Version<C> {
         let arrivals = stream.arrivals();
         stream.plan(schedule.expires - now, exact_only, now, || {
             let slack = schedule.slack.max(schedule.timing.grace);
-            let room = self.budget.room(occasion.lateness.div_duration_f32(slack));
+            let lateness = occasion.lateness.div_duration_f32(slack);
+            let room = self.budget.room(lateness, occasion.false_alarms / stall_risk);
             let floor =
                 if rules.parity == Use::Never { f32::INFINITY } else { self.least_agreement };
             let tools =

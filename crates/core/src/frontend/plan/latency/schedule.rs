@@ -61,9 +61,9 @@ impl Schedule {
     }
 
     /// How much longer than expected a job will queue, before it would sooner spend a round trip on
-    /// another server. The cap is for long timeouts: a job counts as overdue only after its patience.
+    /// another server, which may be as full. The cap is for long timeouts: a job counts as overdue only after its patience.
     pub fn patience(&self) -> Duration {
-        (self.slack / 5).min(4 * self.timing.median) + self.timing.round_trip
+        (self.slack / 5).min(4 * self.timing.median) + 2 * self.timing.round_trip
     }
 
     /// When a job that may queue for this long is no longer counted on.

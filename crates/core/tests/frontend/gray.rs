@@ -1,0 +1,43 @@
+//! Servers that answer in time, but later than the others.
+
+use tailcut_core::frontend::Policy;
+
+use crate::harness::Harness;
+
+/// One query each 5 ms for a second. Jobs take 20 ms, and 30 on `slow` servers. Returns how many
+/// queries went to each server.
+fn serve(h: &mut Harness, slow: &[usize]) -> [usize; 6] {
+    let mut queries = [0; 6];
+    for _ in 0..200 {
+        let input = h.now_ms() as i64;
+        h.query(input);
+        queries[h.jobs(input)[0].server] += 1;
+        h.run_until(h.now_ms() + 5, &[]);
+        let now_ms = h.now_ms();
+        let done = h.sent.extract_if(.., |it| {
+            let takes_ms = if slow.contains(&it.server) { 30 } else { 20 };
+            it.job.sent_at.as_nanos() / 1_000_000 + takes_ms <= now_ms
+        });
+        Vec::from_iter(done).iter().for_each(|sent| h.complete(sent));
+    }
+    queries
+}
+
+#[test]
+fn a_rack_that_lags_is_left_and_taken_back_once_it_is_well() {
+    let h = &mut Harness::new(Policy::Plain, 6, 3);
+    h.warm_up(20);
+    let mut serve_for = |seconds, slow| (0..seconds).map(|_| serve(h, slow)).last().unwrap();
+    let queries = serve_for(4, &[0, 3]);
+    assert!(queries[0] + queries[3] < 5, "{queries:?}");
+    let queries = serve_for(8, &[]);
+    assert!(queries[0] + queries[3] > 40, "{queries:?}");
+}
+
+#[test]
+fn servers_that_lag_alike_share_the_queries_if_they_are_the_most() {
+    let h = &mut Harness::new(Policy::Plain, 6, 6);
+    h.warm_up(20);
+    let queries = (0..4).map(|_| serve(h, &[0, 1, 2, 3, 4])).last().unwrap();
+    assert!(queries[5] < 80, "{queries:?}");
+}
