@@ -11,7 +11,7 @@ import pytest
 from PIL import Image
 
 from clients import request
-from fleets import ROOT, TAILCUT
+from fleets import ROOT, TAILCUT, free_ports
 from tailcut.export import CannotExport
 from tailcut.export.cache import exported
 from tailcut.train import train
@@ -126,6 +126,20 @@ def test_no_code_that_comes_with_a_model_is_run(tmp_path):
     with pytest.raises(CannotExport, match="can run code"):
         exported(whole)
     assert not (tmp_path / "ran").exists() and not list(tmp_path.glob("cache/tailcut/exports/*"))
+
+
+def test_a_timeout_that_is_too_long_for_the_system_does_not_stop_a_download(tmp_path):
+    """Nothing listens at the port, which only a client that got as far as connecting finds out."""
+    program = (
+        "from tailcut.export import hub; hub.snapshot_download = ask; hub.download('hf://a/b')"
+    )
+    ask = "import huggingface_hub as it; ask = lambda *_, **__: it.hf_hub_download('a/b', 'c')"
+    environment = os.environ | {"HF_HUB_ETAG_TIMEOUT": "1500000000", "HF_HUB_OFFLINE": "0"}
+    environment["HF_ENDPOINT"] = f"http://{free_ports(1)[0]}"
+    result = subprocess.run(
+        [sys.executable, "-c", f"{ask}; {program}"], env=environment, capture_output=True, text=True
+    )
+    assert "cannot be downloaded" in result.stderr and "too large" not in result.stderr
 
 
 def test_a_missing_extra_is_named(tmp_path):
