@@ -60,6 +60,12 @@ def etcd() -> Path:
     return unpacked("etcd-server") / "usr/bin/etcd"
 
 
+def heif_encoder() -> tuple[Path, str]:
+    """`heif-enc`, and an `LD_LIBRARY_PATH` on which it and tailcut find libheif."""
+    root = unpacked("libheif-examples", "libheif1")
+    return root / "usr/bin/heif-enc", ":".join({str(path.parent) for path in root.rglob("*.so*")})
+
+
 def chromium() -> tuple[str, str, dict]:
     """The browser, its driver, and the environment that they need."""
     if (browser := shutil.which("chromium")) and (driver := shutil.which("chromedriver")):

@@ -103,20 +103,26 @@ class Relay:
         return self.stream.read(head), self.stream.read(body)
 
     def call(self, batch, *, receipt=None, token=None, path="/v2/models/fashion/infer", **more):
-        self.calls += 1
         tensor = {"name": "image", "datatype": "UINT8", "shape": batch.shape}
         body = {"inputs": [tensor | {"data": batch.ravel().tolist()}], "parameters": more}
+        self.post(path, json.dumps(body).encode(), receipt=receipt, token=token)
+
+    def post(self, path: str, body: bytes, *, receipt=None, token=None):
+        self.calls += 1
         shown = b"\1" + counted(receipt) if receipt else b"\0"
         headers = f"authorization:Bearer {token}\n".encode() if token else b""
         request = b"\0" + counted(b"POST", path.encode(), headers)
         head = b"\0" + varint(self.calls) + 2 * varint(time.monotonic_ns()) + shown + request
-        self.send(head, json.dumps(body).encode())
+        self.send(head, body)
 
     def cancel(self):
         self.send(b"\1" + varint(self.calls))
 
     def receipt(self) -> bytes:
-        head, _ = self.receive()
+        return self.receipt_in(self.receive()[0])
+
+    @staticmethod
+    def receipt_in(head: bytes) -> bytes:
         assert head[0] == 1
         length, rest = split_varint(split_varint(head[1:])[1])
         return rest[:length]

@@ -624,3 +624,4 @@ The rows and scripts beside an entry have its number.
 - [1540](1540-one-decoder-for-baseline-jpegs.md) One decoder for baseline JPEGs, at every scale
 - [1480](1480-a-crowd-and-a-late-refusal.md) A crowd's memory, a late refusal, and three flaky tests
 - [1481](1481-the-frontends-path.md) The frontend's path
+- [1541](1541-several-models-and-heic.md) Several models for one upload, and HEIC in a child process

@@ -164,7 +164,7 @@ def test_what_programs_disagree_on_is_refused_with_the_fix(served, tmp_path):
     for file, fix in [
         (grey, "send it with 8 bits"),
         (jpeg_with(exif(6, RATIONAL)), "turn it upright"),
-        (b"\0\0\0\x18ftypheic\0\0\0\0mif1heic", "send a JPEG"),
+        (b"\0\0\0\x18ftypisom\0\0\0\0isommp41", "send a photo"),
     ]:
         status, body = request(served[0], "/classify", file)
         assert status == 400 and fix in body["error"], body

@@ -40,7 +40,7 @@ pub use likeness::{Difference, PROMISED_GAP};
 pub use manifest::{
     CodeName, Datatype, Form, Layout, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE,
 };
-pub use photo::{Metered, Photo, PhotoError};
+pub use photo::{DecoderArgs, Metered, Photo, PhotoError, run_decoder};
 pub use runtime::{
     CodeSeal, Damaged, Device, Endless, Interrupter, NumericClass, Provider, Reading, Runtime,
 };

@@ -46,6 +46,9 @@ enum Command {
     /// Runs a model for `deploy`, in a process of its own.
     #[command(hide = true)]
     RecordAnswers(tailcut_bundle::answers::RecorderArgs),
+    /// Decodes a HEIC or AVIF photo, in a process of its own.
+    #[command(hide = true)]
+    DecodeHeif(tailcut_bundle::DecoderArgs),
     #[command(flatten)]
     Lab(lab::Command),
 }
@@ -60,6 +63,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Eval(args) => tailcut_bundle::eval::run(args),
         Command::Deploy(args) => commands::deploy::run(args),
         Command::RecordAnswers(args) => tailcut_bundle::answers::run_recorder(args),
+        Command::DecodeHeif(args) => tailcut_bundle::run_decoder(args),
         Command::Undeploy(args) => commands::undeploy::run(args),
         Command::Unfence(args) => commands::unfence::run(args),
         Command::Configure(args) => commands::configure::run(args),

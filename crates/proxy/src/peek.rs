@@ -73,6 +73,20 @@ impl Proxy {
             Some(it) => LARGE.run(self.patience(), move || json::timeout(&it)).await.flatten(),
             None => http::peek_timeout(head, &body),
         };
+        if let Some(list) = http::listed_models(head) {
+            let usual = || http::longest_timeout(head, "", |model| self.client.deadline_of(model));
+            // If a frontend says that one is unknown, this is the likeliest.
+            let listed =
+                http::models_in(&list).map(|(model, version)| (model, version.unwrap_or_default()));
+            let (model, version) = listed.min_by_key(|(model, version)| {
+                (
+                    self.client.holder_of(model, version).is_some(),
+                    self.client.deadline_of(model).is_some(),
+                )
+            })?;
+            let (model, version, timeout) = (model.into(), version.into(), timeout.or_else(usual));
+            return Some(Peeked { model, version, timeout, id: String::new() });
+        }
         let mut parts = head.uri.path().strip_prefix("/v2/models/").unwrap_or_default().split('/');
         let model = parts.next().unwrap_or_default().into();
         let version = parts.next().filter(|&it| it == "versions").and(parts.next());

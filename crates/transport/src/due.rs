@@ -73,7 +73,17 @@ impl Due {
 
     /// Calls `hear` once it is known whether a refusal takes the answer's place.
     pub fn on_leaving(&self, hear: impl FnOnce(Option<&Error>) + Send + 'static) {
-        self.witness.lock().unwrap().0 = Some(Box::new(hear));
+        let witness = &mut self.witness.lock().unwrap().0;
+        let mut earlier = Witness(witness.take());
+        *witness = Some(Box::new(move |refusal| {
+            earlier.tell(refusal);
+            hear(refusal);
+        }));
+    }
+
+    /// For a part of the answer, which has a deadline of its own and leaves with the rest.
+    pub fn part(&self) -> Self {
+        Self { deadline: Deadline::default(), ..self.clone() }
     }
 
     /// The [`check`](Self::check) that comes just before the write.

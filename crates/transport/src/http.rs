@@ -1,5 +1,6 @@
 //! What frontends and proxies both need of the protocol's HTTP side.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +16,9 @@ use crate::json::quick_timeout;
 use crate::limits::timeout_of;
 
 pub type Response = hyper::Response<Full<Bytes>>;
+
+/// For one upload.
+pub const MOST_MODELS: usize = 8;
 
 /// In Triton's binary tensor extension: how much of the body is JSON. Raw tensors follow it.
 pub static JSON_LENGTH: HeaderName = HeaderName::from_static("inference-header-content-length");
@@ -70,6 +74,30 @@ pub fn peek_timeout(head: &Parts, body: &[u8]) -> Option<Duration> {
         return timeout_in_query(head.uri.query()?);
     }
     quick_timeout(json_in(head, body)).flatten()
+}
+
+/// The value of `models` in a request's URL.
+pub fn listed_models(head: &Parts) -> Option<Cow<'_, str>> {
+    let mut parameters = form_urlencoded::parse(head.uri.query()?.as_bytes());
+    parameters.find(|(name, _)| name == "models").map(|(_, list)| list)
+}
+
+/// Each model in such a list, and its version if that is named.
+pub fn models_in(list: &str) -> impl Iterator<Item = (&str, Option<&str>)> {
+    let names = list.split(',').map(str::trim).take(MOST_MODELS);
+    names.map(|name| name.split_once('/').map_or((name, None), |it| (it.0, Some(it.1))))
+}
+
+/// The `usual` timeout of the `model` in a request's path, or else the longest of those in its list.
+pub fn longest_timeout(
+    head: &Parts,
+    model: &str,
+    usual: impl Fn(&str) -> Option<Duration>,
+) -> Option<Duration> {
+    match listed_models(head).filter(|_| model.is_empty()) {
+        Some(list) => models_in(&list).filter_map(|(model, _)| usual(model)).max(),
+        None => usual(model),
+    }
 }
 
 /// The JSON of a request, if it has too many parts for [`peek_timeout`].

@@ -8,6 +8,15 @@ See docs/client.md.
 
 from .asynchronous import AsyncClient
 from .blocking import Client
-from .outcomes import Answer, BadRequest, Classified, Embedded, Refused
+from .outcomes import Answer, BadRequest, Classified, Embedded, Refused, Results
 
-__all__ = ["Answer", "AsyncClient", "BadRequest", "Classified", "Client", "Embedded", "Refused"]
+__all__ = [
+    "Answer",
+    "AsyncClient",
+    "BadRequest",
+    "Classified",
+    "Client",
+    "Embedded",
+    "Refused",
+    "Results",
+]

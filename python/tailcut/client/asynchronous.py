@@ -4,15 +4,15 @@ import asyncio
 import ssl
 from collections.abc import Callable, Sequence
 from time import monotonic
-from typing import Any
+from typing import Any, overload
 
 import numpy as np
 
 from .connection import Response
 from .messages import A, Request, check_parameters, decode, model_path, tensors
-from .outcomes import Answer, Classified, Embedded, Refused
+from .outcomes import Answer, BadRequest, Classified, Embedded, Refused, Results
 from .owner import Owner
-from .photos import Photo, Upload, classified, embedded, file_of
+from .photos import Photo, Upload, file_of, one_answer, results
 from .proxy import Proxy
 
 # The event loop's timers round up to a millisecond, so we give up that much early.
@@ -99,35 +99,56 @@ class AsyncClient:
         )
         return await self._call(request, tensors, give_up_at)
 
-    async def classify(self, photo: Photo, **options: Any) -> Classified:
+    @overload
+    async def classify(self, photo: Photo, *, models: Sequence[str], **options: Any) -> Results: ...
+    @overload
+    async def classify(
+        self, photo: Photo, *, models: None = None, **options: Any
+    ) -> Classified: ...
+    async def classify(self, photo: Photo, **options: Any) -> Any:
         """Returns the labels for a path, a file's bytes or a PIL image.
 
         It takes `top` and the options of `infer`, but for `outputs`. Unless `since` is given, the
         deadline counts from when the file has been read or the image encoded.
-        """
-        return await self._upload("classify", classified, photo, **options)
 
-    async def embed(self, photo: Photo, **options: Any) -> Embedded:
+        With `models`, each as `NAME` or `NAME/VERSION`, one upload serves them all. Each has its
+        own deadline in the fleet, unless `deadline` is given. It raises only if none answers.
+        """
+        return await self._upload("classify", photo, **options)
+
+    @overload
+    async def embed(self, photo: Photo, *, models: Sequence[str], **options: Any) -> Results: ...
+    @overload
+    async def embed(self, photo: Photo, *, models: None = None, **options: Any) -> Embedded: ...
+    async def embed(self, photo: Photo, **options: Any) -> Any:
         """As `classify`, for a photo's embedding. `output` names one of several."""
-        return await self._upload("embed", embedded, photo, **options)
+        return await self._upload("embed", photo, **options)
 
     async def _upload(
         self,
         route: str,
-        read: Callable[[Response, str], A],
         photo: Photo,
         *,
         deadline: float | None = None,
         since: float | None = None,
         version: str | None = None,
+        models: Sequence[str] | None = None,
         **parameters: Any,
-    ) -> A:
+    ) -> Answer | Results:
         check_parameters(parameters)
+        if models is not None and version is not None:
+            raise BadRequest("bad_input", "with `models`, write a version as NAME/VERSION")
         # A fork's child has none of the threads that would read the photo.
         self._owner.check()
         file = photo if isinstance(photo, bytes) else await asyncio.to_thread(file_of, photo)
-        upload = Upload(f"{model_path(self.model, version)}/{route}", self._token, parameters, file)
-        return await self._call(upload, read, self._begin(deadline, since, parameters))
+        if models is None:
+            path = f"{model_path(self.model, version)}/{route}"
+            upload = Upload(path, self._token, parameters, file, has_deadline=True)
+            return await self._call(upload, one_answer, self._begin(deadline, since, parameters))
+        parameters["models"] = models if isinstance(models, str) else ",".join(models)
+        upload = Upload(f"/{route}", self._token, parameters, file, deadline is not None)
+        deadline = LONGEST_DEADLINE_S if deadline is None else deadline
+        return await self._call(upload, results, self._begin(deadline, since, parameters))
 
     def _begin(
         self, deadline: float | None, since: float | None, parameters: dict[str, Any]

@@ -2,17 +2,17 @@
 
 import asyncio
 import os
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import Future
 from threading import Condition, RLock, Thread, current_thread
 from time import monotonic
-from typing import Any, TypeVar
+from typing import Any, TypeVar, overload
 from weakref import WeakSet
 
 import numpy as np
 
 from .asynchronous import AsyncClient
-from .outcomes import Answer, Classified, Embedded
+from .outcomes import Answer, Classified, Embedded, Results
 from .owner import FORKED, Owner
 from .photos import Photo, file_of
 
@@ -68,12 +68,20 @@ class Client:
         """`infer` without the wait. Leave `batch` unchanged until the outcome has come."""
         return self._submit(self._client.infer, batch, options)
 
-    def classify(self, photo: Photo, **options: Any) -> Classified:
+    @overload
+    def classify(self, photo: Photo, *, models: Sequence[str], **options: Any) -> Results: ...
+    @overload
+    def classify(self, photo: Photo, *, models: None = None, **options: Any) -> Classified: ...
+    def classify(self, photo: Photo, **options: Any) -> Any:
         """As `AsyncClient.classify`."""
         self._check_may_wait()
         return self._submit(self._client.classify, file_of(photo), options).result()
 
-    def embed(self, photo: Photo, **options: Any) -> Embedded:
+    @overload
+    def embed(self, photo: Photo, *, models: Sequence[str], **options: Any) -> Results: ...
+    @overload
+    def embed(self, photo: Photo, *, models: None = None, **options: Any) -> Embedded: ...
+    def embed(self, photo: Photo, **options: Any) -> Any:
         """As `AsyncClient.embed`."""
         self._check_may_wait()
         return self._submit(self._client.embed, file_of(photo), options).result()

@@ -14,7 +14,9 @@ from .outcomes import Answer, BadRequest, Failure, Refused
 DATATYPES = {np.dtype("u1"): "UINT8", np.dtype("<f4"): "FP32"}
 JSON_LENGTH = "inference-header-content-length"
 
-A = TypeVar("A", bound=Answer)
+REFUSALS = ("overloaded", "unavailable", "deadline", "quarantined")
+
+A = TypeVar("A")
 
 
 @dataclass
@@ -92,7 +94,7 @@ def decode(response: Response, read: Callable[[Response, str], A]) -> A:
     frontend = response.headers.get("tailcut-frontend", "the proxy")
     try:
         if response.status != 200:
-            raise _failure(response)
+            raise failure(json.loads(response.body))
         return read(response, frontend)
     except (ValueError, LookupError, TypeError):
         problem = f"{frontend} answered {response.status}, but not as a tailcut frontend does"
@@ -125,7 +127,6 @@ def _values(datatype: str, data: bytearray) -> np.ndarray:
     return np.array(texts, object)
 
 
-def _failure(response: Response) -> Failure:
-    body = json.loads(response.body)
-    kind = Refused if response.status in (429, 503, 504) else BadRequest
+def failure(body: dict[str, Any]) -> Failure:
+    kind = Refused if body["reason"] in REFUSALS else BadRequest
     return kind(body["reason"], body["error"])

@@ -60,3 +60,7 @@ class Refused(Failure):
 
 class BadRequest(Failure):
     """Sending it again would not help. `reason` is the frontend's, such as "bad_input"."""
+
+
+Results = dict[str, Classified | Embedded | Failure]
+"""By model. A model without labels gives its embedding, and a failure is not raised."""

@@ -11,8 +11,8 @@ from urllib.parse import urlencode
 import numpy as np
 
 from .connection import Response
-from .messages import head, microseconds
-from .outcomes import BadRequest, Classified, Embedded
+from .messages import failure, head, microseconds
+from .outcomes import BadRequest, Classified, Embedded, Results
 
 if TYPE_CHECKING:
     from PIL.Image import Image
@@ -43,21 +43,32 @@ class Upload:
     token: str | None
     parameters: dict[str, Any]
     file: bytes
+    has_deadline: bool
+    """If not, each model has its own."""
 
     def encode(self, seconds_left: float) -> bytes:
-        given = {name: value for name, value in self.parameters.items() if value is not None}
-        query = urlencode(given | {"timeout": microseconds(seconds_left)})
+        given = self.parameters | {
+            "timeout": microseconds(seconds_left) if self.has_deadline else None
+        }
+        query = urlencode({name: value for name, value in given.items() if value is not None})
         return head(f"{self.path}?{query}", self.token, len(self.file)) + self.file
 
 
-def classified(response: Response, frontend: str) -> Classified:
-    marks = json.loads(response.body)
-    outputs = {"scores": np.array(marks.pop("scores"), np.float32)}
-    named = marks.pop("labels"), marks.pop("classes"), marks.pop("tags", None)
-    return Classified(outputs, marks["kind"], marks["model_version"], marks, frontend, *named)
+def one_answer(response: Response, frontend: str) -> Classified | Embedded:
+    return _answer(json.loads(response.body), frontend)
 
 
-def embedded(response: Response, frontend: str) -> Embedded:
-    marks = json.loads(response.body)
-    outputs = {"embedding": np.array(marks.pop("embedding"), np.float32)}
-    return Embedded(outputs, marks["kind"], marks["model_version"], marks, frontend)
+def results(response: Response, frontend: str) -> Results:
+    return {
+        model: failure(marks) if "error" in marks else _answer(marks, frontend)
+        for model, marks in json.loads(response.body)["results"].items()
+    }
+
+
+def _answer(marks: dict[str, Any], frontend: str) -> Classified | Embedded:
+    name = "embedding" if "embedding" in marks else "scores"
+    outputs = {name: np.array(marks.pop(name), np.float32)}
+    common = outputs, marks["kind"], marks["model_version"], marks, frontend
+    if name == "embedding":
+        return Embedded(*common)
+    return Classified(*common, marks.pop("labels"), marks.pop("classes"), marks.pop("tags", None))

@@ -7,7 +7,7 @@ use anyhow::Result;
 use super::{Found, Image, Labels, entries, name};
 use crate::manifest::OutputSpec;
 
-const EXTENSIONS: [&str; 4] = ["jpg", "jpeg", "png", "webp"];
+const EXTENSIONS: [&str; 7] = ["jpg", "jpeg", "png", "webp", "heic", "heif", "avif"];
 
 pub(super) fn open(dir: &Path, output: &OutputSpec) -> Result<Found> {
     let mut photos = Vec::new();

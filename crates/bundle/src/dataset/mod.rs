@@ -74,8 +74,8 @@ impl Dataset {
         match &self.images[index] {
             Image::Pixels(image) => {
                 let size = (image.width(), image.height());
-                Ok(photo::Fit::new(size.into(), 1, Orientation::NoTransforms, &self.input)
-                    .apply(image.clone()))
+                let fit = photo::Fit::new(size.into(), 1, Orientation::NoTransforms, &self.input);
+                Ok(photo::Fit::apply_all(&[fit], image.clone()).remove(0))
             }
             Image::File(path) => {
                 let file = fs::read(path).map_err(|error| unusable(path, error))?;

@@ -7,7 +7,7 @@ use zune_jpeg::zune_core::bytestream::ZByteReaderTrait;
 
 use super::PhotoError::{self, Unsupported};
 use super::animation::Frame;
-use super::damaged;
+use super::{damaged, heif};
 
 /// A header must come within this many parts, so that looking for it takes no time to speak of.
 pub const MOST_PARTS: usize = 10_000;
@@ -22,6 +22,8 @@ pub enum Encoding {
     Gif,
     WebP,
     LosslessWebP,
+    Heic,
+    Avif,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -61,10 +63,7 @@ impl Header {
         } else if has(0, b"GIF87a") || has(0, b"GIF89a") {
             Self::of_gif(file)
         } else if has(4, b"ftyp") {
-            return Err(Unsupported(
-                "this is a HEIC or AVIF photo, or a video; send a JPEG, PNG or WebP file. An \
-                 iPhone app can make one with `jpegData`, and its camera with Most Compatible",
-            ));
+            Some(heif::header(file)?)
         } else {
             return Err(PhotoError::UnknownFormat);
         };

@@ -89,21 +89,34 @@ impl<'a> Fit<'a> {
         Self { spec, recipe, orientation, is_sideways, reduction, sides, spans }
     }
 
-    /// The decoded image's columns and rows that [`Fit::apply`] reads.
+    /// The decoded image's columns and rows that are read.
     pub fn part(&self) -> [Range<usize>; 2] {
         let read =
             |axis: usize| self.spans[axis].narrowed(self.sides[axis], self.recipe.interpolation).0;
         [0, 1].map(read).map(|it| it.start as usize..it.end as usize)
     }
 
-    /// Converts, resizes and turns upright.
-    pub fn apply(&self, image: DynamicImage) -> Bytes {
+    /// A row for each: converted, resized and turned upright.
+    pub fn apply_all(fits: &[Self], mut image: DynamicImage) -> Vec<Bytes> {
+        let mut rows = vec![Bytes::new(); fits.len()];
+        // Greys can be made from colours, so they come last.
+        for channels in [3, 1] {
+            for (fit, row) in
+                fits.iter().zip(&mut rows).filter(|it| it.0.spec.size().channels == channels)
+            {
+                image = converted(image, channels);
+                *row = fit.apply(&image);
+            }
+        }
+        rows
+    }
+
+    fn apply(&self, image: &DynamicImage) -> Bytes {
         let Self { spec, recipe, orientation, is_sideways, reduction, spans, .. } = *self;
-        let image = converted(image, spec.size().channels);
         let mut fitted = match spec.recipe {
-            Some(_) if reduction > 1 => resample_finely(&image, spans, recipe.interpolation),
-            Some(_) => resample_in_turn(&image, spans, recipe.interpolation, is_sideways.into()),
-            None => resample(&image, spans, recipe.interpolation),
+            Some(_) if reduction > 1 => resample_finely(image, spans, recipe.interpolation),
+            Some(_) => resample_in_turn(image, spans, recipe.interpolation, is_sideways.into()),
+            None => resample(image, spans, recipe.interpolation),
         };
         fitted.apply_orientation(orientation);
         match spec.resize {

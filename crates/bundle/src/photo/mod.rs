@@ -1,4 +1,4 @@
-//! From a JPEG, PNG, WebP or GIF file to a model's input.
+//! From a JPEG, PNG, WebP, GIF, HEIC or AVIF file to a model's input.
 //!
 //! Models are mostly trained on Pillow's output, so these steps follow its `draft`,
 //! `exif_transpose`, `convert` and `resize`. Serving, training and `eval` all read photos here.
@@ -6,11 +6,14 @@
 mod animation;
 mod file;
 mod fit;
+mod heif;
 mod jpeg;
 mod meter;
 mod orientation;
 mod partitions;
 
+use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,13 +22,14 @@ use image::{DynamicImage, ImageFormat, ImageReader, Limits, RgbImage, imageops};
 use self::animation::Frame;
 use self::file::{Encoding, Header};
 pub(crate) use self::fit::{Fit, image_of};
+pub use self::heif::{DecoderArgs, run_decoder};
 pub use self::meter::Metered;
 use self::meter::{Allowance, Rationed};
 use crate::manifest::InputSpec;
 
 /// 192 MB as 8-bit colour. Under a recipe a larger JPEG is decoded at an eighth, so it must not change.
 const MAX_PIXELS: u64 = 64_000_000;
-/// For a JPEG that is decoded at a reduced size. It has room for a phone's 200 megapixels.
+/// For a JPEG that is decoded at a reduced size, and for HEIC and AVIF. It has room for a phone's 200 megapixels.
 const MAX_REDUCED_PIXELS: u64 = 256_000_000;
 const MAX_DECODED_BYTES: u64 = 3 * MAX_PIXELS;
 /// Resizing needs memory for each pixel of a side, however thin the image. JPEG stops here too.
@@ -41,6 +45,9 @@ const MAX_UNREDUCED: u64 = 16 << 20;
 const MAX_UNREDUCED_COSTLY: u64 = 6 << 20;
 /// For a decoder's tables, and whatever else it needs for even the smallest photo.
 const SPARE_BYTES: usize = 2 << 20;
+/// What it takes to start a process and load libheif.
+const PROCESS_TIME: Duration = Duration::from_millis(11);
+const PROCESS_BYTES: usize = 32 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PhotoError {
@@ -49,14 +56,24 @@ pub enum PhotoError {
          with `--mean` and `--std`"
     )]
     TensorsOnly,
-    #[error("this is not a JPEG, PNG, WebP or GIF file; convert it to one of those")]
+    #[error(
+        "this is not a JPEG, PNG, WebP or GIF file, nor HEIC or AVIF; convert it to one of those"
+    )]
     UnknownFormat,
+    #[error(
+        "HEIC and AVIF photos need libheif and its codecs on the machine that decodes them ({0}); \
+         install Debian's or Ubuntu's `libheif1`, with `libheif-plugin-libde265` and \
+         `libheif-plugin-dav1d` if it has those, or send a JPEG"
+    )]
+    NeedsLibheif(String),
+    #[error("no process could be run to decode the photo ({0}); retry later")]
+    NoProcess(io::Error),
     /// What the file is, and what to send instead.
     #[error("{0}")]
     Unsupported(&'static str),
     #[error(
         "the photo is {width}x{height}, too large to decode (the limit is {} megapixels of 8-bit \
-         colour, {} for a JPEG that the bundle reduces, and {MAX_SIDE} a side); shrink it first",
+         colour, {} for HEIC, AVIF or a JPEG that the bundle reduces, and {MAX_SIDE} a side); shrink it first",
         MAX_PIXELS / 1_000_000, MAX_REDUCED_PIXELS / 1_000_000
     )]
     TooLarge { width: u32, height: u32 },
@@ -82,12 +99,29 @@ pub struct Photo<'a> {
 impl<'a> Photo<'a> {
     /// Quick whatever the file holds, so it is safe on a thread that must not be held up.
     pub(crate) fn open(file: &'a [u8], spec: &'a InputSpec) -> Result<Self, PhotoError> {
+        Self::with_header(file, Header::read(file), spec)
+    }
+
+    /// The same file as another model takes it.
+    pub fn view(&self, spec: &'a InputSpec) -> Result<Self, PhotoError> {
+        Self::with_header(self.file, Ok(self.header), spec)
+    }
+
+    fn with_header(
+        file: &'a [u8],
+        header: Result<Header, PhotoError>,
+        spec: &'a InputSpec,
+    ) -> Result<Self, PhotoError> {
         if spec.tensors_only {
             return Err(PhotoError::TensorsOnly);
         }
-        let header @ Header { width, height, .. } = Header::read(file)?;
+        let header @ Header { width, height, .. } = header?;
         let photo = Self { file, spec, header };
-        let most = if photo.reduction() > 1 { MAX_REDUCED_PIXELS } else { MAX_PIXELS };
+        let most = if photo.reduction() > 1 || photo.is_decoded_apart() {
+            MAX_REDUCED_PIXELS
+        } else {
+            MAX_PIXELS
+        };
         if header.pixels() > most || width.max(height) > MAX_SIDE {
             return Err(PhotoError::TooLarge { width, height });
         }
@@ -104,6 +138,8 @@ impl<'a> Photo<'a> {
             Encoding::Gif => [8.0, 0.0, 4.0],
             Encoding::WebP => [60.0, 0.0, 8.0],
             Encoding::LosslessWebP => [10.0, 0.0, 5.0],
+            Encoding::Heic => [100.0, 0.0, 20.0],
+            Encoding::Avif => [100.0, 0.0, 12.0],
         };
         let pixel = coded + decoded / f64::from(self.reduction().pow(2));
         let has_one_scan = self.header.encoding == Encoding::Jpeg && self.header.scratch == 0.0;
@@ -111,6 +147,7 @@ impl<'a> Photo<'a> {
         let nanos =
             byte * length.unwrap_or(self.file.len()) as f64 + pixel * self.header.pixels() as f64;
         Duration::from_nanos(nanos as u64)
+            + if self.is_decoded_apart() { PROCESS_TIME } else { Duration::ZERO }
     }
 
     /// About the most memory that [`Photo::decode`] holds at once, in bytes.
@@ -138,37 +175,64 @@ impl<'a> Photo<'a> {
         // A JPEG's decoder works on whole rows of blocks, and pads the image to fill them.
         let rows = match self.header.encoding {
             Encoding::Jpeg | Encoding::ProgressiveJpeg => 256 * side,
+            Encoding::Heic | Encoding::Avif => PROCESS_BYTES + 2 * self.file.len(),
             _ => 0,
         };
         decoded + half_resized + rows + (pixels as f32 * scratch) as usize
     }
 
-    /// One row for the model. Under a [`Metered`] allocator, it fails as soon as the decoder holds
-    /// much more than [`Photo::decoding_memory`].
-    pub fn decode(&self) -> Result<Bytes, PhotoError> {
-        let orientation = orientation::of(self.file, self.header.encoding)?;
+    /// Whether its decoder is a process of its own, whose memory is not ours.
+    pub fn is_decoded_apart(&self) -> bool {
+        matches!(self.header.encoding, Encoding::Heic | Encoding::Avif)
+    }
+
+    /// Whether one decoding serves both of these views of a file.
+    pub fn decodes_like(&self, other: &Self) -> bool {
+        (self.reduction(), self.is_sharp()) == (other.reduction(), other.is_sharp())
+    }
+
+    fn is_sharp(&self) -> bool {
+        self.spec.recipe.is_some() && self.reduction() > 1
+    }
+
+    /// One row for the model.
+    pub fn decode(self) -> Result<Bytes, PhotoError> {
+        Ok(Self::decode_all(&[self])?.remove(0))
+    }
+
+    /// A row for each of these views of one file, which [decode alike](Self::decodes_like). Under a
+    /// [`Metered`] allocator, it fails as soon as the decoder holds much more than [`Photo::decoding_memory`].
+    pub fn decode_all(photos: &[Self]) -> Result<Vec<Bytes>, PhotoError> {
+        let first @ Self { file, header, .. } = &photos[0];
+        if first.is_decoded_apart() {
+            return heif::decode(photos);
+        }
+        let (size, orientation) =
+            ([header.width, header.height], orientation::of(file, header.encoding)?);
+        let fits = photos.iter().map(|it| Fit::new(size, it.reduction(), orientation, it.spec));
+        let fits = Vec::from_iter(fits);
+        let both = |a: Range<usize>, b: Range<usize>| a.start.min(b.start)..a.end.max(b.end);
+        let part = fits.iter().map(Fit::part).reduce(|[a, b], [c, d]| [both(a, c), both(b, d)]);
+        Ok(Fit::apply_all(&fits, first.pixels(part.expect("there is one"))?))
+    }
+
+    /// Only those in this `part` need be right.
+    fn pixels(&self, part: [Range<usize>; 2]) -> Result<DynamicImage, PhotoError> {
         let spare = self.decoding_memory() / 8 + 2 * self.file.len() + SPARE_BYTES;
         let allowance = Allowance::of(self.decoding_memory() + spare);
-        let reduction = self.reduction();
-        let fit =
-            Fit::new([self.header.width, self.header.height], reduction, orientation, self.spec);
-        let image = match self.header.encoding {
+        match self.header.encoding {
             Encoding::Jpeg | Encoding::ProgressiveJpeg => {
-                let wanted = jpeg::Wanted {
-                    reduction,
-                    is_sharp: self.spec.recipe.is_some(),
-                    part: fit.part(),
-                };
-                jpeg::decode(self.file, self.header, &wanted, allowance)?
+                let wanted =
+                    jpeg::Wanted { reduction: self.reduction(), is_sharp: self.is_sharp(), part };
+                jpeg::decode(self.file, self.header, &wanted, allowance)
             }
-            Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance)?,
-            Encoding::Gif => self.decode_as(ImageFormat::Gif, self.file, allowance)?,
-            Encoding::WebP | Encoding::LosslessWebP => match Frame::first(self.file) {
-                Some(frame) => self.decode_frame(frame, allowance)?,
-                None => self.decode_webp(allowance)?,
+            Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance),
+            Encoding::Gif => self.decode_as(ImageFormat::Gif, self.file, allowance),
+            _ => match Frame::first(self.file) {
+                Some(frame) => self.decode_frame(frame, allowance),
+                None => self.decode_webp(allowance),
             },
-        };
-        Ok(fit.apply(image))
+        }
     }
 
     /// How many times shorter each side comes out of the decoder.

@@ -16,7 +16,7 @@ pub fn of(file: &[u8], encoding: Encoding) -> Result<Orientation, PhotoError> {
     let (exif, xmp) = match encoding {
         Encoding::Jpeg | Encoding::ProgressiveJpeg => in_jpeg(file),
         Encoding::Png => in_png(file),
-        Encoding::Gif => Metadata::default(),
+        Encoding::Gif | Encoding::Heic | Encoding::Avif => Metadata::default(),
         Encoding::WebP | Encoding::LosslessWebP => in_webp(file),
     };
     let number = from_exif(&exif).transpose()?.or_else(|| from_xmp(&xmp));

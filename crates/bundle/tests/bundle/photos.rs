@@ -170,7 +170,8 @@ fn a_cut_off_or_foreign_file_is_refused() {
         assert_refused(bundle.input_from_photo(foreign), &["not a JPEG, PNG, WebP or GIF"]);
     }
     assert_refused(bundle.input_from_photo(&b"GIF89a".repeat(50)), &["damaged or incomplete"]);
-    assert_refused(bundle.input_from_photo(b"\0\0\0\x18ftypheic"), &["HEIC", "send a JPEG"]);
+    assert_refused(bundle.input_from_photo(b"\0\0\0\x0cftypisom"), &["video"]);
+    assert_refused(bundle.input_from_photo(b"\0\0\0\x0cftypheic"), &["damaged or incomplete"]);
 }
 
 #[test]

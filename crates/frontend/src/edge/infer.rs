@@ -20,7 +20,7 @@ use crate::dispatch::{self, Prediction};
 const SMALL_WRITING: Duration = Duration::from_millis(5);
 /// A partial answer leaves only when its last row is given up on, and is lost if we are slow just then.
 /// So its rows are given up on sooner, by one part in this many of its time.
-const PARTIAL_MARGIN: u32 = 32;
+pub(super) const PARTIAL_MARGIN: u32 = 32;
 
 impl Caller {
     /// Counts the `rows` of a response. An answer is counted only as it leaves, since it may yet be late.
@@ -67,13 +67,14 @@ impl Edge {
         request.ballot.iter_mut().for_each(|ballot| ballot.is_hopeless = is_hopeless);
         caller.entry.is_for(&request.bundle, request.rows.len());
         request.hold(self.memory_of(caller.tenant), body)?;
+        request.leave_room(self.memory_of(caller.tenant))?;
         self.draw_for_mirror(&mut request);
         let answering = async {
             if request.is_photos {
-                let (bundle, files) = (&request.bundle, std::mem::take(&mut request.rows));
-                let exact_only = request.options.exact_only;
-                let rows = self.decode_photos(bundle, files, &caller, deadline, exact_only);
-                request.rows = Box::pin(rows).await?;
+                let files = std::mem::take(&mut request.rows);
+                request.rows =
+                    Box::pin(self.decode_photos(&request, files, &caller, deadline)).await?;
+                request.leave_room(self.memory_of(caller.tenant))?;
             }
             self.infer(request, &caller, deadline, write).await
         };
@@ -150,7 +151,7 @@ impl Edge {
                 tracking: caller
                     .proxy_call
                     .as_ref()
-                    .map(|it| it.track(bundle, caller.tenant, &input)),
+                    .map(|it| it.track(bundle, caller.tenant, &input, caller.part)),
                 opens_batch: (input.row == 0).then_some(request.rows.len()),
                 input,
                 tenant: caller.tenant,

@@ -18,7 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Settings;
 use super::options::Options;
-use super::photo::room_for;
+use super::pixels::Need;
 use super::request::{Images, Request};
 use super::selection::Selection;
 use super::workers::{Work, Workers, busy};
@@ -175,11 +175,11 @@ impl Mirror {
 
     /// It never waits for memory, and takes none of what tenants' photos wait for.
     fn row_from_photo(&self, new: &Bundle, file: &[u8]) -> Result<Option<Bytes>, Error> {
-        let bytes = new.photo(file).ok().map(|photo| photo.decoding_memory());
-        let Some(mib) = bytes.and_then(|it| room_for(&self.settings, it).ok()) else {
+        let Some(need) = new.photo(file).ok().and_then(|it| Need::of(&it, &self.settings).ok())
+        else {
             return Ok(None);
         };
-        let _lease = self.memory.lease_other((mib as usize) << 20).ok_or_else(busy)?;
+        let _lease = need.lease(&self.memory).ok_or_else(busy)?;
         Ok(new.input_from_photo(file).ok())
     }
 }

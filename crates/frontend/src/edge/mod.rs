@@ -96,9 +96,11 @@ struct Caller {
     due: Due,
     entry: Arc<Entry>,
     proxy_call: Option<Arc<ProxyCall>>,
-    /// That of a gRPC call, which holds beside the request's own.
+    /// That of a gRPC call or of a request for several models, which holds beside the request's own.
     timeout: Option<Duration>,
     trace_parent: Option<Parent>,
+    /// Which of its request's models this is for.
+    part: usize,
 }
 
 impl Caller {
@@ -124,6 +126,7 @@ impl Caller {
             proxy_call,
             timeout,
             trace_parent,
+            part: 0,
         }
     }
 
@@ -158,7 +161,11 @@ impl Edge {
     /// The models as this caller should see them: a request that has been to another frontend keeps
     /// its version, or its output could not be collected.
     fn catalog_for(&self, caller: &Caller) -> Catalog {
-        self.catalog.preferring(caller.proxy_call.as_ref().and_then(|it| it.earlier_bundle()))
+        self.catalog_for_part(caller, 0)
+    }
+
+    fn catalog_for_part(&self, caller: &Caller, part: usize) -> Catalog {
+        self.catalog.preferring(caller.proxy_call.as_ref().and_then(|it| it.earlier_bundle(part)))
     }
 }
 
@@ -252,7 +259,7 @@ pub async fn serve(
         readiness: watch::Sender::new(false),
         watched: Notify::new(),
         memory_parts: access.shares.iter().map(part).collect(),
-        pixels: pixels::Pixels::new(settings.pixels_mib(), memory.clone()),
+        pixels: pixels::Pixels::new(&settings, memory.clone()),
         memory,
         second_chances: Default::default(),
         workers: Workers::new(settings.decode_threads.into()),

@@ -9,14 +9,18 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tailcut_bundle::{Bundle, PhotoError};
+use tailcut_bundle::{Bundle, Photo, PhotoError};
 use tailcut_core::Digest;
-use tailcut_core::frontend::{Cause, Refusal, Tenant};
+use tailcut_core::frontend::{Cause, Priority, Refusal, Tenant};
+use tailcut_transport::MAX_TIMEOUT;
 use tailcut_transport::error::{Error, Reason};
+use tokio::sync::OnceCell;
 use tokio::time::timeout_at;
 
+use super::pixels::Need;
+use super::request::Request;
 use super::workers::{TIMER_SLACK, Work, busy};
-use super::{Caller, Edge, Settings};
+use super::{Caller, Edge};
 
 /// Photos that take longer than these have queues of their own. The first is above a 1080p
 /// JPEG's time, and the second above a phone camera's.
@@ -26,8 +30,6 @@ const HUGE: Duration = Duration::from_millis(60);
 const CAUTION: u32 = 3;
 /// A photo with a run of zeros is decoded twice, and its header does not show that.
 const MOST_DECODINGS: u32 = 2;
-/// Each worker may decode into this many MiB without asking, so that ordinary photos never wait for room.
-const OWN_MIB: usize = 4;
 /// The thread that serves queries reads no more headers than this, since each may take 50 us.
 const FEW_HEADERS: usize = 2;
 
@@ -50,16 +52,50 @@ impl SecondChances {
     }
 }
 
+/// One photo for several models. Those that decode it alike have the rows of one decoding.
+pub struct Shared(Vec<(Arc<Bundle>, Rows)>);
+
+type Rows = OnceCell<Vec<Bytes>>;
+type Bundles = Arc<[Arc<Bundle>]>;
+
+impl Shared {
+    pub fn new(bundles: impl Iterator<Item = Arc<Bundle>>) -> Self {
+        Self(bundles.map(|bundle| (bundle, OnceCell::new())).collect())
+    }
+
+    /// The bundles that decode the file as this one does, and the place for their rows.
+    fn decoded_with(
+        &self,
+        bundle: &Bundle,
+        file: &[u8],
+    ) -> Result<(Bundles, Option<&Rows>), Error> {
+        let own = bundle.photo(file).map_err(describe)?;
+        let is_alike = |it: &&(Arc<Bundle>, _)| {
+            own.view(&it.0.manifest().input).is_ok_and(|it| it.decodes_like(&own))
+        };
+        let alike = Vec::from_iter(self.0.iter().filter(is_alike));
+        Ok((alike.iter().map(|it| it.0.clone()).collect(), alike.first().map(|it| &it.1)))
+    }
+}
+
+fn views<'a>(bundles: &'a [Arc<Bundle>], file: &'a [u8]) -> Result<Vec<Photo<'a>>, PhotoError> {
+    let photo = bundles[0].photo(file)?;
+    bundles.iter().map(|bundle| photo.view(&bundle.manifest().input)).collect()
+}
+
 impl Edge {
     /// Turns files into rows for the model, and leaves the model time to answer them.
     pub(super) async fn decode_photos(
         &self,
-        bundle: &Arc<Bundle>,
+        Request { bundle, options, shared, .. }: &Request,
         files: Vec<Bytes>,
         caller: &Caller,
         deadline: Instant,
-        exact_only: bool,
     ) -> Result<Vec<Bytes>, Error> {
+        let (bundles, first) = match shared {
+            Some(shared) => shared.decoded_with(bundle, &files[0])?,
+            None => ([bundle.clone()].into(), None),
+        };
         let count = files.len();
         let in_row = move |index: usize, error: PhotoError| match describe(error) {
             Error { reason, message, .. } if count > 1 => {
@@ -67,24 +103,24 @@ impl Edge {
             }
             error => error,
         };
-        let (model, headers) = (bundle.clone(), files.clone());
+        let (models, headers, settings) = (bundles.clone(), files.clone(), self.settings.clone());
         let read_headers = move || {
             let cost_of = |(index, file): (usize, &Bytes)| {
-                let photo = model.photo(file).map_err(|it| in_row(index, it))?;
-                Ok((photo.decoding_time(), photo.decoding_memory()))
+                let photos = views(&models, file).map_err(|it| in_row(index, it))?;
+                let most =
+                    photos.iter().max_by_key(|it| it.decoding_memory()).expect("there is one");
+                Ok((most.decoding_time(), Need::of(most, &settings)?))
             };
             headers.iter().enumerate().map(cost_of).collect::<Result<(Vec<_>, Vec<_>), Error>>()
         };
-        let (times, memories) = match count {
+        let (times, needs) = match count {
             ..=FEW_HEADERS => read_headers()?,
             _ => self.workers.run(Work::Tensor, caller.tenant, deadline, read_headers).await?,
         };
-        let rooms = memories.into_iter().map(|bytes| room_for(&self.settings, bytes));
-        let rooms = rooms.collect::<Result<Vec<_>, _>>()?;
         // Any more at once would only lengthen the queue for this tenant's other requests.
         let at_once = usize::from(self.settings.decode_threads).min(count);
-        let shared = times.iter().sum::<Duration>() / at_once as u32;
-        let decoding = times.iter().copied().fold(shared, Duration::max);
+        let spread = times.iter().sum::<Duration>() / at_once as u32;
+        let decoding = times.iter().copied().fold(spread, Duration::max);
 
         caller.shed(deadline)?;
         let timeout = deadline - caller.arrived;
@@ -97,7 +133,7 @@ impl Edge {
                 Duration::ZERO
             }
             // One that may leave the model too little time can still have a smaller job.
-            spare if spare < CAUTION * decoding && !exact_only => least.any,
+            spare if spare < CAUTION * decoding && !options.exact_only => least.any,
             _ => model,
         };
         let too_slow = || {
@@ -107,26 +143,41 @@ impl Edge {
             let (usual, most) = (self.timeout_of(bundle), MOST_DECODINGS * decoding);
             too_slow(decoding, timeout, (CAUTION * most + usual).max(2 * (most + model)))
         };
-        let decode = async |(index, file): (usize, Bytes)| {
+        let is_live = options.priority != Priority::BACKGROUND;
+        let decode_for_all = async |index: usize, file: Bytes| {
             let (takes, end_by) = (times[index], deadline - kept);
-            let room = self.pixels.take(caller.tenant, rooms[index]);
+            let room = self.pixels.take(is_live.then_some(caller.tenant), needs[index]);
             let room = timeout_at((end_by - 2 * takes - TIMER_SLACK).into(), room).await;
             let room = room.map_err(|_| busy())?;
             let work = match takes {
+                _ if !is_live => Work::BackgroundPhoto,
+                _ if needs[index].is_apart => Work::Heif,
                 _ if takes > HUGE => Work::HugePhoto,
                 _ if takes > LARGE => Work::LargePhoto,
                 _ => Work::Photo,
             };
-            let bundle = bundle.clone();
+            let bundles = bundles.clone();
             let job = move || {
                 let _room = room;
-                bundle.input_from_photo(&file).map_err(|it| in_row(index, it))
+                views(&bundles, &file)
+                    .and_then(|it| Photo::decode_all(&it))
+                    .map_err(|it| in_row(index, it))
             };
-            let row = self.workers.run_taking(takes, work, caller.tenant, end_by, job);
-            self.memory_of(caller.tenant).hold(row.await.map_err(|error| match error.reason {
+            let rows = self.workers.run_taking(takes, work, caller.tenant, end_by, job).await;
+            let rows = rows.map_err(|error| match error.reason {
                 Reason::Refused(Refusal::Deadline) => too_slow(),
                 _ => error,
-            })?)
+            })?;
+            rows.into_iter().map(|row| self.memory_of(caller.tenant).hold(row)).collect()
+        };
+        let own = bundles.iter().position(|it| Arc::ptr_eq(it, bundle)).expect("it is among them");
+        let decode = async |(index, file)| match first {
+            Some(rows) => {
+                let rows = rows.get_or_try_init(|| decode_for_all(index, file));
+                let rows = timeout_at((deadline - kept - TIMER_SLACK).into(), rows).await;
+                Ok(rows.map_err(|_| too_slow())??[own].clone())
+            }
+            None => decode_for_all(index, file).await.map(|mut rows: Vec<_>| rows.swap_remove(own)),
         };
 
         if decoding + kept + TIMER_SLACK > timeout {
@@ -141,25 +192,13 @@ impl Edge {
     }
 }
 
-/// How much of [`Edge::pixels`] a photo needs that takes this many bytes to decode.
-pub(super) fn room_for(settings: &Settings, bytes: usize) -> Result<u32, Error> {
-    let (mib, most) = (bytes.div_ceil(1 << 20), settings.pixels_mib() + OWN_MIB);
-    if mib <= most {
-        return Ok(mib.saturating_sub(OWN_MIB) as u32);
-    }
-    let advice = format!(
-        "the photo would take {mib} MiB to decode, and there is room for {most}; shrink it, \
-         send a JPEG that is not progressive, or raise `--max-buffered-mb` to {mib}"
-    );
-    Err(Error::new(Reason::TooLarge, advice))
-}
-
 fn describe(error: PhotoError) -> Error {
     match error {
         PhotoError::TooLarge { .. } | PhotoError::Bomb => {
             Error::new(Reason::TooLarge, error.to_string())
         }
         PhotoError::Damaged(_) => Error::bad_input(format!("{error}; send the whole file")),
+        PhotoError::NoProcess(_) => Error::overloaded(error.to_string()).because(Cause::Decoding),
         _ => Error::bad_input(error.to_string()),
     }
 }
@@ -170,7 +209,7 @@ fn too_slow(decoding: Duration, timeout: Duration, enough: Duration) -> Error {
         "the photo would spend {decoding:.1} ms or more being decoded, and leave the model too \
          little of the {timeout:.0} ms allowed; send a smaller JPEG, or set \
          `timeout={}` (it is in microseconds)",
-        enough.as_micros().next_multiple_of(10_000)
+        enough.min(MAX_TIMEOUT).as_micros().next_multiple_of(10_000)
     );
     Error::new(Reason::Refused(Refusal::Deadline), advice).because(Cause::Decoding)
 }

@@ -4,43 +4,93 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use tailcut_bundle::Photo;
 use tailcut_core::frontend::Tenant;
+use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::{Memory, OtherLease};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::Settings;
+
 /// Connections and bodies do not say when they free memory, so a photo that needs it looks this often.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// Each worker may decode into this many MiB without asking, so that ordinary photos never wait for room.
+const OWN_MIB: usize = 4;
+
+/// What one photo must ask for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Need {
+    mib: u32,
+    /// It is a child process's memory.
+    pub is_apart: bool,
+}
+
+impl Need {
+    pub fn of(photo: &Photo, settings: &Settings) -> Result<Self, Error> {
+        let (mib, is_apart) = (photo.decoding_memory().div_ceil(1 << 20), photo.is_decoded_apart());
+        let (own, shared, flag) = match is_apart {
+            true => (0, settings.max_heif_mb as usize, "--max-heif-mb"),
+            false => (OWN_MIB, settings.pixels_mib(), "--max-buffered-mb"),
+        };
+        if mib <= own + shared {
+            return Ok(Self { mib: mib.saturating_sub(own) as u32, is_apart });
+        }
+        let advice = format!(
+            "the photo would take {mib} MiB to decode, and there is room for {}; shrink it, \
+             send a JPEG that is not progressive, or raise `{flag}` to {mib}",
+            own + shared
+        );
+        Err(Error::new(Reason::TooLarge, advice))
+    }
+
+    /// Its part of this process's memory, if that is free now.
+    pub fn lease(self, memory: &Arc<Memory>) -> Option<OtherLease> {
+        memory.lease_other(if self.is_apart { 0 } else { (self.mib as usize) << 20 })
+    }
+}
 
 /// Room for one photo, which is given back when this is dropped.
 pub struct Reserved {
-    _permits: [OwnedSemaphorePermit; 2],
+    _permits: Vec<OwnedSemaphorePermit>,
     _lease: OtherLease,
 }
 
-/// A permit for each MiB. A tenant waits for its own room first, and there is twice that in all,
-/// so no one tenant's photos can keep another's waiting.
+/// A tenant waits for its own room first, and there is twice that in all, so no one tenant's photos
+/// can keep another's waiting. Background work has as much as a tenant, and none of theirs.
 pub struct Pixels {
-    mib_each: usize,
-    each: Mutex<HashMap<Tenant, Arc<Semaphore>>>,
-    all: Arc<Semaphore>,
+    /// For this process, and for its children.
+    pools: [Pool; 2],
     memory: Arc<Memory>,
 }
 
+/// A permit for each MiB.
+struct Pool {
+    mib_each: usize,
+    each: Mutex<HashMap<Option<Tenant>, Arc<Semaphore>>>,
+    all: Arc<Semaphore>,
+}
+
 impl Pixels {
-    pub fn new(mib_each: usize, memory: Arc<Memory>) -> Self {
-        let all = Arc::new(Semaphore::new(2 * mib_each));
-        Self { mib_each, each: Mutex::default(), all, memory }
+    pub fn new(settings: &Settings, memory: Arc<Memory>) -> Self {
+        let pool = |mib_each| Pool {
+            mib_each,
+            each: Mutex::default(),
+            all: Semaphore::new(2 * mib_each).into(),
+        };
+        Self { pools: [settings.pixels_mib(), settings.max_heif_mb as usize].map(pool), memory }
     }
 
-    /// Waits for room.
-    pub async fn take(&self, tenant: Tenant, mib: u32) -> Reserved {
-        let new = || Arc::new(Semaphore::new(self.mib_each));
-        let own = self.each.lock().unwrap().entry(tenant).or_insert_with(new).clone();
-        let own = own.acquire_many_owned(mib).await;
-        let shared = self.all.clone().acquire_many_owned(mib).await;
-        let _permits = [own, shared].map(|permit| permit.expect("neither is ever closed"));
+    /// Waits for room, for a tenant or else for background work.
+    pub async fn take(&self, tenant: Option<Tenant>, need: Need) -> Reserved {
+        let Pool { mib_each, each, all } = &self.pools[usize::from(need.is_apart)];
+        let new = || Arc::new(Semaphore::new(*mib_each));
+        let own = each.lock().unwrap().entry(tenant).or_insert_with(new).clone();
+        let mut _permits = Vec::new();
+        for room in [Some(own), tenant.map(|_| all.clone())].into_iter().flatten() {
+            _permits.push(room.acquire_many_owned(need.mib).await.expect("it is never closed"));
+        }
         loop {
-            match self.memory.lease_other((mib as usize) << 20) {
+            match need.lease(&self.memory) {
                 Some(_lease) => return Reserved { _permits, _lease },
                 None => tokio::time::sleep(LOOK_EVERY).await,
             }

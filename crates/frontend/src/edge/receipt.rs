@@ -35,8 +35,23 @@ pub enum Outgoing {
 struct Receipt {
     secret: [u8; 32],
     bundle: [u8; 32],
-    /// A row and a server, for each job.
+    /// A row and a server, for each job. A request for several models has a row for each.
     jobs: Vec<(u32, u64)>,
+    /// The bundles of its other models, which follow all else.
+    #[serde(skip)]
+    more_bundles: Vec<[u8; 32]>,
+}
+
+impl Receipt {
+    fn read(bytes: &[u8]) -> Option<Self> {
+        let (receipt, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        Some(Self { more_bundles: rest.as_chunks().0.into(), ..receipt })
+    }
+
+    fn bundle_of(&mut self, part: usize) -> &mut [u8; 32] {
+        self.more_bundles.resize(self.more_bundles.len().max(part), [0; 32]);
+        if part == 0 { &mut self.bundle } else { &mut self.more_bundles[part - 1] }
+    }
 }
 
 /// Goes with one request from a proxy, and keeps its receipt up to date.
@@ -63,29 +78,42 @@ impl ProxyCall {
         shown: Option<&[u8]>,
         outbox: UnboundedSender<Outgoing>,
     ) -> Self {
-        let shown = shown.and_then(|bytes| postcard::from_bytes::<Receipt>(bytes).ok());
-        let fresh = || Receipt { secret: rand::random(), bundle: [0; 32], jobs: Vec::new() };
+        let shown = shown.and_then(Receipt::read);
+        let fresh = || Receipt {
+            secret: rand::random(),
+            bundle: [0; 32],
+            jobs: Vec::new(),
+            more_bundles: Vec::new(),
+        };
         let receipt = shown.filter(|it| it.jobs.len() <= MOST_JOBS).unwrap_or_else(fresh);
         let state = Mutex::new(State { receipt, timeout: Duration::ZERO, queued: false });
         Self { id, arrived, received: Instant::now(), outbox, state }
     }
 
     /// The version that the request was given before, if it has been to another frontend.
-    pub fn earlier_bundle(&self) -> Option<Digest> {
-        let receipt = &self.state.lock().unwrap().receipt;
-        (!receipt.jobs.is_empty()).then_some(Digest(receipt.bundle))
+    pub fn earlier_bundle(&self, part: usize) -> Option<Digest> {
+        let bundle = *self.state.lock().unwrap().receipt.bundle_of(part);
+        (bundle != [0; 32]).then_some(Digest(bundle))
     }
 
-    /// The proxy may not know it.
+    /// The proxy may not know it. Of several models the longest counts.
     pub fn set_deadline(&self, deadline: Instant) {
-        self.state.lock().unwrap().timeout = deadline - self.arrived;
+        let timeout = &mut self.state.lock().unwrap().timeout;
+        *timeout = (deadline - self.arrived).max(*timeout);
     }
 
     /// For one row.
-    pub fn track(self: &Arc<Self>, bundle: &Bundle, tenant: Tenant, input: &Input) -> Tracking {
-        let (mut state, row) = (self.state.lock().unwrap(), input.row);
-        state.receipt.bundle = bundle.digest().0;
-        let Receipt { secret, bundle, jobs } = &state.receipt;
+    pub fn track(
+        self: &Arc<Self>,
+        bundle: &Bundle,
+        tenant: Tenant,
+        input: &Input,
+        part: usize,
+    ) -> Tracking {
+        let (mut state, row) = (self.state.lock().unwrap(), input.row + part as u32);
+        let bundle = &bundle.digest().0;
+        *state.receipt.bundle_of(part) = *bundle;
+        let Receipt { secret, jobs, .. } = &state.receipt;
         let mut hash = blake3::Hasher::new_keyed(secret);
         hash.update(&tenant.0.to_le_bytes()).update(bundle).update(&row.to_le_bytes());
         let hash = hash.update(input.as_ref()).finalize();
@@ -110,7 +138,8 @@ impl ProxyCall {
     pub fn frame(&self) -> ToProxy {
         let mut state = self.state.lock().unwrap();
         state.queued = false;
-        let receipt = postcard::to_stdvec(&state.receipt).expect("it is plain data");
+        let mut receipt = postcard::to_stdvec(&state.receipt).expect("it is plain data");
+        receipt.extend(state.receipt.more_bundles.as_flattened());
         let &(_, server) = state.receipt.jobs.last().expect("a job has left");
         ToProxy::Receipt {
             id: self.id,

@@ -11,6 +11,7 @@ use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::Memory;
 
 use super::options::Options;
+use super::photo::Shared;
 use super::selection::Selection;
 use super::trial::Ballot;
 
@@ -27,6 +28,8 @@ pub struct Request {
     pub rows: Vec<Bytes>,
     /// Its rows are still files, which must be decoded.
     pub is_photos: bool,
+    /// Its photo is for other models too.
+    pub shared: Option<Arc<Shared>>,
     pub ballot: Option<Ballot>,
     /// From [`Catalog::intake_of`](crate::catalog::Catalog::intake_of), unless its transport holds that.
     pub intake: Option<Arc<()>>,
@@ -89,7 +92,17 @@ impl Request {
             rows.iter().map(|row| if is_photos { spec.size().values() } else { row.len() });
         check_fits_a_job(longest.max().unwrap_or(0))?;
         let id = id.filter(|id| !id.is_empty()).map(Arc::from);
-        Ok(Self { bundle, id, options, selection, rows, is_photos, ballot: None, intake: None })
+        Ok(Self {
+            bundle,
+            id,
+            options,
+            selection,
+            rows,
+            is_photos,
+            shared: None,
+            ballot: None,
+            intake: None,
+        })
     }
 
     /// Counts the rows against `memory`, unless they are part of `body`, which is counted already.
@@ -98,6 +111,17 @@ impl Request {
         drop(body);
         for row in self.rows.iter_mut().filter(|row| !counted.contains(&row.as_ptr())) {
             *row = memory.hold(std::mem::take(row))?;
+        }
+        Ok(())
+    }
+
+    /// Refuses background work once half of the `memory` is taken, so that others find the rest.
+    pub fn leave_room(&self, memory: &Memory) -> Result<(), Error> {
+        let others = || memory.held().saturating_sub(self.rows.iter().map(Bytes::len).sum());
+        if self.options.priority == Priority::BACKGROUND && others() > memory.for_large() / 2 {
+            return Err(Error::overloaded(
+                "this frontend holds as much background work as it may; retry later",
+            ));
         }
         Ok(())
     }

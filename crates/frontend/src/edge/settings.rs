@@ -21,6 +21,11 @@ pub struct Settings {
     #[command(flatten)]
     pub limits: Limits,
 
+    /// Memory in MiB for the processes that decode one tenant's HEIC and AVIF photos, which is about 7
+    /// and 10 for each megapixel
+    #[arg(long, env = "TAILCUT_MAX_HEIF_MB", default_value_t = 512)]
+    pub max_heif_mb: u32,
+
     /// After SIGTERM, how long to keep answering while clients and load balancers move elsewhere
     #[arg(long, env = "TAILCUT_DRAIN_MS", default_value_t = 1000)]
     pub drain_ms: u32,

@@ -34,6 +34,8 @@ pub enum Work {
     Photo,
     LargePhoto,
     HugePhoto,
+    Heif,
+    BackgroundPhoto,
     Mirror,
 }
 
@@ -42,7 +44,10 @@ impl Work {
     fn niceness(self) -> i32 {
         match self {
             Self::Tensor | Self::Photo => 5,
-            Self::LargeTensor | Self::LargePhoto | Self::HugePhoto | Self::Mirror => 14,
+            Self::LargeTensor | Self::LargePhoto | Self::HugePhoto | Self::Heif | Self::Mirror => {
+                14
+            }
+            Self::BackgroundPhoto => 19,
         }
     }
 }

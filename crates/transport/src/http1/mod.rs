@@ -26,6 +26,7 @@ pub(crate) use self::stream::Stream;
 use crate::arrival::Arrival;
 use crate::error::{Error, Reason};
 use crate::gate::Turn;
+use crate::http::longest_timeout;
 use crate::line::Line;
 use crate::memory::Lease;
 use crate::patience::within;
@@ -215,7 +216,9 @@ impl<S: Service, T: ClientIo> Connection<'_, S, T> {
         }
         let (length, behind) = (head.body_bytes?, self.stream.buffer());
         let model = head.model().filter(|_| length <= self.limits.max_body_bytes() as u64)?;
-        let timeout = head.timeout(&behind)?.or_else(|| self.service.usual_timeout(model))?;
+        let timeout = head
+            .timeout(&behind)?
+            .or_else(|| longest_timeout(&head.parts, model, |it| self.service.usual_timeout(it)))?;
         if turn.is_shed(timeout) {
             return Some(Error::shed(S::NAME));
         }

@@ -5,11 +5,13 @@ mod embedding;
 mod encode;
 mod form;
 mod labels;
+mod models;
 mod parameters;
 mod photo;
 mod values;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::Body;
@@ -24,7 +26,9 @@ use tailcut_observe::web;
 use tailcut_transport::body::Encoding;
 use tailcut_transport::digest::ContentDigest;
 use tailcut_transport::error::{Error, Reason};
-use tailcut_transport::http::{JSON_LENGTH, Response, describe, json_response, peek_timeout};
+use tailcut_transport::http::{
+    JSON_LENGTH, Response, describe, json_response, longest_timeout, peek_timeout,
+};
 use tailcut_transport::{Origin, Service};
 
 use self::photo::Gives;
@@ -145,10 +149,6 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
     if matches!(action, Action::Infer | Action::Photo(_)) {
         check_headers(&head.headers)?;
     }
-    let intake = || match model {
-        Some(model) => catalog.intake_of(model),
-        None => catalog.intake_of(&catalog.oldest().ok()?),
-    };
     let encoding = || Encoding::from_header(head.headers.get(CONTENT_ENCODING));
     if let Some(digest) = ContentDigest::from_headers(&head.headers)? {
         let peek = || allowed(edge, head, &body, action, model);
@@ -174,7 +174,7 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
                 }
                 check_misplaced(&name, "in the URL of /infer")?;
             }
-            let (_intake, bundle) = (intake(), resolve()?);
+            let (_intake, bundle) = (model.and_then(|it| catalog.intake_of(it)), resolve()?);
             let ballot = Ballot::for_request(&catalog, &bundle, version);
             let peek = |start: &Bytes| {
                 let usually = || Allowed::Usually(edge.timeout_of(&bundle));
@@ -184,14 +184,10 @@ async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Resul
             infer(edge, bundle, ballot, head, body, caller).await
         }
         Action::Photo(gives) => {
-            let (_intake, bundle) = (intake(), resolve()?);
-            let ballot = Ballot::for_request(&catalog, &bundle, version);
-            let peek = |_: &Bytes| {
-                Allowed::Known(peek_timeout(head, &body).unwrap_or(edge.timeout_of(&bundle)))
-            };
+            let peek = |_: &Bytes| allowed(edge, head, &body, action, model);
             let file = edge.decompress(body.clone(), encoding()?, &caller, peek).await?;
             drop(body);
-            Box::pin(photo::answer(edge, gives, bundle, ballot, head, file, caller)).await
+            Box::pin(photo::answer(edge, gives, (model, version), head, file, caller)).await
         }
     }
 }
@@ -206,12 +202,20 @@ fn allowed(
 ) -> Allowed {
     let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING));
     let encoding = encoding.unwrap_or(Encoding::Identity);
-    let usual = edge.usual_timeout(model.unwrap_or_default()).unwrap_or(edge.settings.deadline());
+    let usual = edge.usual_timeout_at(head, model);
     match peek_timeout(head, &encoding.start_of(body)) {
         None if action == Action::Infer && encoding != Encoding::Identity => {
             Allowed::Usually(usual)
         }
         timeout => Allowed::Known(timeout.unwrap_or(usual)),
+    }
+}
+
+impl Edge {
+    /// For a request that names none, with this `model` in its path.
+    fn usual_timeout_at(&self, head: &Parts, model: Option<&str>) -> Duration {
+        longest_timeout(head, model.unwrap_or_default(), |it| self.usual_timeout(it))
+            .unwrap_or(self.settings.deadline())
     }
 }
 

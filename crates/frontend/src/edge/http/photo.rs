@@ -1,17 +1,16 @@
 //! The simple endpoints: a photo in, and labels or an embedding out.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::http::request::Parts;
 use serde::Serialize;
-use tailcut_bundle::Bundle;
+use serde_json::value::{RawValue, to_raw_value};
 use tailcut_transport::error::Error;
 
 use super::embedding::{self, Embedding};
 use super::labels::{self, Labels};
-use super::{LIGHT_BODY_BYTES, Response, form, json_response, to_json};
+use super::{LIGHT_BODY_BYTES, Response, form, json_response, models};
+use crate::catalog::Catalog;
 use crate::edge::options::Options;
 use crate::edge::reply::Reply;
 use crate::edge::request::{Images, Request};
@@ -43,20 +42,36 @@ struct Marked<'a, T> {
     content: T,
 }
 
+/// What a photo's URL asks for.
+pub struct Upload {
+    gives: Gives,
+    options: Options,
+    id: Option<String>,
+    top: usize,
+    output: Option<String>,
+}
+
+/// `model` and `version` are those in the path.
 pub async fn answer(
     edge: &Edge,
     gives: Gives,
-    bundle: Arc<Bundle>,
-    ballot: Option<Ballot>,
+    (model, version): (Option<&str>, Option<&str>),
     head: &Parts,
     file: Bytes,
     caller: Caller,
 ) -> Result<Response, Error> {
     let (mut options, mut id, mut top, mut output) = (Options::default(), None, DEFAULT_TOP, None);
-    for (name, value) in form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes()) {
+    let (query, mut list) = (head.uri.query().unwrap_or_default(), None::<String>);
+    for (name, value) in form_urlencoded::parse(query.as_bytes()) {
         match &*name {
-            "id" => id = Some(value),
-            "output" if gives == Gives::Embedding => output = Some(value),
+            "id" => id = Some(value.into()),
+            "models" if model.is_none() && list.is_none() => list = Some(value.into()),
+            "models" => {
+                return Err(Error::bad_input(
+                    "name the models once: in the path, or as in `/classify?models=a,b`",
+                ));
+            }
+            "output" if gives == Gives::Embedding => output = Some(value.into()),
             "top" if gives == Gives::Labels => {
                 top = value.parse().ok().filter(|&top| top > 0).ok_or_else(|| {
                     Error::bad_input("`top` is how many labels you want; give 1 or more")
@@ -68,7 +83,7 @@ pub async fn answer(
             _ => {
                 let own = if gives == Gives::Labels { "top" } else { "output" };
                 return Err(Error::bad_input(format!(
-                    "there is no parameter `{name:.64}`; use id, {own}, timeout, priority, \
+                    "there is no parameter `{name:.64}`; use id, {own}, models, timeout, priority, \
                      exact_only or min_confidence"
                 )));
             }
@@ -77,27 +92,66 @@ pub async fn answer(
     let file = match form::boundary(&head.headers) {
         Some(boundary) => {
             let work = (file.len() > LIGHT_BODY_BYTES).then_some(Work::Tensor);
-            let timeout = || options.timeout().or(Some(edge.timeout_of(&bundle)));
+            let timeout = || options.timeout().or(Some(edge.usual_timeout_at(head, model)));
             edge.parse(work, &caller, timeout, move || form::photo(&file, &boundary)).await?
         }
         None => file,
     };
-    let selection = match gives {
-        Gives::Labels => labels::select(bundle.manifest())?,
-        Gives::Embedding => embedding::select(bundle.manifest(), output.as_deref())?,
-    };
-    let images = Images::Photos(vec![file.clone()]);
-    let request = Request::new(bundle, id.as_deref(), options, selection, images)?;
-    let request = Request { ballot, ..request };
-    let write = move |reply: Reply| {
-        let mut body = match gives {
-            Gives::Labels => to_json(&Marked::new(&reply, Labels::new(&reply, top))),
-            Gives::Embedding => to_json(&Marked::new(&reply, Embedding::new(&reply))),
+    let upload = Upload { gives, options, id, top, output };
+    if let Some(list) = list {
+        return Box::pin(models::answer(edge, &list, upload, file, caller)).await;
+    }
+    let catalog = edge.catalog_for(&caller);
+    let model = model.map_or_else(|| catalog.oldest(), |it| Ok(it.into()))?;
+    let (request, gives) = upload.request(&catalog, &model, version, file, false)?;
+    let mut body =
+        String::from(Box::<str>::from(upload.answer(edge, request, gives, caller).await?));
+    body.push('\n');
+    Ok(json_response(StatusCode::OK, body.into()))
+}
+
+impl Upload {
+    /// Among several, a model that has no labels gives its embedding.
+    pub fn request(
+        &self,
+        catalog: &Catalog,
+        model: &str,
+        version: Option<&str>,
+        file: Bytes,
+        is_among_several: bool,
+    ) -> Result<(Request, Gives), Error> {
+        let (intake, bundle) = (catalog.intake_of(model), catalog.resolve(model, version)?);
+        let (ballot, manifest) =
+            (Ballot::for_request(catalog, &bundle, version), bundle.manifest());
+        let gives = if is_among_several && manifest.output.is_absent() {
+            Gives::Embedding
+        } else {
+            self.gives
         };
-        body.push(b'\n');
-        json_response(StatusCode::OK, body)
-    };
-    edge.answer(request, file, caller, write).await
+        let selection = match gives {
+            Gives::Labels => labels::select(manifest)?,
+            Gives::Embedding => embedding::select(manifest, self.output.as_deref())?,
+        };
+        let images = Images::Photos(vec![file]);
+        let request = Request::new(bundle, self.id.as_deref(), self.options, selection, images)?;
+        Ok((Request { ballot, intake, ..request }, gives))
+    }
+
+    /// The JSON of one model's answer.
+    pub async fn answer(
+        &self,
+        edge: &Edge,
+        request: Request,
+        gives: Gives,
+        caller: Caller,
+    ) -> Result<Box<RawValue>, Error> {
+        let (top, file) = (self.top, request.rows[0].clone());
+        let write = move |reply: Reply| match gives {
+            Gives::Labels => to_raw_value(&Marked::new(&reply, Labels::new(&reply, top))),
+            Gives::Embedding => to_raw_value(&Marked::new(&reply, Embedding::new(&reply))),
+        };
+        Ok(edge.answer(request, file, caller, write).await?.expect("its keys are strings"))
+    }
 }
 
 impl<'a, T> Marked<'a, T> {

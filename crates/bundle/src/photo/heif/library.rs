@@ -1,0 +1,102 @@
+//! The few calls of libheif that we need. The process decodes one photo and ends, so nothing is freed.
+#![expect(unsafe_code, reason = "it calls a C library")]
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ptr::{null, null_mut};
+
+use image::RgbImage;
+
+const UNSUPPORTED_CODEC: c_int = 3000;
+const PLUGIN_LOADING: c_int = 11;
+const RGB: c_int = 1;
+/// Both the form of three bytes to a pixel, and its only channel.
+const INTERLEAVED: c_int = 10;
+
+type Object = *mut c_void;
+
+#[repr(C)]
+struct Status {
+    code: c_int,
+    subcode: c_int,
+    message: *const c_char,
+}
+
+pub struct Error {
+    pub message: String,
+    pub lacks_codec: bool,
+}
+
+impl Status {
+    fn check(self) -> Result<(), Error> {
+        if self.code == 0 {
+            return Ok(());
+        }
+        // SAFETY: the library promises a string for every status.
+        let message = unsafe { CStr::from_ptr(self.message) }.to_string_lossy().into();
+        Err(Error {
+            message,
+            lacks_codec: self.subcode == UNSUPPORTED_CODEC || self.code == PLUGIN_LOADING,
+        })
+    }
+}
+
+pub struct Library {
+    new_context: unsafe extern "C" fn() -> Object,
+    read: unsafe extern "C" fn(Object, *const u8, usize, *const c_void) -> Status,
+    primary: unsafe extern "C" fn(Object, *mut Object) -> Status,
+    decode: unsafe extern "C" fn(Object, *mut Object, c_int, c_int, *const c_void) -> Status,
+    sides: [unsafe extern "C" fn(Object, c_int) -> c_int; 2],
+    plane: unsafe extern "C" fn(Object, c_int, *mut c_int) -> *const u8,
+}
+
+impl Library {
+    pub fn load() -> Result<Self, libloading::Error> {
+        // SAFETY: these are the signatures in `heif.h`, and the library is never unloaded.
+        unsafe {
+            let library = Box::leak(Box::new(libloading::Library::new("libheif.so.1")?));
+            // From release 1.14 on, this loads the codecs that are plugins.
+            if let Ok(init) =
+                library.get::<unsafe extern "C" fn(*const c_void) -> Status>("heif_init")
+            {
+                init(null());
+            }
+            Ok(Self {
+                new_context: *library.get("heif_context_alloc")?,
+                read: *library.get("heif_context_read_from_memory_without_copy")?,
+                primary: *library.get("heif_context_get_primary_image_handle")?,
+                decode: *library.get("heif_decode_image")?,
+                sides: [
+                    *library.get("heif_image_get_width")?,
+                    *library.get("heif_image_get_height")?,
+                ],
+                plane: *library.get("heif_image_get_plane_readonly")?,
+            })
+        }
+    }
+
+    /// The file's main image, upright and in 8 bits.
+    pub fn decode(&self, file: &[u8]) -> Result<RgbImage, Error> {
+        let (mut handle, mut image, mut stride) = (null_mut(), null_mut(), 0);
+        // SAFETY: each object comes from a call that succeeded, and `file` outlives their use. The
+        // plane has `height` rows, `stride` bytes apart, each with three bytes for a pixel.
+        unsafe {
+            let context = (self.new_context)();
+            (self.read)(context, file.as_ptr(), file.len(), null()).check()?;
+            (self.primary)(context, &mut handle).check()?;
+            (self.decode)(handle, &mut image, RGB, INTERLEAVED, null()).check()?;
+            let [width, height] = self.sides.map(|side| side(image, INTERLEAVED).max(0) as usize);
+            let plane = (self.plane)(image, INTERLEAVED, &mut stride);
+            if plane.is_null() || width * height == 0 {
+                return Err(Error { message: "it has no pixels".into(), lacks_codec: false });
+            }
+            let mut pixels = Vec::with_capacity(3 * width * height);
+            for row in 0..height {
+                pixels.extend(std::slice::from_raw_parts(
+                    plane.add(row * stride as usize),
+                    3 * width,
+                ));
+            }
+            Ok(RgbImage::from_raw(width as u32, height as u32, pixels).expect("they fill it"))
+        }
+    }
+}

@@ -1,0 +1,145 @@
+"""HEIC and AVIF photos, which libheif decodes in a child of the frontend."""
+
+import os
+import re
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+from PIL import Image, ImageOps
+
+import debian
+from clients import request
+from fleets import DEMO_BUNDLE, ROOT, wait_until
+from tailcut.train.executable import read_photos
+from test_pixels import exif, picture, saved
+
+SIDE = 48
+PHOTO = ROOT / "demo/photo.jpg"
+
+
+@pytest.fixture(autouse=True)
+def heif_enc(monkeypatch) -> Path:
+    program, libraries = debian.heif_encoder()
+    monkeypatch.setenv("LD_LIBRARY_PATH", libraries)
+    return program
+
+
+@pytest.fixture
+def heic(heif_enc, tmp_path):
+    def heic(image: Image.Image, *flags: str) -> bytes:
+        image.save(png := tmp_path / "source.png", compress_level=0)
+        quickly = ["-p", "preset=ultrafast", "-q", "90"]
+        command = [heif_enc, png, "-o", file := tmp_path / "made.heic", *quickly, *flags]
+        subprocess.run(command, check=True, capture_output=True)
+        return file.read_bytes()
+
+    return heic
+
+
+def prepared(tmp_path, files: list[bytes]) -> list:
+    paths = [tmp_path / str(number) for number in range(len(files))]
+    for path, file in zip(paths, files, strict=True):
+        path.write_bytes(file)
+    return list(read_photos(paths, (3, SIDE, SIDE), {"resize": "squeeze"}))
+
+
+def children(pid: int) -> list[int]:
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    return [
+        int(child) for path in lists for child in subprocess.getoutput(f"cat {path} 2>&-").split()
+    ]
+
+
+def test_a_photo_gets_its_own_pixels_and_is_turned_upright(heic, tmp_path):
+    photo = picture((4, 3)).resize((333, 251))
+    cases = [
+        (heic(photo), photo),
+        (heic(photo, "--thumb=64"), photo),
+        (heic(photo.convert("RGBA")), photo),
+        (heic(photo.convert("L")), photo.convert("L")),
+        (saved("AVIF", photo, quality=95), photo),
+        (
+            saved("AVIF", photo, quality=95, save_all=True, append_images=[ImageOps.flip(photo)]),
+            photo,
+        ),
+        (saved("AVIF", photo, quality=95, exif=exif(6)), photo.rotate(-90, expand=True)),
+    ]
+    rows = prepared(tmp_path, [file for file, _ in cases])
+    for number, (row, (_, image)) in enumerate(zip(rows, cases, strict=True)):
+        expected = np.array(
+            image.convert("RGB").resize((SIDE, SIDE), Image.Resampling.BILINEAR), int
+        )
+        assert np.abs(row.transpose(1, 2, 0) - expected).mean() < 2, number
+
+
+def test_a_file_that_is_cut_off_is_refused_and_no_mangled_one_ends_the_caller(heic, tmp_path):
+    draw, photo = np.random.default_rng(0), picture((90, 70))
+    for whole in (heic(photo), saved("AVIF", photo)):
+        cut = [whole[:length] for length in (20, 200, len(whole) // 2, len(whole) - 40)]
+        cut += [start + bytes(len(whole) - len(start)) for start in cut[2:3]]
+        cut.append(whole[:-900] + bytes(512) + whole[-388:])
+        mangled = [bytearray(whole) for _ in range(30)]
+        for file in mangled:
+            file[draw.integers(500)] = draw.integers(256)
+        rows = prepared(tmp_path, [*cut, *mangled, whole])
+        assert [row is None for row in rows[: len(cut)]] == [True] * len(cut) and rows[
+            -1
+        ] is not None
+
+
+def test_a_slow_one_holds_up_no_other_photo_and_its_crash_is_its_own(heic, nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    fleet = nodes.frontend(flags=["--decode-threads=1", "--max-heif-mb=120"])
+    [pid], photo = fleet.pids("frontends"), Image.open(PHOTO).resize((3000, 3000))
+    file = heic(photo)
+
+    wait_until(
+        lambda: re.search(
+            r"timeout=\d{7}", request(fleet, "/classify?timeout=150000", file)[1]["error"]
+        ),
+        "a refusal that names a timeout of some seconds",
+    )
+    assert request(fleet, "/classify", file)[1]["labels"][0] == "Ankle boot"
+
+    def caught() -> int | None:
+        for child in children(pid):
+            try:
+                os.kill(child, signal.SIGSTOP)
+                while (state := Path(f"/proc/{child}/stat").read_text().split()[2]) not in "TZ":
+                    pass
+                return child if state == "T" else None
+            except (ProcessLookupError, FileNotFoundError):
+                pass
+
+    with ThreadPoolExecutor() as pool:
+        child = None
+        while child is None:
+            slow = pool.submit(request, fleet, "/classify", file)
+            while not slow.done() and (child := caught()) is None:
+                pass
+        for other in (
+            PHOTO.read_bytes(),
+            saved("JPEG", photo),
+            saved("JPEG", photo, progressive=True),
+        ):
+            assert request(fleet, "/classify", other)[0] == 200
+        os.kill(child, signal.SIGKILL)
+        status, refusal = slow.result()
+    assert status == 400 and "decoder crashed" in refusal["error"]
+
+    status, refusal = request(fleet, "/classify", heic(photo.resize((4096, 4096))))
+    assert status == 413 and "--max-heif-mb" in refusal["error"]
+
+
+def test_without_the_library_the_refusal_says_what_to_install(nodes, tmp_path):
+    (tmp_path / "libheif.so.1").write_bytes(b"not a library")
+    nodes.environment["LD_LIBRARY_PATH"] = str(tmp_path)
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    status, refusal = request(nodes.frontend(), "/classify", saved("AVIF"))
+    assert status == 400 and "`libheif1`" in refusal["error"], refusal
