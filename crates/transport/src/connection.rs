@@ -44,6 +44,8 @@ const FIRST_CALL: Duration = Duration::from_secs(1);
 /// A connection that carries many requests may leave responses unread for this much longer than
 /// others. So one stream that is not read is ended, and told why, before all of them are.
 const SHARED_PATIENCE: Duration = Duration::from_secs(10);
+/// A new connection that is silent for this long needs no quick pulse.
+const FIRST_LOOK: Duration = Duration::from_millis(500);
 const TURNED_AWAY_AT_ONCE: usize = 64;
 /// The first byte that a TLS client sends.
 const TLS_HANDSHAKE: u8 = 22;
@@ -384,13 +386,15 @@ impl<S: Service> Door<S> {
             self.stopping().await;
             Box::pin(wait_for_requests(opened + FIRST_CALL)).await;
         });
+        let mut next_look = FIRST_LOOK.min(patience / 4);
         loop {
             let paused = tokio::select! {
                 biased;
                 outcome = &mut connection => return Some(outcome),
                 () = &mut stop => break,
-                paused = nap(patience / 4) => paused,
+                paused = nap(next_look) => paused,
             };
+            next_look = patience / 4;
             let crowded = self.places.available_permits() <= self.few_places;
             let is_in_the_way = crowded || line.open_calls() > 0;
             line.intake.note_silence();

@@ -4,6 +4,8 @@
 //! frontend that is denied CPU uses little of it. So it is as full as the fuller of two things: that
 //! thread, counting the time that it waits for a core, and the cores that it may decode on.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::thread::available_parallelism;
 use std::time::Duration;
 
@@ -20,7 +22,7 @@ pub struct Demand {
 impl Demand {
     /// Since the start. It must be asked every few seconds, as the fuller of the two may change.
     pub fn seconds(&mut self) -> f64 {
-        let thread_s: f64 = ran_and_waited_s("self").iter().sum();
+        let thread_s: f64 = SchedStat::of("self").ran_and_waited_s().iter().sum();
         let process = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
         let process_s = process.unwrap_or_default().as_secs_f64();
 
@@ -32,10 +34,21 @@ impl Demand {
     }
 }
 
-/// How long a thread has run and waited for a core, or 0 if the kernel does not say. In `/proc`, `self`
-/// is the main thread.
-pub fn ran_and_waited_s(thread: &str) -> [f64; 2] {
-    let text = std::fs::read_to_string(format!("/proc/{thread}/schedstat")).unwrap_or_default();
-    let mut nanos = text.split(' ').map_while(|field| field.parse::<f64>().ok());
-    [(); 2].map(|()| nanos.next().unwrap_or_default() / 1e9)
+/// The scheduler's counts for one thread.
+pub struct SchedStat(Option<File>);
+
+impl SchedStat {
+    /// In `/proc`, `self` is the main thread.
+    pub fn of(thread: &str) -> Self {
+        Self(File::open(format!("/proc/{thread}/schedstat")).ok())
+    }
+
+    /// How long it has run and waited for a core, or 0 if the kernel does not say.
+    pub fn ran_and_waited_s(&self) -> [f64; 2] {
+        let mut bytes = [0; 64];
+        let read = self.0.as_ref().and_then(|file| file.read_at(&mut bytes, 0).ok());
+        let text = String::from_utf8_lossy(&bytes[..read.unwrap_or(0)]);
+        let mut nanos = text.split(' ').map_while(|field| field.parse::<f64>().ok());
+        [(); 2].map(|()| nanos.next().unwrap_or_default() / 1e9)
+    }
 }

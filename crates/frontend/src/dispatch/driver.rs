@@ -163,6 +163,7 @@ impl Driver {
                 ready = readiness.readable() => {
                     self.shift.resume();
                     ready?.clear_ready();
+                    self.shift.break_if_over().await;
                     self.links.check()?;
                     self.hear().await;
                 }
@@ -178,6 +179,7 @@ impl Driver {
                 }
                 Some(encoded) = self.encoder.release() => {
                     self.shift.resume();
+                    self.shift.break_if_over().await;
                     let (link, messages) = encoded?;
                     for message in messages {
                         self.pacer.send(&mut self.links, link, message);
@@ -192,7 +194,7 @@ impl Driver {
                 }
             }
             self.end_turn().await?;
-            self.shift.break_if_over().await;
+            self.shift.pause();
         }
         Ok(())
     }
@@ -298,9 +300,9 @@ impl Driver {
             self.handle(Event::ClientsGone(Box::new(has_gone)), now());
         }
         if self.core.next_tick().is_some_and(|tick| tick <= now()) {
+            self.shift.break_if_over().await;
             let now = self.catch_up().await?;
             self.handle(Event::Tick, now);
-            self.shift.break_if_over().await;
         }
         self.admit_waiting_rows();
         self.pacer.release(&mut self.links);

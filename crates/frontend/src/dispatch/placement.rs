@@ -16,7 +16,7 @@ use tailcut_transport::runtime::on_one_thread;
 use tailcut_transport::triage::in_turn;
 use tokio::runtime::Runtime;
 
-use super::demand::ran_and_waited_s;
+use super::demand::SchedStat;
 use super::driver::Driver;
 
 const WINDOW: Duration = Duration::from_millis(200);
@@ -61,13 +61,14 @@ impl Usage {
 
 /// Applies `test` to the calling thread's usage once in each window, and is false in between.
 fn when(test: impl Fn(Usage) -> bool) -> impl FnMut() -> bool {
-    let (mut since, mut before) = (Instant::now(), ran_and_waited_s("thread-self"));
+    let stat = SchedStat::of("thread-self");
+    let (mut since, mut before) = (Instant::now(), stat.ran_and_waited_s());
     move || {
         let window = since.elapsed();
         if window < WINDOW {
             return false;
         }
-        let now = ran_and_waited_s("thread-self");
+        let now = stat.ran_and_waited_s();
         let [ran, waited] = [0, 1].map(|it| ((now[it] - before[it]) / window.as_secs_f64()) as f32);
         (since, before) = (Instant::now(), now);
         test(Usage { ran, waited })
