@@ -10,7 +10,7 @@ use tailcut_core::client::Config;
 use tailcut_secure::{CallerTls, EdgeTls, Exposure};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::memory::Memory;
-use tailcut_transport::{Door, Limits, Listener, Port, Protocol, Reserved, runtime};
+use tailcut_transport::{Acceptor, Limits, Listener, Port, Protocol, Reserved, runtime};
 use tokio::time::{sleep, timeout};
 
 use crate::driver::Driver;
@@ -145,6 +145,6 @@ async fn serve(args: Args) -> Result<()> {
     let memory = Memory::of_process(&limits);
     let (tokens, refusals) = (Tokens::new(client.clone()), Arc::default());
     let proxy = Arc::new(Proxy { limits, memory, gate: gate.clone(), client, tokens, refusals });
-    Door::serve(ports, proxy, gate, limits, shutdown).await;
+    Acceptor::serve(ports, proxy, gate, limits, shutdown).await;
     Ok(())
 }

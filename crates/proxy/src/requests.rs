@@ -143,7 +143,7 @@ impl Proxy {
             return body::read(Limited::new(body, PROBE_BYTES), limits, lease, origin).await;
         }
         let refused = self.tokens.check(&head.headers).await?;
-        self.introduce(head, origin);
+        self.check_token_again(head, origin);
         tokio::select! {
             biased;
             body = body::read(body, limits, lease, origin) => body,
@@ -178,7 +178,7 @@ impl Proxy {
         origin: Origin,
     ) -> Result<grpc::Response, Error> {
         let revoked = self.tokens.check(&head.headers).await?;
-        self.introduce(&head, &origin);
+        self.check_token_again(&head, &origin);
         // It is for the whole stream, and the caller's library keeps it.
         head.headers.remove("grpc-timeout");
         let (reader, head) = (
@@ -219,7 +219,7 @@ impl Proxy {
         body: Bytes,
         origin: &Origin,
     ) -> Result<Response, Error> {
-        self.introduce(head, origin);
+        self.check_token_again(head, origin);
         let Peeked { model, version, timeout, .. } =
             self.peek(protocol, head, &body).await.unwrap_or_default();
         if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
@@ -229,7 +229,7 @@ impl Proxy {
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();
         timeout.inspect(|&timeout| origin.due.set(origin.arrived + timeout));
         let reply = self.client.call(request, arrived, timeout).await;
-        self.introduce(head, origin);
+        self.check_token_again(head, origin);
         let Reply { frontend, mut response } = reply.map_err(|error| origin.due.explain(error))?;
         // The frontend was told only the earliest time at which the request can have come.
         let reason = response.headers.get("reason");
@@ -259,9 +259,9 @@ impl Proxy {
         Ok(response)
     }
 
-    /// A frontend may have taken its token since the door looked.
-    fn introduce(&self, head: &Parts, origin: &Origin) {
-        origin.line.as_ref().inspect(|line| line.introduce(&head.headers, self));
+    /// A frontend may have taken its token since the acceptor looked.
+    fn check_token_again(&self, head: &Parts, origin: &Origin) {
+        origin.connection.as_ref().inspect(|connection| self.introduce(connection, &head.headers));
     }
 
     fn metrics(&self) -> String {

@@ -65,7 +65,7 @@ pub(crate) fn charge<T>(payer: Payer, work: impl FnOnce() -> T) -> T {
     work()
 }
 
-/// The allocator that a process with a [`Door`](crate::Door) must use.
+/// The allocator that a process with an [`Acceptor`](crate::Acceptor) must use.
 pub struct Charging<A>(pub A);
 
 /// The layout of a block with its payer in front, and where the caller's part begins.

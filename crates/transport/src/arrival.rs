@@ -7,7 +7,7 @@
 //! Unix socket has none. So we also note the moments at which we knew how much had come. Whatever
 //! lies beyond that came later.
 //!
-//! That takes a [`Pulse`] of two milliseconds, and so it beats that quickly only while some connection
+//! That takes a [`Ticker`] of two milliseconds, and so it ticks that often only while some connection
 //! needs it to. A request that is alone on a TCP connection has its own stamp.
 
 use std::cell::{Cell, RefCell};
@@ -19,27 +19,27 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
 
-/// Tokio rounds this up, so that beats are two milliseconds apart.
-const BEAT: Duration = Duration::from_millis(1);
-/// While every request has its own stamp, beats only show a long pause: while bytes come, and once none
-/// have for so many beats.
-const SLOW_BEAT: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(125));
-const IDLE_BEATS: u32 = 16;
-/// A longer time without a look at a socket is a pause of ours, and not the gap between two beats.
+/// Tokio rounds this up, so that ticks are two milliseconds apart.
+const TICK: Duration = Duration::from_millis(1);
+/// While every request has its own stamp, ticks only show a long pause: while bytes come, and once none
+/// have for so many ticks.
+const SLOW_TICK: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(125));
+const IDLE_TICKS: u32 = 16;
+/// A longer time without a look at a socket is a pause of ours, and not the gap between two ticks.
 const PAUSE: Duration = Duration::from_millis(3);
 
 thread_local! {
-    /// Since when the task that is running was [kept away](Absence) from its socket.
+    /// Since when the task that is running was [kept away](DeferredPoll) from its socket.
     static AWAY_SINCE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
-/// A connection is made to wait though it was woken, so the [`Pulse`] proves nothing about its bytes.
+/// A connection is made to wait though it was woken, so the [`Ticker`] proves nothing about its bytes.
 #[derive(Default)]
-pub(crate) struct Absence(Option<Instant>);
+pub(crate) struct DeferredPoll(Option<Instant>);
 
-impl Absence {
+impl DeferredPoll {
     pub fn begin(&mut self) {
-        self.0.get_or_insert_with(|| Pulse::shared().last());
+        self.0.get_or_insert_with(|| Ticker::shared().last());
     }
 
     pub fn end<T>(&mut self, poll: impl FnOnce() -> T) -> T {
@@ -77,18 +77,18 @@ impl Arrival {
 }
 
 /// What is known of when the unread bytes of one socket came.
-pub(crate) struct Ledger {
+pub(crate) struct ArrivalLog {
     read: u64,
     /// At each of these times, only so many bytes had come. The first is about the next to be read.
     marks: VecDeque<(u64, Instant)>,
     /// Since then, bytes would have woken a task that reads them.
     awaited_since: Option<Instant>,
-    pulse: Arc<Pulse>,
+    ticker: Arc<Ticker>,
 }
 
-impl Ledger {
+impl ArrivalLog {
     pub fn new(opened: Instant) -> Self {
-        Self { read: 0, marks: [(0, opened)].into(), awaited_since: None, pulse: Pulse::shared() }
+        Self { read: 0, marks: [(0, opened)].into(), awaited_since: None, ticker: Ticker::shared() }
     }
 
     /// No unread byte came before this.
@@ -105,7 +105,7 @@ impl Ledger {
     }
 
     pub fn stop_awaiting(&mut self) {
-        let heard = AWAY_SINCE.get().unwrap_or_else(|| self.pulse.last());
+        let heard = AWAY_SINCE.get().unwrap_or_else(|| self.ticker.last());
         if self.awaited_since.take().is_some_and(|since| since < heard) {
             self.mark(0, heard);
         }
@@ -137,29 +137,29 @@ impl Ledger {
     pub fn take(&mut self, bytes: usize, stamp: Option<Instant>) -> Arrival {
         let (unseen_since, latest) = (self.unseen_since(), stamp.unwrap_or_else(Instant::now));
         self.read += bytes as u64;
-        self.pulse.has_read.store(true, Relaxed);
+        self.ticker.has_read.store(true, Relaxed);
         self.forget_passed();
         let earliest = if latest - unseen_since > PAUSE { unseen_since } else { latest };
         Arrival { earliest, latest, is_stamped: stamp.is_some() }
     }
 }
 
-/// The last time at which this thread was seen to run. It beats only while there is a socket.
-pub(crate) struct Pulse {
-    beat: Mutex<Instant>,
-    /// How many hold a [`Quick`].
-    quick: AtomicUsize,
-    quickened: Notify,
+/// The last time at which this thread was seen to run. It ticks only while there is a socket.
+pub(crate) struct Ticker {
+    tick: Mutex<Instant>,
+    /// How many hold a [`FastTicks`].
+    fast: AtomicUsize,
+    has_sped_up: Notify,
     has_read: AtomicBool,
 }
 
-/// Keeps the pulse quick.
-pub(crate) struct Quick(Arc<Pulse>);
+/// Keeps the ticker fast.
+pub(crate) struct FastTicks(Arc<Ticker>);
 
-thread_local!(static CURRENT: RefCell<Weak<Pulse>> = const { RefCell::new(Weak::new()) });
+thread_local!(static CURRENT: RefCell<Weak<Ticker>> = const { RefCell::new(Weak::new()) });
 
-impl Pulse {
-    /// This thread's [`last`](Self::last), if it has a pulse.
+impl Ticker {
+    /// This thread's [`last`](Self::last), if it has a ticker.
     pub fn last_here() -> Option<Instant> {
         CURRENT.with_borrow(|current| Some(current.upgrade()?.last()))
     }
@@ -167,52 +167,52 @@ impl Pulse {
     pub fn shared() -> Arc<Self> {
         CURRENT.with_borrow_mut(|current| {
             current.upgrade().unwrap_or_else(|| {
-                let (quick, quickened, has_read) = Default::default();
-                let beat = Mutex::new(Instant::now());
-                let pulse = Arc::new(Self { beat, quick, quickened, has_read });
-                *current = Arc::downgrade(&pulse);
-                tokio::spawn(tailcut_wire::vital(Self::beat(current.clone())));
-                pulse
+                let (fast, has_sped_up, has_read) = Default::default();
+                let tick = Mutex::new(Instant::now());
+                let ticker = Arc::new(Self { tick, fast, has_sped_up, has_read });
+                *current = Arc::downgrade(&ticker);
+                tokio::spawn(tailcut_wire::vital(Self::tick(current.clone())));
+                ticker
             })
         })
     }
 
-    async fn beat(pulse: Weak<Self>) {
-        let mut idle_beats = 0;
-        while let Some(pulse) = pulse.upgrade() {
-            if pulse.quick.load(Relaxed) > 0 {
-                tokio::time::sleep(BEAT).await;
+    async fn tick(ticker: Weak<Self>) {
+        let mut idle_ticks = 0;
+        while let Some(ticker) = ticker.upgrade() {
+            if ticker.fast.load(Relaxed) > 0 {
+                tokio::time::sleep(TICK).await;
             } else {
-                idle_beats = if pulse.has_read.swap(false, Relaxed) { 0 } else { idle_beats + 1 };
-                idle_beats = idle_beats.min(IDLE_BEATS);
-                let beat = if idle_beats < IDLE_BEATS { SLOW_BEAT.0 } else { SLOW_BEAT.1 };
-                _ = tokio::time::timeout(beat, pulse.quickened.notified()).await;
+                idle_ticks = if ticker.has_read.swap(false, Relaxed) { 0 } else { idle_ticks + 1 };
+                idle_ticks = idle_ticks.min(IDLE_TICKS);
+                let tick = if idle_ticks < IDLE_TICKS { SLOW_TICK.0 } else { SLOW_TICK.1 };
+                _ = tokio::time::timeout(tick, ticker.has_sped_up.notified()).await;
             }
             let now = Instant::now();
             // This polls the sockets, and lets the tasks that they wake run first.
             tokio::task::yield_now().await;
-            *pulse.beat.lock().unwrap() = now;
+            *ticker.tick.lock().unwrap() = now;
         }
     }
 
     /// Whoever was waiting for bytes that came before this has been to read them.
     pub fn last(&self) -> Instant {
-        *self.beat.lock().unwrap()
+        *self.tick.lock().unwrap()
     }
 }
 
-impl Quick {
+impl FastTicks {
     pub fn new() -> Self {
-        let pulse = Pulse::shared();
-        if pulse.quick.fetch_add(1, Relaxed) == 0 {
-            pulse.quickened.notify_waiters();
+        let ticker = Ticker::shared();
+        if ticker.fast.fetch_add(1, Relaxed) == 0 {
+            ticker.has_sped_up.notify_waiters();
         }
-        Self(pulse)
+        Self(ticker)
     }
 }
 
-impl Drop for Quick {
+impl Drop for FastTicks {
     fn drop(&mut self) {
-        self.0.quick.fetch_sub(1, Relaxed);
+        self.0.fast.fetch_sub(1, Relaxed);
     }
 }

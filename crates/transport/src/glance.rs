@@ -14,7 +14,7 @@ use memchr::memmem;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::arrival::Arrival;
-use crate::line::Line;
+use crate::connection::Connection;
 use crate::triage::{HASTY, Shown};
 use crate::{Io, MAX_TIMEOUT, grpc};
 
@@ -43,7 +43,7 @@ pub(crate) fn glance(bytes: &[u8], plain_headers: usize) -> Shown {
 /// A socket, and what has been read from it for a glance.
 pub(crate) struct Glanced<T> {
     state: Mutex<State<T>>,
-    line: Arc<Line>,
+    connection: Arc<Connection>,
 }
 
 struct State<T> {
@@ -52,18 +52,18 @@ struct State<T> {
 }
 
 impl<T: Io> Glanced<T> {
-    pub fn new(socket: T, line: Arc<Line>) -> Self {
-        Self { state: Mutex::new(State { socket, ahead: None }), line }
+    pub fn new(socket: T, connection: Arc<Connection>) -> Self {
+        Self { state: Mutex::new(State { socket, ahead: None }), connection }
     }
 
     /// How long the connection can wait, after a pause that began at `paused`.
     pub fn can_wait(&self, cx: &mut Context, paused: Instant) -> Duration {
-        let line = &self.line;
-        let owed = line.is_busy().then(|| line.time_left_at(paused).unwrap_or(HASTY));
+        let connection = &self.connection;
+        let owed = connection.is_busy().then(|| connection.time_left_at(paused).unwrap_or(HASTY));
         let Some(bytes) = self.glance(cx) else { return owed.unwrap_or(MAX_TIMEOUT) };
-        let shown = glance(&bytes, line.plain_headers.load(Relaxed));
-        let is_sure = shown.is_sure && owed.is_none() && !line.is_shared();
-        let time = Shown { is_sure, ..shown }.can_wait(line.gate.deadline());
+        let shown = glance(&bytes, connection.plain_headers.load(Relaxed));
+        let is_sure = shown.is_sure && owed.is_none() && !connection.is_shared();
+        let time = Shown { is_sure, ..shown }.can_wait(connection.gate.deadline());
         time.min(owed.unwrap_or(time))
     }
 
@@ -74,7 +74,7 @@ impl<T: Io> Glanced<T> {
             let mut buffer = ReadBuf::uninit(&mut bytes);
             // A connection that has failed will fail again.
             let arrival =
-                self.line.intake.aside(|| _ = Pin::new(socket).poll_read(cx, &mut buffer));
+                self.connection.reads.aside(|| _ = Pin::new(socket).poll_read(cx, &mut buffer));
             let bytes = Bytes::copy_from_slice(buffer.filled());
             *ahead = (!bytes.is_empty()).then_some((bytes, arrival));
         }
@@ -166,7 +166,7 @@ impl<T: Io> AsyncRead for &Glanced<T> {
         let Some((bytes, arrival)) = ahead else { return Pin::new(socket).poll_read(cx, buf) };
         buf.put_slice(&bytes.split_to(bytes.len().min(buf.remaining())));
         // Newer bytes must not share a turn with these.
-        self.line.intake.note(*arrival, usize::MAX);
+        self.connection.reads.note(*arrival, usize::MAX);
         ahead.take_if(|(bytes, _)| bytes.is_empty());
         Poll::Ready(Ok(()))
     }

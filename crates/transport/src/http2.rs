@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use h2::server::{Builder, Connection, SendResponse};
+use h2::server::{Builder, SendResponse};
 use h2::{RecvStream, SendStream};
 use http_body_util::BodyExt;
 use hyper::body::Body;
@@ -19,8 +19,8 @@ use hyper::{Request, Response};
 use tailcut_core::frontend::Refusal;
 
 use crate::budget::{Reservation, no_room};
+use crate::connection::{Busy, Connection, OpenCall, STRANGERS_CALLS, Unsent};
 use crate::error::{Error, Reason};
-use crate::line::{Busy, Line, OpenCall, STRANGERS_CALLS, Unsent};
 use crate::memory::Lease;
 use crate::runtime::Owned;
 use crate::triage::in_turn;
@@ -43,8 +43,12 @@ const FEW_REFUSALS: usize = 4;
 /// A call's method, scheme, authority and path.
 const PSEUDO_HEADERS: usize = 4;
 
-pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io, line: &Arc<Line>) {
-    let mut window = Window::new(line.spare.wide_starts.clone().try_acquire_owned().ok());
+pub(crate) async fn serve<S: Service>(
+    service: &Arc<S>,
+    socket: &mut impl Io,
+    connection: &Arc<Connection>,
+) {
+    let mut window = Window::new(connection.spare.wide_starts.clone().try_acquire_owned().ok());
     let handshake = Box::pin(
         Builder::new()
             .max_concurrent_streams(STREAMS)
@@ -57,54 +61,58 @@ pub(crate) async fn converse<S: Service>(service: &Arc<S>, socket: &mut impl Io,
             .max_pending_accept_reset_streams(STREAMS as usize)
             .handshake(socket),
     );
-    let Ok(mut connection) = handshake.await.map(Box::new) else { return };
+    let Ok(mut http2) = handshake.await.map(Box::new) else { return };
     let mut writers = FuturesUnordered::new();
-    let mut for_refusals = line.spare.refusals.second_lease();
+    let mut for_refusals = connection.spare.refusals.second_lease();
     let mut is_closing = false;
     let turns = poll_fn(|cx| {
-        if line.closing_since().is_some() && !std::mem::replace(&mut is_closing, true) {
-            connection.graceful_shutdown();
+        if connection.closing_since().is_some() && !std::mem::replace(&mut is_closing, true) {
+            http2.graceful_shutdown();
         }
         while let Poll::Ready(Some(_)) = writers.poll_next_unpin(cx) {}
-        grant(&mut window, &mut connection, line);
-        let bytes = if line.is_known() { TURN_BYTES.1 } else { TURN_BYTES.0 };
-        line.intake.begin_turn(bytes);
+        grant(&mut window, &mut http2, connection);
+        let bytes = if connection.is_known() { TURN_BYTES.1 } else { TURN_BYTES.0 };
+        connection.reads.begin_turn(bytes);
         let (writers_before, mut refusals) = (writers.len(), 0);
-        while let Poll::Ready(accepted) = connection.poll_accept(cx) {
+        while let Poll::Ready(accepted) = http2.poll_accept(cx) {
             let Some(Ok((request, client))) = accepted else { return Poll::Ready(()) };
-            let call = Call::start(service, request, line, &mut window);
+            let call = Call::start(service, request, connection, &mut window);
             refusals += usize::from(call.is_err());
-            writers.push(respond(call, client, line).boxed());
+            writers.push(respond(call, client, connection).boxed());
         }
-        if !has_room(line, refusals, &mut for_refusals) {
+        if !has_room(connection, refusals, &mut for_refusals) {
             return Poll::Ready(());
         } else if writers.len() > writers_before {
             cx.waker().wake_by_ref();
         }
-        if line.is_known() {
-            window.note_read(bytes - line.intake.left_in_turn().unwrap_or(bytes));
+        if connection.is_known() {
+            window.note_read(bytes - connection.reads.left_in_turn().unwrap_or(bytes));
         }
-        grant(&mut window, &mut connection, line);
+        grant(&mut window, &mut http2, connection);
         Poll::Pending
     });
     // Tokio's budget could put off the write. Short turns leave other tasks their share.
     tokio::task::unconstrained(turns).await;
 }
 
-fn grant(window: &mut Window, connection: &mut Connection<impl Io, Piece>, line: &Line) {
-    let reserved = window.reserve(&line.charge);
-    connection.set_target_window_size(window.bytes());
-    line.is_window_shut.store(reserved.is_shut(), Relaxed);
+fn grant(
+    window: &mut Window,
+    http2: &mut h2::server::Connection<impl Io, Piece>,
+    connection: &Connection,
+) {
+    let reserved = window.reserve(&connection.charge);
+    http2.set_target_window_size(window.bytes());
+    connection.is_window_shut.store(reserved.is_shut(), Relaxed);
 }
 
 /// Whether there is room for the `refusals` of one turn. If not, the client is hung up on.
-fn has_room(line: &Line, refusals: usize, lease: &mut Lease) -> bool {
-    if !line.is_known() {
+fn has_room(connection: &Connection, refusals: usize, lease: &mut Lease) -> bool {
+    if !connection.is_known() {
         return refusals <= STRANGERS_CALLS;
     }
-    let bytes = refusals.saturating_sub(line.open_calls() + FEW_REFUSALS) * CALL_BYTES;
+    let bytes = refusals.saturating_sub(connection.open_calls() + FEW_REFUSALS) * CALL_BYTES;
     // Others' old bursts must not break the requests that this one has under way.
-    lease.grow_to(bytes).is_ok() || line.has_work()
+    lease.grow_to(bytes).is_ok() || connection.has_work()
 }
 
 fn unavailable(advice: &str) -> Error {
@@ -130,42 +138,44 @@ impl Call {
     fn start<S: Service>(
         service: &Arc<S>,
         request: Request<RecvStream>,
-        line: &Arc<Line>,
+        connection: &Arc<Connection>,
         window: &mut Window,
     ) -> Result<Self, Error> {
         let (head, body) = request.into_parts();
-        line.introduce(&head.headers, &**service);
+        service.introduce(connection, &head.headers);
         let plain_headers = head.headers.keys().filter(|&name| name != "grpc-timeout").count();
-        line.plain_headers.store(PSEUDO_HEADERS + plain_headers, Relaxed);
+        connection.plain_headers.store(PSEUDO_HEADERS + plain_headers, Relaxed);
         let is_stream = head.uri.path().ends_with(grpc::stream::METHOD);
         // Probes must get through, however little room there is.
         let infers = is_stream || head.uri.path().ends_with("/ModelInfer");
         let accept = || {
-            if line.closing_since().is_some_and(|it| line.intake.last().earliest > it + LAST_CALLS)
+            if connection
+                .closing_since()
+                .is_some_and(|it| connection.reads.last().earliest > it + LAST_CALLS)
             {
                 return Err(unavailable("this connection is closing; open another"));
-            } else if infers && line.is_window_shut.load(Relaxed) {
+            } else if infers && connection.is_window_shut.load(Relaxed) {
                 return Err(Error::no_window());
             } else if is_stream
                 && window.is_wide_and_unreserved()
-                && !line.charge.has_room_to_spare()
+                && !connection.charge.has_room_to_spare()
             {
                 return Err(no_room());
             }
-            let _open = line.open_call_with(&head)?;
+            let _open = connection.open_call_with(&head)?;
             // A stream's bytes are reserved with the window.
-            let reserve = || line.charge.reserve(if is_stream { 0 } else { TURN_BYTES.1 });
+            let reserve = || connection.charge.reserve(if is_stream { 0 } else { TURN_BYTES.1 });
             Ok(Arc::new(Held { _open, _reservation: infers.then(reserve).transpose()? }))
         };
         let held = accept().inspect_err(|error| {
-            if line.is_known() {
+            if connection.is_known() {
                 service.turned_away(error);
             }
         })?;
-        let mut origin = Origin::new(Some(line), line.intake.last());
+        let mut origin = Origin::new(Some(connection), connection.reads.last());
         origin.is_reserved = infers;
         let request = Request::from_parts(head, window.body_of(body, is_stream));
-        let (due, _busy, service) = (origin.due.clone(), line.busy(), service.clone());
+        let (due, _busy, service) = (origin.due.clone(), connection.busy(), service.clone());
         let work = async move {
             let due = origin.due.clone();
             let work = pin!(service.grpc(request, origin));
@@ -189,7 +199,7 @@ impl Call {
 async fn respond(
     call: Result<Call, Error>,
     mut client: SendResponse<Piece>,
-    line: &Arc<Line>,
+    connection: &Arc<Connection>,
 ) -> Option<()> {
     let (response, held) = match call {
         Err(refusal) => (grpc::describe(&refusal), None),
@@ -211,7 +221,7 @@ async fn respond(
             _ = poll_fn(|cx| client.poll_reset(cx)) => return None,
             frame = body.frame() => frame,
         };
-        let piece = |bytes| Piece { bytes, unsent: line.unsent(), _held: held.clone() };
+        let piece = |bytes| Piece { bytes, unsent: connection.unsent(), _held: held.clone() };
         match frame.transpose().ok()?.map(|frame| frame.into_data()) {
             Some(Ok(bytes)) => send(&mut client, piece(bytes)).await?,
             Some(Err(last)) => return client.send_trailers(last.into_trailers().ok()?).ok(),

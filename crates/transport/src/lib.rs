@@ -1,10 +1,10 @@
 //! How a frontend or a proxy takes requests. Both speak the Open Inference Protocol, and must keep
-//! the same promises about time, memory and overload, so both are a [`Service`] behind one [`Door`].
+//! the same promises about time, memory and overload, so both are a [`Service`] behind one [`Acceptor`].
 //!
 //! A request passes through these modules in order:
 //!
 //! 1. Its time counts from the `arrival` of its bytes at the `socket`.
-//! 2. Its `connection` speaks `http1` or `http2`, and is closed if its client outlasts our [`patience`]. Until it shows a
+//! 2. The `acceptor` takes its `connection`, which speaks `http1` or `http2`, and is closed if its client outlasts our [`patience`]. Until it shows a
 //!    token, it is among the `strangers`, who have a `rota`. When the client goes, the request's future is dropped, which
 //!    cancels its work. A connection, its requests and its
 //!    `window` are reserved in a `budget` of memory, and each connection has an `account` of what it holds.
@@ -16,6 +16,7 @@
 //!
 //! A proxy passes it on to a frontend by the [`relay`].
 
+mod acceptor;
 mod account;
 mod arrival;
 pub mod body;
@@ -34,7 +35,6 @@ mod http1;
 mod http2;
 pub mod json;
 mod limits;
-mod line;
 pub mod memory;
 mod origin;
 pub mod patience;
@@ -42,19 +42,21 @@ mod records;
 pub mod relay;
 mod rota;
 pub mod runtime;
+mod service;
 mod socket;
 mod strangers;
 pub mod triage;
 mod window;
 
+pub use acceptor::{Acceptor, Port};
 pub use account::Charging;
 pub use budget::charged;
-pub use connection::{Door, Io, Port, Service};
+pub use connection::{Connection, STRANGERS_CALLS};
 pub use due::Due;
 pub use limits::{BACKGROUND, Limits, MAX_TIMEOUT};
-pub use line::{Line, STRANGERS_CALLS};
 pub use origin::Origin;
-pub use socket::{Listener, Reserved};
+pub use service::Service;
+pub use socket::{Io, Listener, Reserved};
 
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Protocol {

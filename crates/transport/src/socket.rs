@@ -23,7 +23,7 @@ use tokio::io::unix::{AsyncFd, AsyncFdReadyGuard};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
 use tokio::net::TcpSocket;
 
-use crate::arrival::{Arrival, Ledger, Pulse, Quick};
+use crate::arrival::{Arrival, ArrivalLog, FastTicks, Ticker};
 use crate::records::{ENCRYPTED, Records};
 use crate::rota::Peer;
 use crate::runtime::register;
@@ -41,7 +41,7 @@ pub struct Listener {
     /// Whether it serves only this user.
     is_private: bool,
     /// A Unix socket does not say how long a connection has waited, so we must know how long we were away.
-    pulse: Option<Quick>,
+    ticker: Option<FastTicks>,
     /// Since when connections may have been waiting. `None` while a task waits for one.
     unseen_since: Mutex<Option<Instant>>,
 }
@@ -69,7 +69,7 @@ impl Reserved {
     /// Call it only when about to serve, since a request's time runs while it waits to be accepted.
     pub fn listen(self) -> io::Result<Listener> {
         let fd = register(self.0.listen(BACKLOG)?.into_std()?.into(), Interest::READABLE)?;
-        Ok(Listener { fd, is_private: false, pulse: None, unseen_since: Mutex::default() })
+        Ok(Listener { fd, is_private: false, ticker: None, unseen_since: Mutex::default() })
     }
 }
 
@@ -95,8 +95,8 @@ impl Listener {
         };
         listener.set_nonblocking(true)?;
         let fd = register(listener.into(), Interest::READABLE)?;
-        let (pulse, unseen_since) = (Some(Quick::new()), Mutex::new(Some(Instant::now())));
-        Ok(Self { fd, is_private: path.starts_with('@'), pulse, unseen_since })
+        let (ticker, unseen_since) = (Some(FastTicks::new()), Mutex::new(Some(Instant::now())));
+        Ok(Self { fd, is_private: path.starts_with('@'), ticker, unseen_since })
     }
 
     pub(crate) async fn accept(&self) -> io::Result<Socket> {
@@ -124,21 +124,21 @@ impl Listener {
         }
         let fd = register(fd, Interest::READABLE | Interest::WRITABLE)?;
         let now = Instant::now();
-        let opened = match &self.pulse {
-            Some(_) => *self.unseen_since.lock().unwrap().get_or_insert(Pulse::shared().last()),
+        let opened = match &self.ticker {
+            Some(_) => *self.unseen_since.lock().unwrap().get_or_insert(Ticker::shared().last()),
             None => now.checked_sub(age_of_new(fd.as_fd())).unwrap_or(now),
         };
-        let intake = Arc::new(Intake {
+        let reads = Arc::new(ReadState {
             peer: from.map(|it| Peer::at(it.ip())).unwrap_or_default(),
             reads: Mutex::new(Reads { last: Arrival::at(now), turn: None }),
             records: Mutex::default(),
-            stamps: Mutex::new(Stamps::Untried(Quick::new())),
+            stamps: Mutex::new(Stamps::Untried(FastTicks::new())),
         });
         Ok(Socket {
             fd,
-            intake,
-            ledger: Ledger::new(opened),
-            is_tcp: self.pulse.is_none(),
+            reads,
+            arrivals: ArrivalLog::new(opened),
+            is_tcp: self.ticker.is_none(),
             writing: Writing::Free,
             has_encrypted: false,
         })
@@ -152,7 +152,7 @@ impl AsFd for Listener {
 }
 
 /// What a socket shares with those who read it through TLS.
-pub(crate) struct Intake {
+pub(crate) struct ReadState {
     pub peer: Peer,
     reads: Mutex<Reads>,
     /// For HTTP/1 in TLS, the only kind whose stamps we believe and whose bytes we do not all see.
@@ -163,9 +163,9 @@ pub(crate) struct Intake {
 /// Whether the kernel's stamps tell when a connection's requests came.
 #[expect(dead_code, reason = "they are only held")]
 enum Stamps {
-    Untried(Quick),
+    Untried(FastTicks),
     Suffice,
-    FallShort(Quick),
+    FallShort(FastTicks),
 }
 
 #[derive(Clone, Copy)]
@@ -175,19 +175,19 @@ struct Reads {
     turn: Option<(usize, bool)>,
 }
 
-impl Intake {
+impl ReadState {
     /// When the bytes of the last read came, or those of the last turn.
     pub fn last(&self) -> Arrival {
         self.reads.lock().unwrap().last
     }
 
-    /// One request that has no stamp of its own makes the pulse quick for the connection's life.
+    /// One request that has no stamp of its own makes the ticker fast for the connection's life.
     pub fn note_request(&self, has_own_stamp: bool) {
         let stamps = &mut *self.stamps.lock().unwrap();
         match stamps {
             Stamps::FallShort(_) => {}
             _ if has_own_stamp => *stamps = Stamps::Suffice,
-            _ => *stamps = Stamps::FallShort(Quick::new()),
+            _ => *stamps = Stamps::FallShort(FastTicks::new()),
         }
     }
 
@@ -243,8 +243,8 @@ impl Intake {
 
 pub struct Socket {
     fd: AsyncFd<OwnedFd>,
-    pub(crate) intake: Arc<Intake>,
-    ledger: Ledger,
+    pub(crate) reads: Arc<ReadState>,
+    arrivals: ArrivalLog,
     is_tcp: bool,
     writing: Writing,
     /// Its last write looked like it held an encrypted TLS record.
@@ -262,12 +262,12 @@ enum Writing {
 
 impl Socket {
     pub(crate) fn unseen_since(&self) -> Instant {
-        self.ledger.unseen_since()
+        self.arrivals.unseen_since()
     }
 
-    /// Its reader runs on another thread, of which our pulse proves nothing.
+    /// Its reader runs on another thread, of which our ticker proves nothing.
     pub(crate) fn waits_elsewhere(&mut self) {
-        self.ledger.forget_awaiting();
+        self.arrivals.forget_awaiting();
     }
 
     pub(crate) fn has_encrypted(&self) -> bool {
@@ -286,13 +286,13 @@ impl Socket {
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<Arrival>> {
         loop {
-            let mut ready = ready!(poll_readable(&self.fd, &mut self.ledger, cx))?;
+            let mut ready = ready!(poll_readable(&self.fd, &mut self.arrivals, cx))?;
             let (before, room) = (Instant::now(), buf.remaining());
             let peek =
                 |fd: &AsyncFd<OwnedFd>| receive(fd.as_fd(), self.is_tcp, buf, room, libc::MSG_PEEK);
             match ready.try_io(peek) {
-                Ok(received) => return Poll::Ready(Ok(self.ledger.take(0, received?.stamp))),
-                Err(_) => self.ledger.mark(0, before),
+                Ok(received) => return Poll::Ready(Ok(self.arrivals.take(0, received?.stamp))),
+                Err(_) => self.arrivals.mark(0, before),
             }
         }
     }
@@ -307,20 +307,24 @@ impl Socket {
 
 fn poll_readable<'a>(
     fd: &'a AsyncFd<OwnedFd>,
-    ledger: &mut Ledger,
+    arrivals: &mut ArrivalLog,
     cx: &mut Context,
 ) -> Poll<io::Result<AsyncFdReadyGuard<'a, OwnedFd>>> {
     let ready = fd.poll_read_ready(cx);
     if ready.is_ready() {
-        ledger.stop_awaiting()
+        arrivals.stop_awaiting()
     } else {
-        ledger.await_bytes()
+        arrivals.await_bytes()
     }
     ready
 }
 
-/// A client's connection, with or without TLS.
-pub(crate) trait ClientIo: AsyncRead + AsyncWrite + Unpin + Send {
+/// A connection, with or without TLS.
+pub trait Io: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send> Io for S {}
+
+/// One that a client has opened.
+pub(crate) trait ClientIo: Io {
     fn plain(&mut self) -> Option<&mut Socket> {
         None
     }
@@ -342,8 +346,8 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         loop {
-            let mut ready = ready!(poll_readable(&this.fd, &mut this.ledger, cx))?;
-            match (this.intake.left_in_turn(), this.writing) {
+            let mut ready = ready!(poll_readable(&this.fd, &mut this.arrivals, cx))?;
+            match (this.reads.left_in_turn(), this.writing) {
                 (None, _) | (Some(1..), Writing::Free) => {}
                 (_, Writing::Stuck) => return Poll::Pending,
                 (Some(1..), Writing::Blocked) => this.writing = Writing::Stuck,
@@ -352,22 +356,22 @@ impl AsyncRead for Socket {
                     return Poll::Pending;
                 }
             }
-            let (before, room) = (Instant::now(), buf.remaining().min(this.ledger.of_one_age()));
+            let (before, room) = (Instant::now(), buf.remaining().min(this.arrivals.of_one_age()));
             let (start, is_limited) = (buf.filled().len(), room < buf.remaining());
             let Ok(received) = ready.try_io(|fd| receive(fd.as_fd(), this.is_tcp, buf, room, 0))
             else {
-                this.ledger.mark(0, before);
+                this.arrivals.mark(0, before);
                 continue;
             };
             let (Received { stamp, unread }, read) = (received?, &buf.filled()[start..]);
             let is_full = read.len() == room;
             // Newer bytes must not share a turn with these.
             let spent = if is_limited && is_full { usize::MAX } else { read.len() };
-            this.intake.note(this.ledger.take(read.len(), stamp), spent);
-            this.intake.with_records(|records| records.follow(read));
+            this.reads.note(this.arrivals.take(read.len(), stamp), spent);
+            this.reads.with_records(|records| records.follow(read));
             let ask = || unread.or_else(|| rustix::io::ioctl_fionread(&this.fd).ok());
             if let Some(unread) = if is_full { ask() } else { Some(0) } {
-                this.ledger.mark(unread, before);
+                this.arrivals.mark(unread, before);
                 // Telling tokio that the socket is empty saves the read that would find nothing.
                 if unread == 0 && !read.is_empty() {
                     ready.clear_ready_matching(Ready::READABLE);
@@ -522,7 +526,7 @@ mod tests {
             let mut socket = if let Some(socket) = accepted { socket } else { accept().await };
             for _ in 0..3 {
                 socket.read_u8().await.unwrap();
-                assert!(socket.intake.last().earliest < woke - PAUSE / 2);
+                assert!(socket.reads.last().earliest < woke - PAUSE / 2);
                 tokio::time::sleep(PAUSE / 8).await;
             }
         }
@@ -546,7 +550,7 @@ mod tests {
     #[tokio::test]
     async fn a_short_pause_counts_too() {
         let (_client, socket, sent) = after_a_pause(Duration::from_millis(5)).await;
-        assert!(socket.intake.last().earliest <= sent);
+        assert!(socket.reads.last().earliest <= sent);
     }
 
     #[tokio::test]
@@ -557,6 +561,6 @@ mod tests {
         while !bytes.ends_with(b"d") {
             socket.read_buf(&mut bytes).await.unwrap();
         }
-        assert!(socket.intake.last().earliest >= sent + PAUSE);
+        assert!(socket.reads.last().earliest >= sent + PAUSE);
     }
 }

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{sleep_until, timeout};
 
-use crate::arrival::Absence;
-use crate::line::Line;
+use crate::arrival::DeferredPoll;
+use crate::connection::Connection;
 use crate::rota::{First, Peer, Place, Rota};
 use crate::runtime::{self, Owned, cpu_time};
 use crate::{Protocol, charged};
@@ -57,7 +57,7 @@ struct State {
 }
 
 struct Stranger {
-    line: Arc<Line>,
+    connection: Arc<Connection>,
     protocol: Protocol,
     came: Instant,
     place: OwnedSemaphorePermit,
@@ -76,9 +76,10 @@ impl Strangers {
             let grace = if needs_place { GRACE.1 } else { GRACE.0 };
             let mut old = all.iter().take_while(|(_, it)| it.came.elapsed() > grace);
             // An HTTP request that waits at the gate may yet show a token.
-            let can_go = |it: &Stranger| it.protocol == Protocol::Grpc || !it.line.is_busy();
-            let is_spared = |line: &Line| line.is_known() || line.awaits_verdict();
-            let found = old.find(|(_, it)| can_go(it) && !is_spared(&it.line));
+            let can_go = |it: &Stranger| it.protocol == Protocol::Grpc || !it.connection.is_busy();
+            let is_spared =
+                |connection: &Connection| connection.is_known() || connection.awaits_verdict();
+            let found = old.find(|(_, it)| can_go(it) && !is_spared(&it.connection));
             if let Some((&number, _)) = found {
                 all.remove(&number);
             }
@@ -90,31 +91,31 @@ impl Strangers {
     pub async fn watch(
         &self,
         mut conversation: Pin<&mut impl Future<Output = ()>>,
-        line: &Arc<Line>,
+        connection: &Arc<Connection>,
         protocol: Protocol,
         place: OwnedSemaphorePermit,
     ) -> Option<OwnedSemaphorePermit> {
         let (_stay, dropped) = oneshot::channel();
         let listed = self.list(Stranger {
-            line: line.clone(),
+            connection: connection.clone(),
             protocol,
             came: Instant::now(),
             place,
             _stay,
         });
-        let (mut used, mut absence) = (Duration::ZERO, Absence::default());
+        let (mut used, mut deferred) = (Duration::ZERO, DeferredPoll::default());
         let mut step = |cx: &mut Context, has_turn: bool| {
             if !has_turn && self.all_time.owed_until().is_some() {
-                absence.begin();
+                deferred.begin();
                 return Poll::Ready(Step::Queue);
             }
             let before = cpu_time();
-            let is_over = absence.end(|| conversation.as_mut().poll(cx)).is_ready();
-            if line.is_known() {
+            let is_over = deferred.end(|| conversation.as_mut().poll(cx)).is_ready();
+            if connection.is_known() {
                 self.all_time.refund(used);
                 return Poll::Ready(if is_over { Step::Ended } else { Step::Known });
             }
-            listed.holds(line.charge.allocated());
+            listed.holds(connection.charge.allocated());
             let took = cpu_time().saturating_sub(before);
             used += took;
             self.all_time.charge(took);
@@ -125,7 +126,7 @@ impl Strangers {
             }
             self.further_time.charge(took);
             let Some(until) = self.further_time.owed_until() else { return Poll::Pending };
-            absence.begin();
+            deferred.begin();
             Poll::Ready(Step::Wait(until))
         };
         let paced = async {
@@ -135,7 +136,7 @@ impl Strangers {
                     Step::Ended => return None,
                     Step::Known => return listed.remove().map(|it| it.place),
                     Step::Wait(until) => sleep_until(until.into()).await,
-                    Step::Queue => turn = Some(self.turn(line.intake.peer).await),
+                    Step::Queue => turn = Some(self.turn(connection.reads.peer).await),
                 }
             }
         };
@@ -217,7 +218,8 @@ impl Listed<'_> {
             state.excess += excess;
         }
         while state.excess > SHARED_BYTES {
-            let can_go = |it: &&u64| state.all.get(it).is_none_or(|it| !it.line.awaits_verdict());
+            let can_go =
+                |it: &&u64| state.all.get(it).is_none_or(|it| !it.connection.awaits_verdict());
             let Some(&oldest) = state.excesses.keys().find(can_go) else { break };
             state.remove(oldest);
         }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use tokio::task::yield_now;
 
-use crate::arrival::Pulse;
+use crate::arrival::Ticker;
 use crate::runtime::cpu_time;
 
 /// A shorter pause leaves a small backlog, much of which can still be answered.
@@ -193,7 +193,7 @@ impl Place {
         cx: &mut Context,
         can_wait: impl FnOnce(&mut Context, Instant) -> Duration,
     ) -> Poll<()> {
-        let paused = Pulse::last_here().and_then(|beat| self.triage.notice(beat));
+        let paused = Ticker::last_here().and_then(|beat| self.triage.notice(beat));
         let was_let_go = self.key.take().is_some_and(|key| !self.leave(key));
         if let Some(paused) = paused.filter(|&it| self.let_go != Some(it) && !was_let_go)
             && let time = can_wait(cx, paused)
@@ -221,7 +221,7 @@ mod tests {
 
     #[tokio::test]
     async fn waits_for_a_core_do_not_end_the_sorting() {
-        let _pulse = Pulse::shared();
+        let _pulse = Ticker::shared();
         std::thread::sleep(2 * LONG_PAUSE);
         let patient = async || {
             wait_turn(|| LONGEST).await;

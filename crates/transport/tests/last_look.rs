@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use hyper::{Request, StatusCode};
 use tailcut_transport::gate::Gate;
-use tailcut_transport::{Door, Limits, Listener, Origin, Port, Protocol, Service, grpc, http};
+use tailcut_transport::{Acceptor, Limits, Listener, Origin, Port, Protocol, Service, grpc, http};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,5 +54,5 @@ async fn known_issue_a_pause_just_before_the_write_makes_no_answer_late() {
         assert!(&status != b"HTTP/1.1 200" || sent.elapsed() < TIMEOUT, "it was answered late");
         std::io::Result::Ok(())
     };
-    Door::serve(ports, Arc::new(Unlucky), gate, limits, async { ask.await.unwrap() }).await;
+    Acceptor::serve(ports, Arc::new(Unlucky), gate, limits, async { ask.await.unwrap() }).await;
 }

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use hyper::Request;
 use tailcut_transport::gate::Gate;
 use tailcut_transport::{
-    Door, Limits, Listener, Origin, Port, Protocol, Service, grpc, http, runtime,
+    Acceptor, Limits, Listener, Origin, Port, Protocol, Service, grpc, http, runtime,
 };
 
 #[derive(Parser)]
@@ -53,7 +53,7 @@ async fn crowd_a_broken_door() {
         (Arc::new(Gate::new(Duration::from_secs(60))), Flags::parse_from([""]).limits);
     let crowd = join_all((0..1000).map(|_| gate.turn(Instant::now(), || None)));
     let given_up = async { _ = tokio::time::timeout(Duration::from_secs(10), crowd).await };
-    Door::serve(ports, Arc::new(Broken), gate.clone(), limits, given_up).await;
+    Acceptor::serve(ports, Arc::new(Broken), gate.clone(), limits, given_up).await;
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! What a door that wakes from a pause does before it sees to a hasty request.
+//! What an acceptor that wakes from a pause does before it sees to a hasty request.
 
 use std::future::pending;
 use std::io::Write;
@@ -11,7 +11,7 @@ use clap::Parser;
 use hyper::{HeaderMap, Request, StatusCode};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::runtime::{self, cpu_time};
-use tailcut_transport::{Door, Limits, Listener, Origin, Port, Protocol, Service, grpc, http};
+use tailcut_transport::{Acceptor, Limits, Listener, Origin, Port, Protocol, Service, grpc, http};
 use tokio::sync::{Notify, watch};
 
 /// Few enough to be accepted at once, and for a short backlog of connections to hold.
@@ -83,7 +83,7 @@ async fn patient_connections_are_not_all_set_up_before_a_hasty_one_that_came_las
         service.has_seen_the_hasty.notified().await;
         drop(clients);
     };
-    Door::serve(ports, service.clone(), gate, Flags::parse_from([""]).limits, seen).await;
+    Acceptor::serve(ports, service.clone(), gate, Flags::parse_from([""]).limits, seen).await;
     let asked = service.asked_before_the_hasty.load(Relaxed);
     assert!(asked < PATIENT, "{asked}");
 }
@@ -140,7 +140,7 @@ fn a_hasty_request_that_comes_after_a_pause_does_not_wait_for_its_backlog() {
             let gate = Arc::new(Gate::new(Duration::from_secs(60)));
             let limits = Flags::parse_from([""]).limits;
             let served = tokio::select! {
-                () = Door::serve(ports, service, gate, limits, pending()) => unreachable!(),
+                () = Acceptor::serve(ports, service, gate, limits, pending()) => unreachable!(),
                 served = seen.wait_for(Option::is_some) => served.unwrap().unwrap(),
             };
             drop(clients);

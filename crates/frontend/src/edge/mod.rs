@@ -54,7 +54,7 @@ use tailcut_observe::trace::Parent;
 use tailcut_transport::error::Error;
 use tailcut_transport::gate::{Gate, Turn};
 use tailcut_transport::memory::Memory;
-use tailcut_transport::{Door, Due, Io, Line, Listener, Origin, Port, Protocol, Service};
+use tailcut_transport::{Acceptor, Connection, Due, Io, Listener, Origin, Port, Protocol, Service};
 use tokio::sync::{Notify, watch};
 
 use self::receipt::ProxyCall;
@@ -195,10 +195,10 @@ impl Service for Edge {
     async fn upgraded(
         self: &Arc<Self>,
         socket: impl Io,
-        line: &Arc<Line>,
+        connection: &Arc<Connection>,
         stop: impl Future<Output = ()> + Send,
     ) {
-        relay::serve(self, socket, line, stop).await;
+        relay::serve(self, socket, connection, stop).await;
     }
 
     fn is_welcome(&self, headers: &HeaderMap) -> bool {
@@ -273,7 +273,7 @@ pub async fn serve(
         tokio::time::sleep(Duration::from_millis(edge.settings.drain_ms.into())).await;
     };
     tokio::select! {
-        () = Door::serve(ports.into(), edge.clone(), edge.gate.clone(), edge.settings.limits, drain) => {}
+        () = Acceptor::serve(ports.into(), edge.clone(), edge.gate.clone(), edge.settings.limits, drain) => {}
         () = edge.tell_watchers() => {}
     }
 }

@@ -26,7 +26,7 @@ use tailcut_transport::relay::{
     ResponseHead, ToProxy, malformed, write_all,
 };
 use tailcut_transport::{
-    Io, Line, MAX_TIMEOUT, Origin, Protocol, STRANGERS_CALLS, Service, charged,
+    Connection, Io, MAX_TIMEOUT, Origin, Protocol, STRANGERS_CALLS, Service, charged,
 };
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
@@ -69,14 +69,14 @@ pub(super) fn upgrade<B: Body>(
 pub(super) async fn serve(
     edge: &Arc<Edge>,
     socket: impl Io,
-    line: &Arc<Line>,
+    connection: &Arc<Connection>,
     stop: impl Future<Output = ()>,
 ) {
     let (reader, writer) = tokio::io::split(socket);
     let (outbox, outgoing) = mpsc::unbounded_channel();
     let places = Arc::new(Semaphore::new(MOST_CALLS as usize));
     let session =
-        Session { edge, line, outbox, places, calls: Arc::default(), pinged: Notify::new() };
+        Session { edge, connection, outbox, places, calls: Arc::default(), pinged: Notify::new() };
     let frame = |message| match message {
         Outgoing::Frame(head, body, _place) => Some((head, body)),
         Outgoing::Receipt(proxy_call) => Some((proxy_call.frame(), Bytes::new())),
@@ -105,7 +105,7 @@ pub(super) async fn serve(
 
 struct Session<'a> {
     edge: &'a Arc<Edge>,
-    line: &'a Arc<Line>,
+    connection: &'a Arc<Connection>,
     outbox: mpsc::UnboundedSender<Outgoing>,
     places: Arc<Semaphore>,
     calls: Arc<Mutex<HashMap<u64, AbortHandle>>>,
@@ -158,9 +158,9 @@ impl Session<'_> {
     ) -> io::Result<()> {
         let (chunks, receiver) = mpsc::channel(1);
         let request = head.to_request(Upload { chunks: receiver, left: reader.unread() })?;
-        self.line.introduce(request.headers(), &**self.edge);
+        self.edge.introduce(self.connection, request.headers());
         let place = self.take_place().await;
-        let open = self.line.open_call().inspect_err(|error| self.edge.turned_away(error));
+        let open = self.connection.open_call().inspect_err(|error| self.edge.turned_away(error));
 
         let (edge, outbox, calls) = (self.edge.clone(), self.outbox.clone(), self.calls.clone());
         // It is work only once its body has come.
@@ -201,7 +201,7 @@ impl Session<'_> {
                 self.pinged.notify_one();
             }
         }
-        _ = work.set(self.line.work());
+        _ = work.set(self.connection.work());
         Ok(())
     }
 
@@ -229,7 +229,8 @@ impl Session<'_> {
 
     /// Until a call has shown a token, each takes so many places that only a few fit.
     async fn take_place(&self) -> OwnedSemaphorePermit {
-        let count = if self.line.is_known() { 1 } else { MOST_CALLS / STRANGERS_CALLS as u32 };
+        let count =
+            if self.connection.is_known() { 1 } else { MOST_CALLS / STRANGERS_CALLS as u32 };
         self.places.clone().acquire_many_owned(count).await.expect("it is never closed")
     }
 }

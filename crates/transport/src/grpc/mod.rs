@@ -8,6 +8,7 @@ mod reader;
 pub mod stream;
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -21,9 +22,11 @@ use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
 use tonic::metadata::MetadataValue;
 
 use self::proto::ModelInferRequest;
+use crate::Origin;
 use crate::body::Encoding;
 use crate::error::Error;
 use crate::limits::{MAX_TIMEOUT, timeout_of};
+use crate::triage::in_turn;
 pub use crate::window::CallBody;
 
 pub type Request = hyper::Request<CallBody>;
@@ -97,6 +100,21 @@ pub fn unframe(headers: &HeaderMap, mut body: Bytes) -> Result<(Bytes, Encoding)
         _ => return Err(Error::bad_input("the call is cut short or padded; send one message")),
     };
     Ok((body, encoding))
+}
+
+impl Origin {
+    /// A unary call's wait at the gate. After a pause it lets hastier ones by.
+    pub async fn take_turn_for(&mut self, headers: &HeaderMap, framed: &Bytes) {
+        let usual = self
+            .connection
+            .as_ref()
+            .map_or(Duration::ZERO, |connection| connection.gate.deadline());
+        let can_wait = || {
+            let Some(own) = timeout_in(framed) else { return Duration::ZERO };
+            own.into_iter().chain(call_timeout(headers).ok().flatten()).min().unwrap_or(usual)
+        };
+        in_turn(pin!(self.take_turn(|| Some(can_wait()))), |_, _| can_wait()).await;
+    }
 }
 
 /// What an inference request says, for one that is not to be parsed here.

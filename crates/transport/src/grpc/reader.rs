@@ -14,8 +14,8 @@ use tailcut_core::frontend::Refusal;
 use super::{PREFIX_BYTES, RequestBody, peek, timeout_in};
 use crate::arrival::Arrival;
 use crate::body::{Encoding, too_large};
+use crate::connection::Connection;
 use crate::error::{Error, Reason};
-use crate::line::Line;
 use crate::memory::{Lease, Memory, SMALL_BYTES};
 use crate::patience::within;
 use crate::{Limits, Origin};
@@ -50,7 +50,7 @@ pub struct Reader<B> {
 /// By the time that we take them, there may have been many more.
 struct Doorbell {
     /// `None` if the stream came by a relay.
-    line: Option<Arc<Line>>,
+    connection: Option<Arc<Connection>>,
     /// The earliest arrival of what has come since the body was last empty.
     first_rung: Mutex<Option<Instant>>,
     task: AtomicWaker,
@@ -58,8 +58,8 @@ struct Doorbell {
 
 impl Wake for Doorbell {
     fn wake(self: Arc<Self>) {
-        if let Some(line) = &self.line {
-            self.first_rung.lock().unwrap().get_or_insert_with(|| line.intake.last().earliest);
+        if let Some(connection) = &self.connection {
+            self.first_rung.lock().unwrap().get_or_insert_with(|| connection.reads.last().earliest);
         }
         self.task.wake();
     }
@@ -73,13 +73,13 @@ impl<B: RequestBody> Reader<B> {
         limits: Limits,
         memory: Arc<Memory>,
     ) -> Self {
-        origin.line.as_ref().inspect(|line| line.share());
-        let (line, first_rung) = (origin.line, Mutex::new(Some(origin.arrived)));
+        origin.connection.as_ref().inspect(|connection| connection.share());
+        let (connection, first_rung) = (origin.connection, Mutex::new(Some(origin.arrived)));
         Self {
             body: Box::pin(body),
             encoding: Encoding::from_header(headers.get("grpc-encoding"))
                 .unwrap_or(Encoding::Identity),
-            doorbell: Arc::new(Doorbell { line, first_rung, task: AtomicWaker::new() }),
+            doorbell: Arc::new(Doorbell { connection, first_rung, task: AtomicWaker::new() }),
             limits,
             buffer: BytesMut::new(),
             lease: memory.lease(),
@@ -96,10 +96,10 @@ impl<B: RequestBody> Reader<B> {
     /// A message, once it has its turn. The wait for its first byte has no limit. When the connection
     /// is to close, those that had come by then are still read.
     pub(super) async fn next(mut self) -> Result<Option<(Received, Self)>, Error> {
-        let line = self.doorbell.line.clone();
+        let connection = self.doorbell.connection.clone();
         let closing = async {
-            let Some(line) = &line else { return pending().await };
-            line.closing().await;
+            let Some(connection) = &connection else { return pending().await };
+            connection.closing().await;
         };
         if self.buffer.is_empty() {
             tokio::select! {
@@ -108,11 +108,11 @@ impl<B: RequestBody> Reader<B> {
                 () = closing => return Err(closed()),
             }
         }
-        let closing_since = line.as_ref().and_then(|line| line.closing_since());
+        let closing_since = connection.as_ref().and_then(|connection| connection.closing_since());
         if closing_since.is_some_and(|since| since < self.arrival.earliest) {
             return Err(closed());
         }
-        let mut origin = Origin::new(line.as_ref(), self.arrival);
+        let mut origin = Origin::new(connection.as_ref(), self.arrival);
         let (id, framed) = {
             let (patience, mut message) = (self.patience(), pin!(self.message()));
             loop {
@@ -185,7 +185,7 @@ impl<B: RequestBody> Reader<B> {
 
     async fn fill_within_message(&mut self) -> Result<(), Error> {
         // A gRPC connection takes turns by itself, and a relay does not.
-        if self.doorbell.line.is_none() && self.buffer.len() > SMALL_BYTES {
+        if self.doorbell.connection.is_none() && self.buffer.len() > SMALL_BYTES {
             tokio::task::yield_now().await;
         }
         let cut_short = || Error::bad_input("the stream ends within a message; send all of it");
@@ -218,10 +218,10 @@ impl<B: RequestBody> Reader<B> {
             Poll::Ready(Ok(()))
         })
         .await?;
-        if let Some(line) = &self.doorbell.line {
+        if let Some(connection) = &self.doorbell.connection {
             let first_rung = self.doorbell.first_rung.lock().unwrap().take();
             let earliest = first_rung.unwrap_or(self.arrival.earliest);
-            self.arrival = Arrival { earliest, ..line.intake.last() };
+            self.arrival = Arrival { earliest, ..connection.reads.last() };
         }
         Ok(self.buffer.len() > before)
     }

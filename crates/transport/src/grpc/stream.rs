@@ -117,7 +117,7 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
             message = messages.next(), if is_reading => {
                 match message {
                     Some(Ok(it)) => {
-                        let call = it.origin.line.as_ref().and_then(|line| line.spare_call_for_stream());
+                        let call = it.origin.connection.as_ref().and_then(|connection| connection.spare_call_for_stream());
                         at_once = if call.is_some() { AT_ONCE } else { 1 };
                         if it.id.is_empty() {
                             nameless.push_back(answer(it, call));

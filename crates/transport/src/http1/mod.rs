@@ -24,10 +24,10 @@ use self::head::Head;
 use self::stream::BUFFER_BYTES;
 pub(crate) use self::stream::Stream;
 use crate::arrival::Arrival;
+use crate::connection::Connection;
 use crate::error::{Error, Reason};
 use crate::gate::Turn;
 use crate::http::longest_timeout;
-use crate::line::Line;
 use crate::memory::Lease;
 use crate::patience::within;
 use crate::socket::ClientIo;
@@ -44,19 +44,19 @@ pub(crate) enum After {
     Upgrade,
 }
 
-pub(crate) struct Connection<'a, S, T> {
+pub(crate) struct Server<'a, S, T> {
     pub service: &'a S,
     pub stream: &'a Stream<T>,
-    pub line: &'a Arc<Line>,
+    pub connection: &'a Arc<Connection>,
     pub limits: &'a Limits,
 }
 
-impl<S: Service, T: ClientIo> Connection<'_, S, T> {
+impl<S: Service, T: ClientIo> Server<'_, S, T> {
     /// Serves one request after another.
     pub async fn run(&self) -> After {
         loop {
             let next = poll_fn(|cx| match self.poll_next(cx) {
-                Poll::Pending if self.line.closing_since().is_some() => Poll::Ready(None),
+                Poll::Pending if self.connection.closing_since().is_some() => Poll::Ready(None),
                 next => next,
             });
             let Some((start, arrival)) = next.await else { return After::Close };
@@ -65,10 +65,10 @@ impl<S: Service, T: ClientIo> Connection<'_, S, T> {
                 drop(start);
                 Turn::default()
             } else {
-                let _waiting = (self.line.busy(), self.line.wait());
+                let _waiting = (self.connection.busy(), self.connection.wait());
                 // For all that we know, a `timeout` that does not show is short.
                 let timeout = move || Head::timeout_in(&start).unwrap_or(Some(Duration::ZERO));
-                self.line.gate.turn(arrival.of_last().earliest, timeout).await
+                self.connection.gate.turn(arrival.of_last().earliest, timeout).await
             };
             match Box::pin(self.exchange(arrival, turn)).await {
                 After::NextRequest => {}
@@ -79,7 +79,7 @@ impl<S: Service, T: ClientIo> Connection<'_, S, T> {
 
     /// The next request's first bytes and when they came, unless the input has ended.
     fn poll_next(&self, cx: &mut Context) -> Poll<Option<(Bytes, Arrival)>> {
-        if self.line.gate.has_queue()
+        if self.connection.gate.has_queue()
             && let Ok((start, arrival)) = ready!(self.stream.poll_look(cx))
             && start.first().is_some_and(u8::is_ascii_alphabetic)
         {
@@ -87,17 +87,17 @@ impl<S: Service, T: ClientIo> Connection<'_, S, T> {
         }
         self.stream
             .poll_peek(cx)
-            .map(|it| it.map(|_| (self.stream.buffer(), self.line.intake.last())))
+            .map(|it| it.map(|_| (self.stream.buffer(), self.connection.reads.last())))
     }
 
     /// How long it can wait, after a pause that began at `paused`.
     pub fn can_wait(&self, cx: &mut Context, paused: Instant) -> Duration {
-        if self.line.is_busy() {
-            return self.line.time_left_at(paused).unwrap_or(HASTY);
+        if self.connection.is_busy() {
+            return self.connection.time_left_at(paused).unwrap_or(HASTY);
         }
         match self.stream.poll_look(cx) {
             Poll::Ready(Ok((start, _))) if !start.is_empty() => {
-                glance(&start).can_wait(self.line.gate.deadline())
+                glance(&start).can_wait(self.connection.gate.deadline())
             }
             _ => MAX_TIMEOUT,
         }
@@ -113,8 +113,8 @@ impl<S: Service, T: ClientIo> Connection<'_, S, T> {
                 Ok(head) => head,
                 Err(refusal) => return Box::pin(self.write(*refusal, After::Close, true)).await,
             };
-            busy = self.line.busy();
-            self.line.introduce(&head.parts.headers, self.service);
+            busy = self.connection.busy();
+            self.service.introduce(self.connection, &head.parts.headers);
             (version, has_body) = (head.parts.version, head.parts.method != Method::HEAD);
             keeps_alive = head.keeps_alive;
             let buffered = self.stream.buffer().len() as u64;
@@ -125,7 +125,7 @@ impl<S: Service, T: ClientIo> Connection<'_, S, T> {
             if let Some(refusal) = self.early_refusal(&head, assumed, turn) {
                 Box::pin(self.refuse(body, refusal)).left_future()
             } else {
-                let mut origin = Origin::new(Some(self.line), assumed);
+                let mut origin = Origin::new(Some(self.connection), assumed);
                 (origin.turn, due) = (turn, Some(origin.due.clone()));
                 let request = Request::from_parts(head.parts, body);
                 Box::pin(self.service.http(request, origin, self.stream.gone())).right_future()
@@ -171,7 +171,7 @@ impl<S: Service, T: ClientIo> Connection<'_, S, T> {
         head.await.unwrap_or_else(|| {
             let advice = format!(
                 "the request's head was not complete after {} ms; send it at once, and end it \
-                 with an empty line",
+                 with an empty connection",
                 self.limits.read_timeout_ms
             );
             Err(http::describe(&Error::new(Reason::Stalled, advice)).into())
@@ -192,7 +192,7 @@ impl<S: Service, T: ClientIo> Connection<'_, S, T> {
             let end = [end_of(b"\n\r\n"), end_of(b"\n\n")].into_iter().flatten().min();
             text.truncate(end.unwrap_or(usize::MAX));
             if text.len() > BUFFER_BYTES
-                && let Err(no_room) = self.line.count_head(lease, text.len())
+                && let Err(no_room) = self.connection.count_head(lease, text.len())
             {
                 self.service.turned_away(&no_room);
                 return Err(http::describe(&no_room).into());
@@ -242,16 +242,16 @@ impl<S: Service, T: ClientIo> Connection<'_, S, T> {
         let peek =
             |cx: &mut Context| if was_read { self.stream.poll_peek(cx) } else { Poll::Pending };
         let behind = tokio::task::unconstrained(poll_fn(|cx| Poll::Ready(peek(cx)))).await;
-        let intake = &self.line.intake;
-        let next = matches!(behind, Poll::Ready(Some(_))).then(|| intake.last());
+        let reads = &self.connection.reads;
+        let next = matches!(behind, Poll::Ready(Some(_))).then(|| reads.last());
         let follower = self.stream.take_skipped().or(next.map(|next| next.earliest));
-        let has_hidden = intake.with_records(|it| it.take_hidden(next.is_none())) == Some(true);
+        let has_hidden = reads.with_records(|it| it.take_hidden(next.is_none())) == Some(true);
         let is_followed = follower.is_some_and(|came| came < arrival.latest);
         let is_in_doubt = behind == Poll::Ready(None) || is_followed || has_hidden;
         let doubt = if is_in_doubt { assumed.earliest - arrival.earliest } else { Duration::ZERO };
-        intake.note_request(arrival.is_stamped && follower.is_none() && !has_hidden);
+        reads.note_request(arrival.is_stamped && follower.is_none() && !has_hidden);
         // A drain still serves the requests that wait behind this one, unless they came too late.
-        let is_leaving = match self.line.closing_since() {
+        let is_leaving = match self.connection.closing_since() {
             Some(since) => next.is_none_or(|next| next.earliest > since),
             None => next.is_none() && self.service.is_draining(),
         };

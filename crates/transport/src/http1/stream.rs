@@ -12,7 +12,7 @@ use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use crate::arrival::Arrival;
-use crate::line::{Line, Unsent};
+use crate::connection::{Connection, Unsent};
 use crate::socket::ClientIo;
 
 /// Every response starts with this.
@@ -25,7 +25,7 @@ pub(crate) struct Stream<S>(Mutex<State<S>>);
 
 struct State<S> {
     socket: S,
-    line: Arc<Line>,
+    connection: Arc<Connection>,
     /// What is left of the socket's last read.
     buffer: Bytes,
     /// How much of the next response has been sent.
@@ -36,9 +36,9 @@ struct State<S> {
 }
 
 impl<S: ClientIo> Stream<S> {
-    pub fn new(socket: S, line: Arc<Line>) -> Self {
+    pub fn new(socket: S, connection: Arc<Connection>) -> Self {
         let (buffer, sent_early, backed_up, skipped) = Default::default();
-        Self(Mutex::new(State { socket, line, buffer, sent_early, backed_up, skipped }))
+        Self(Mutex::new(State { socket, connection, buffer, sent_early, backed_up, skipped }))
     }
 
     /// The first byte of the next request, if there is one. It is left in the buffer.
@@ -48,7 +48,7 @@ impl<S: ClientIo> Stream<S> {
             // Some clients end a body with a line's end, which is no part of any request.
             if let ends @ 1.. = state.buffer.iter().take_while(|it| b"\r\n".contains(it)).count() {
                 drop(state.buffer.split_to(ends));
-                state.skipped.get_or_insert(state.line.intake.last().earliest);
+                state.skipped.get_or_insert(state.connection.reads.last().earliest);
             }
             if let Some(&first) = state.buffer.first() {
                 return Poll::Ready(Some(first));
@@ -71,7 +71,7 @@ impl<S: ClientIo> Stream<S> {
             }
             ready!(state.poll_fill(cx))?;
         }
-        Poll::Ready(Ok((state.buffer.clone(), state.line.intake.last())))
+        Poll::Ready(Ok((state.buffer.clone(), state.connection.reads.last())))
     }
 
     /// What has been read, and not yet taken.
@@ -170,7 +170,7 @@ impl<S: ClientIo> State<S> {
     }
 
     fn note_read(&self, bytes: usize) {
-        self.line.intake.with_records(|records| records.gave(bytes));
+        self.connection.reads.with_records(|records| records.gave(bytes));
     }
 
     /// Sends one more byte. It never finishes once there are no more to send.
@@ -186,7 +186,7 @@ impl<S: ClientIo> State<S> {
         if written.is_ready() {
             self.backed_up = None;
         } else if self.backed_up.is_none() {
-            self.backed_up = Some(self.line.unsent());
+            self.backed_up = Some(self.connection.unsent());
         }
         written
     }
