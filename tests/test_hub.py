@@ -135,7 +135,7 @@ def test_a_timeout_that_is_too_long_for_the_system_does_not_stop_a_download(tmp_
     )
     ask = "import huggingface_hub as it; ask = lambda *_, **__: it.hf_hub_download('a/b', 'c')"
     environment = os.environ | {"HF_HUB_ETAG_TIMEOUT": "1500000000", "HF_HUB_OFFLINE": "0"}
-    environment["HF_ENDPOINT"] = f"http://{free_ports(1)[0]}"
+    environment["HF_ENDPOINT"] = f"http://127.0.0.1:{free_ports(1)[0]}"
     result = subprocess.run(
         [sys.executable, "-c", f"{ask}; {program}"], env=environment, capture_output=True, text=True
     )

@@ -23,6 +23,8 @@ enum Command {
     Frontend(tailcut_frontend::Args),
     /// Runs beside a caller, speaks what a frontend speaks, and hides frontends' faults.
     Proxy(tailcut_proxy::Args),
+    /// Tags a folder of photos in the background, and carries on if it is run again.
+    Tag(tailcut_tag::Args),
     /// Stores a bundle or a bare ONNX model durably, as a version that the fleet can serve.
     Deploy(commands::deploy::Args),
     /// Moves a model's traffic to another version, or back.
@@ -73,6 +75,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Server(args) => lab::server::run(args),
         Command::Frontend(args) => tailcut_frontend::run(args),
         Command::Proxy(args) => tailcut_proxy::run(args),
+        Command::Tag(args) => tailcut_tag::run(args),
         Command::Completions { shell } => print_completions(shell),
     }
 }

@@ -1,0 +1,136 @@
+//! The command's flags, and its loop.
+
+use std::cell::Cell;
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::value_parser;
+use futures::{StreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::spawn_blocking;
+
+use crate::files::{File, ToDo};
+use crate::fleet::{Fleet, Outcome};
+use crate::output::Output;
+
+/// For each frontend named. It takes about twice as much background work before it refuses more.
+const QUERIES_AT_ONCE: usize = 64;
+/// Each takes a socket, and a process often may have 1,024.
+const MOST_AT_ONCE: usize = 512;
+const KIB_AT_ONCE: usize = 16 << 10;
+const MOST_KIB_AT_ONCE: usize = 128 << 10;
+/// Where there is no terminal for a bar.
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Every file in it and its subfolders gets a line
+    pub(crate) folder: PathBuf,
+    /// The frontends' HTTP ports, as `[https://]HOST:PORT`
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',', required = true)]
+    pub(crate) frontends: Vec<String>,
+    /// The lines are added to this file. A photo that has one already is passed over
+    #[arg(long, value_name = "FILE.jsonl")]
+    out: PathBuf,
+    /// Each as `MODEL` or `MODEL/VERSION` [default: the one that answers at /classify]
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+    pub(crate) models: Vec<String>,
+    /// How many labels each result has
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u32).range(1..))]
+    pub(crate) top: u32,
+    /// The most photos under way at once [default: 64 for each of `--frontends`, over the number of models]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    concurrency: Option<u16>,
+    /// A larger file is not read, and its line says so. The frontends' flag of this name holds too
+    #[arg(long, default_value_t = 16, value_parser = value_parser!(u32).range(1..=1024))]
+    pub(crate) max_body_mb: u32,
+    /// Stop if no photo has been finished for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    give_up_s: u64,
+    /// For frontends with `--tokens`. Prefer the variable, which other users cannot see
+    #[arg(long, env = "TAILCUT_TOKEN", hide_env_values = true)]
+    pub(crate) token: Option<String>,
+    /// A PEM file of the authorities that sign `https://` frontends [default: the system's]
+    #[arg(long, value_name = "FILE")]
+    pub(crate) frontends_ca: Option<PathBuf>,
+}
+
+/// Succeeds once every file has a line.
+pub fn run(mut args: Args) -> Result<()> {
+    fs::read_dir(&args.folder).with_context(|| {
+        format!("cannot read `{}`; name a folder of photos", args.folder.display())
+    })?;
+    args.models.iter_mut().for_each(|model| *model = model.trim().into());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let tagged = runtime.block_on(tag(&args));
+    // A walk of a large folder may be far from its end.
+    runtime.shutdown_background();
+    tagged
+}
+
+async fn tag(args: &Args) -> Result<()> {
+    let fleet = Fleet::connect(args).await?;
+    let (mut output, done) = Output::open(&args.out, &args.models)?;
+    let bar = ProgressBar::no_length().with_style(ProgressStyle::with_template(
+        "{wide_bar} {human_pos} of {human_len} files, {per_sec}, {eta} left",
+    )?);
+    let at_once = (QUERIES_AT_ONCE * args.frontends.len()).div_ceil(args.models.len().max(1));
+    let at_once = args.concurrency.map_or(at_once.min(MOST_AT_ONCE), usize::from);
+
+    let earlier = done.count();
+    let to_do = ToDo::new(&args.folder, &args.out, done)?;
+    let (counted, total, (found, mut files)) = (to_do.clone(), bar.clone(), mpsc::channel(at_once));
+    spawn_blocking(move || total.set_length(counted.walk().count() as u64));
+    let walk = spawn_blocking(move || to_do.walk().all(|file| found.blocking_send(file).is_ok()));
+
+    let most_kib = (KIB_AT_ONCE * args.frontends.len()).min(MOST_KIB_AT_ONCE);
+    let (memory, most_bytes) = (Semaphore::new(most_kib), u64::from(args.max_body_mb) << 20);
+    let last_refusal = Cell::new(None);
+    let tag_one = async |file: File| {
+        let _room =
+            memory.acquire_many(file.bytes.div_ceil(1 << 10).min(most_kib as u64) as u32).await?;
+        let (read, path) = spawn_blocking(move || (file.read(most_bytes), file.path)).await?;
+        let outcome = match read {
+            Ok(photo) => fleet.tag(photo.into(), &last_refusal).await?,
+            Err(failure) => Outcome::failed(&failure),
+        };
+        anyhow::Ok((path, outcome))
+    };
+    let mut outcomes = std::pin::pin!(
+        stream::poll_fn(|it| files.poll_recv(it)).map(tag_one).buffer_unordered(at_once)
+    );
+
+    let (mut failed, mut reported, patience) =
+        (0, Instant::now(), Duration::from_secs(args.give_up_s));
+    loop {
+        let Ok(next) = tokio::time::timeout(patience, outcomes.next()).await else {
+            bail!(
+                "no photo has been finished for {} s ({})\nhint: see `tailcut status`, and run this \
+                 again to carry on",
+                args.give_up_s,
+                last_refusal.take().unwrap_or("the fleet has no room for background work".into())
+            );
+        };
+        let Some((path, outcome)) = next.transpose()? else { break };
+        output.add(&path, &outcome.members)?;
+        failed += u64::from(outcome.has_failed);
+        bar.inc(1);
+        if bar.is_hidden() && reported.elapsed() >= REPORT_EVERY {
+            reported = Instant::now();
+            let total = bar.length().map_or("?".into(), |it| it.to_string());
+            eprintln!("{} of {total} files, {:.0} a second", bar.position(), bar.per_sec());
+        }
+    }
+    ensure!(walk.await?, "the folder was not walked to its end");
+    output.finish()?;
+    bar.finish_and_clear();
+    eprintln!(
+        "tagged {} files in {:.1} s, and {failed} more have an `error`. {earlier} had a line already.",
+        bar.position() - failed,
+        bar.elapsed().as_secs_f64()
+    );
+    Ok(())
+}

@@ -1,0 +1,11 @@
+//! `tailcut tag`: a line of JSON for each file in a folder.
+//!
+//! [`files`] walks the folder, [`fleet`] asks for each photo's tags as background work, and the [`output`]
+//! takes a line as each ends. That file is the only state, so a run that is stopped can be repeated.
+
+mod command;
+mod files;
+mod fleet;
+mod output;
+
+pub use command::{Args, run};
