@@ -244,7 +244,7 @@ pub async fn serve(
         tls: access.tls(protocol),
     });
     dispatcher.set_shares(&access.shares);
-    dispatcher.meter.set_decode_threads(settings.decode_threads.into());
+    dispatcher.meter.set_decode_threads(settings.threads_for_small_photos());
     let memory = Memory::of_process(&settings.limits);
     let part = |&(tenant, share): &(Tenant, f32)| {
         (tenant, memory.part(settings.buffered_bytes_for(share)))
@@ -262,7 +262,8 @@ pub async fn serve(
         pixels: pixels::Pixels::new(&settings, memory.clone()),
         memory,
         second_chances: Default::default(),
-        workers: Workers::new(settings.decode_threads.into()),
+        workers: Workers::new(settings.decode_threads())
+            .with_small_photos(settings.threads_for_small_photos()),
         settings,
         access,
     });

@@ -118,7 +118,7 @@ impl Edge {
             _ => self.workers.run(Work::Tensor, caller.tenant, deadline, read_headers).await?,
         };
         // Any more at once would only lengthen the queue for this tenant's other requests.
-        let at_once = usize::from(self.settings.decode_threads).min(count);
+        let at_once = self.settings.decode_threads().min(count);
         let spread = times.iter().sum::<Duration>() / at_once as u32;
         let decoding = times.iter().copied().fold(spread, Duration::max);
 

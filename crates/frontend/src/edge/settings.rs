@@ -31,12 +31,22 @@ pub struct Settings {
     pub drain_ms: u32,
 
     /// Threads that one tenant may use for each kind of decoding: photos and tensors, by size
-    #[arg(long, env = "TAILCUT_DECODE_THREADS")]
-    #[arg(default_value_t = 2, value_parser = value_parser!(u16).range(1..=256))]
-    pub decode_threads: u16,
+    /// [default: 2, and for small photos all cores but one, up to 8]
+    #[arg(long, env = "TAILCUT_DECODE_THREADS", value_parser = value_parser!(u16).range(1..=256))]
+    decode_threads: Option<u16>,
 }
 
 impl Settings {
+    pub fn decode_threads(&self) -> usize {
+        self.decode_threads.map_or(2, usize::from)
+    }
+
+    /// They are most of the work, and would queue for two threads while other cores were idle.
+    pub fn threads_for_small_photos(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, |it| it.get());
+        self.decode_threads.map_or((cores - 1).clamp(2, 8), usize::from)
+    }
+
     pub(crate) fn deadline(&self) -> Duration {
         Duration::from_secs_f64(self.deadline_ms / 1e3)
     }

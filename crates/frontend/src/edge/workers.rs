@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, Mutex};
-use std::thread;
+use std::sync::{Arc, Mutex};
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -19,8 +19,10 @@ use tailcut_transport::error::Error;
 use tailcut_transport::triage::wait_turn;
 
 /// An idle thread ends this soon, because a killed process keeps its sockets open until its last
-/// thread has had a core to exit on, and one of low priority may wait long for that.
-const LINGER: Duration = Duration::from_millis(50);
+/// thread has had a core to exit on, and one of low priority may wait long for that. Those for
+/// small work stay for the second time, since a new thread is slow at its first job.
+const LINGER: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
+const SMALL_NICENESS: i32 = 5;
 /// Each waiting job also holds a connection's buffers, which `--max-buffered-mb` does not count.
 const MOST_WAITING: usize = 256;
 /// A timer may fire this late: tokio rounds it up to a millisecond, and then its sleep as well.
@@ -43,7 +45,7 @@ impl Work {
     /// Small work is a little below the runtime's thread, and gets eight times the CPU of the rest.
     fn niceness(self) -> i32 {
         match self {
-            Self::Tensor | Self::Photo => 5,
+            Self::Tensor | Self::Photo => SMALL_NICENESS,
             Self::LargeTensor | Self::LargePhoto | Self::HugePhoto | Self::Heif | Self::Mirror => {
                 14
             }
@@ -54,13 +56,18 @@ impl Work {
 
 pub struct Workers {
     threads: usize,
+    threads_for_small_photos: usize,
     queues: Mutex<HashMap<(Tenant, Work), Arc<Queue>>>,
 }
 
 impl Workers {
     /// Each tenant may use `threads` for each kind of [`Work`]. They start when they are needed.
     pub fn new(threads: usize) -> Self {
-        Self { threads, queues: Mutex::default() }
+        Self { threads, threads_for_small_photos: threads, queues: Mutex::default() }
+    }
+
+    pub fn with_small_photos(self, threads_for_small_photos: usize) -> Self {
+        Self { threads_for_small_photos, ..self }
     }
 
     /// Runs `job`, or refuses in time for `deadline`: a job may be long, or starved of CPU.
@@ -109,9 +116,9 @@ impl Workers {
         let run = Box::new(move || _ = sender.send(job()));
         let job = Job { run, stale_at: now + start_by.saturating_duration_since(now) / 2 };
         let queue = self.queues.lock().unwrap().entry((tenant, work)).or_default().clone();
-        // Two jobs that shared a core could both be late, where one by one the first would not.
-        let cores = sched_getaffinity(None).map_or(usize::MAX, |cores| cores.count() as usize);
-        let place = queue.push(job, work, self.threads.min(cores));
+        let threads =
+            if work == Work::Photo { self.threads_for_small_photos } else { self.threads };
+        let place = queue.push(job, work, threads);
 
         let start_by = if place.is_over_limit { now } else { start_by };
         let result = match timeout_at(start_by.into(), &mut result).await {
@@ -140,7 +147,6 @@ pub fn busy() -> Error {
 #[derive(Default)]
 struct Queue {
     state: Mutex<State>,
-    has_job: Condvar,
 }
 
 #[derive(Default)]
@@ -151,6 +157,8 @@ struct State {
     newest_started: u64,
     /// Their numbers, from 0.
     threads: BTreeSet<usize>,
+    /// The last to finish a job gets the next, since its core's caches are warm.
+    idle: Vec<Thread>,
     running: usize,
 }
 
@@ -169,12 +177,15 @@ struct Place<'a> {
 }
 
 impl Queue {
-    fn push(self: &Arc<Self>, job: Job, work: Work, most_threads: usize) -> Place<'_> {
+    fn push(self: &Arc<Self>, job: Job, work: Work, threads: usize) -> Place<'_> {
         let mut state = self.state.lock().unwrap();
         state.jobs_seen += 1;
         let number = state.jobs_seen;
         state.jobs.insert(number, job);
         let wanted = state.running + state.jobs.len();
+        // Two jobs that shared a core could both be late, where one by one the first would not.
+        let most_threads =
+            if wanted > state.threads.len() { threads.min(cores()) } else { threads };
         if state.threads.len() < wanted.min(most_threads) {
             let index = (0..).find(|it| !state.threads.contains(it)).expect("one is free");
             let (queue, name) = (self.clone(), format!("{work:?}").to_lowercase());
@@ -186,8 +197,9 @@ impl Queue {
                 Err(error) => tracing::error!("cannot start a thread for decoding: {error}"),
             }
         }
+        let idle = state.idle.pop();
         drop(state);
-        self.has_job.notify_one();
+        idle.inspect(Thread::unpark);
         let ahead = wanted.saturating_sub(most_threads);
         Place {
             queue: self,
@@ -203,7 +215,8 @@ impl Queue {
         if work == Work::Photo {
             _ = take_core(index, threads);
         }
-        while let Some(Job { run, .. }) = self.pop(index) {
+        let linger = if work.niceness() == SMALL_NICENESS { LINGER.1 } else { LINGER.0 };
+        while let Some(Job { run, .. }) = self.pop(index, linger) {
             // A decoder's panic on one odd input must not cost us the thread.
             if catch_unwind(AssertUnwindSafe(run)).is_err() {
                 tracing::error!(?work, "a worker panicked");
@@ -214,9 +227,17 @@ impl Queue {
 
     /// The oldest job, or the newest once there is a backlog. Taken strictly in order, every job
     /// in a backlog would start too late to be of use. Without a job the calling thread must end.
-    fn pop(&self, thread: usize) -> Option<Job> {
-        let (state, is_idle) = (self.state.lock().unwrap(), |it: &mut State| it.jobs.is_empty());
-        let (mut state, _) = self.has_job.wait_timeout_while(state, LINGER, is_idle).unwrap();
+    fn pop(&self, thread: usize, linger: Duration) -> Option<Job> {
+        let (mut state, until) = (self.state.lock().unwrap(), Instant::now() + linger);
+        while state.jobs.is_empty()
+            && let Some(left) = until.checked_duration_since(Instant::now())
+        {
+            state.idle.push(thread::current());
+            drop(state);
+            thread::park_timeout(left);
+            state = self.state.lock().unwrap();
+            state.idle.retain(|it| it.id() != thread::current().id());
+        }
         let Some((_, oldest)) = state.jobs.first_key_value() else {
             state.threads.remove(&thread);
             return None;
@@ -248,6 +269,10 @@ impl Drop for Place<'_> {
     }
 }
 
+fn cores() -> usize {
+    sched_getaffinity(None).map_or(usize::MAX, |cores| cores.count() as usize)
+}
+
 /// Moves the calling worker to a core of its own, if the process has exactly one for each. Linux
 /// often wakes a second worker on the first one's core, while the other has only a large photo.
 fn take_core(worker: usize, workers: usize) -> io::Result<()> {
@@ -265,7 +290,7 @@ fn take_core(worker: usize, workers: usize) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use std::pin::pin;
-    use std::sync::mpsc;
+    use std::sync::{Barrier, mpsc};
 
     use futures::FutureExt;
     use tailcut_core::frontend::Refusal;
@@ -327,6 +352,15 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn small_photos_have_threads_beyond_those_of_other_work() {
+        let count = cores().min(3);
+        let (workers, all) = (Workers::new(1).with_small_photos(3), Arc::new(Barrier::new(count)));
+        let jobs = std::iter::repeat_n(all, count)
+            .map(|all| workers.run(Work::Photo, ANN, in_ms(30_000), move || Ok(all.wait())));
+        assert!(futures::future::try_join_all(jobs).await.is_ok());
+    }
+
+    #[tokio::test]
     async fn a_panic_fails_its_own_job_and_no_other() {
         let workers = Workers::new(1);
         for work in [Work::Photo, Work::LargePhoto] {
@@ -366,7 +400,7 @@ mod tests {
             let run = Box::new(move || ran.send(number).unwrap());
             queue.push(Job { run, stale_at }, Work::Photo, 0)
         });
-        (0..3).for_each(|_| (queue.pop(0).unwrap().run)());
+        (0..3).for_each(|_| (queue.pop(0, LINGER.0).unwrap().run)());
         assert_eq!(order.try_iter().collect::<Vec<_>>(), [2, 1, 0]);
     }
 
@@ -379,7 +413,7 @@ mod tests {
         let job = |ms| workers.run_between(in_ms(ms), in_ms(9000), Work::Tensor, ANN, || Ok(()));
         let overtake = async {
             thread::sleep(Duration::from_millis(1100));
-            (queue.pop(0).unwrap().run)();
+            (queue.pop(0, LINGER.0).unwrap().run)();
         };
         let (first, ..) = tokio::join!(job(2000), job(9000), overtake);
         assert_eq!(first.unwrap_err().reason, Reason::Refused(Refusal::Overloaded));
