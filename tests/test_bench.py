@@ -206,3 +206,15 @@ def test_behind_proxies_no_fault_breaks_a_connection_or_a_promise(tmp_path):
     summary = checked("bench", workload(tmp_path, EVERY_FAULT), "--client=tailcut")
     assert summary["broken"] == 0
     assert summary["exact"] > 0 and summary["proxy_rss_mb"] > 0
+
+
+def test_traffic_stays_in_its_zone_until_that_goes_dark(tmp_path):
+    def cross_zone(faults):
+        path = workload(tmp_path, faults, duration_s=3, deadline_ms=3000, median_ms=20)
+        keys = ["--set=fleet.zones=2", "--set=fleet.racks=4", "--set=network.round_trip_ms=1"]
+        summary = checked("bench", path, "--client=tailcut", *keys)
+        assert summary["missed"] < 0.1
+        return summary["cross_zone"]
+
+    # With no zones it would be a half, and with one dark for good it is a fifth.
+    assert cross_zone("") < 0.1 < cross_zone('{ kind = "pause", target = "zone", at_s = 0 }')

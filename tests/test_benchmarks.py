@@ -86,6 +86,14 @@ def test_a_plan_may_need_fewer_servers_than_the_workload_has(tmp_path):
     assert replicate["servers"] % 2 == 0
 
 
+def test_a_plan_says_whether_the_fleet_survives_the_loss_of_a_zone(tmp_path):
+    plan = ["plan", workload(tmp_path), "--policy=plain", "--int8-time=1", "--missed=0.02"]
+    assert "zone" not in tailcut(*plan).stdout
+    plan.append("--set=fleet.zones=2")
+    assert "10 servers survive the loss of a zone" in tailcut(*plan).stdout
+    assert "do not survive" in tailcut(*plan, "--set=fleet.servers=4").stdout
+
+
 def test_a_plan_says_when_int8_and_hedging_are_enough(tmp_path):
     plan = ["plan", workload(tmp_path), "--policy=plain"]
     assert "That is all you need" in tailcut(*plan).stdout

@@ -74,7 +74,7 @@ fn feed_server(messages: Vec<ToServer<Bytes>>) {
 fn feed_frontend(messages: Vec<ToFrontend<Output>>) {
     let server = |index: usize| {
         let name: Arc<str> = index.to_string().into();
-        ServerInfo { address: name.clone(), rack: name.clone(), name }
+        ServerInfo { address: name.clone(), rack: name.clone(), name, zone: Default::default() }
     };
     let mut core = Frontend::<Bundle, ()>::new(tailcut_fuzz::config());
     let (mut now, mut links, mut jobs) = (Time::from_nanos(1 << 40), Vec::new(), Vec::new());

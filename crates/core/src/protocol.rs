@@ -187,6 +187,8 @@ pub enum ToServer<I> {
     /// Asks for the output of another frontend's job. The answer is [`Update::Collected`], or a
     /// heartbeat now and that when the job ends.
     Collect(Tag),
+    /// Asks for a [`Update::Heartbeat`], and so for the server's load.
+    Ping,
     Disputed(Dispute),
     Recheck(Recheck),
     /// A frontend has seen this server, or another on its machine, fail this recheck. It is to treat

@@ -81,6 +81,7 @@ impl Scene {
 
     fn alive(&mut self, link: LinkId, ready: bool) {
         let message = FromFrontend::Alive {
+            is_remote: false,
             ready,
             usual_timeout: Some(DEADLINE),
             point: Point(link.0 << 56),

@@ -72,7 +72,12 @@ impl Chaos {
         match message {
             FromClient::Ping { .. } => send(
                 0,
-                FromFrontend::Alive { ready: !is_faulty, usual_timeout: Some(USUAL), point },
+                FromFrontend::Alive {
+                    ready: !is_faulty,
+                    usual_timeout: Some(USUAL),
+                    point,
+                    is_remote: false,
+                },
             ),
             FromClient::Call { id, .. } if is_faulty && id.0 % 2 == 0 => {
                 send(1, FromFrontend::Unknown { id, response: 0 })

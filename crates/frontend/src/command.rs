@@ -115,7 +115,8 @@ impl Args {
 }
 
 /// Serves until SIGTERM or SIGINT, then answers the queries that it has accepted.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args) -> anyhow::Result<()> {
+    args.edge.zone = args.node.zone.clone().unwrap_or_default();
     tailcut_wire::raise_open_file_limit();
     args.edge.limits.reserve_descriptors();
     runtime::build()?.block_on(serve(args))

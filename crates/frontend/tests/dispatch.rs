@@ -53,7 +53,12 @@ impl Fake {
         let address: Arc<str> = listener.local_addr().unwrap().to_string().into();
         let seen = Arc::new(Seen::default());
         let fake = Self {
-            info: ServerInfo { name: address.clone(), rack: address.clone(), address },
+            info: ServerInfo {
+                name: address.clone(),
+                rack: address.clone(),
+                address,
+                zone: Default::default(),
+            },
             seen: Arc::clone(&seen),
         };
         std::thread::spawn(move || {

@@ -41,6 +41,9 @@ pub struct Args {
     /// is left only when its connection ends or a request on it runs out of time.
     #[arg(long, value_name = "SHARE", default_value_t = Config::DEFAULT_PATIENCE)]
     patience: f32,
+    /// The availability zone that it runs in. It prefers the frontends that have the same `--zone`.
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
     /// A PEM file of the authorities that sign `https://` frontends [default: the system's].
     #[arg(long, value_name = "FILE")]
     frontends_ca: Option<PathBuf>,
@@ -113,7 +116,8 @@ async fn serve(args: Args) -> Result<()> {
 
     let config = Config { patience: (patience > 0.0).then_some(patience), seed: rand::random() };
     let gate = Arc::new(Gate::new(GUESSED_DEADLINE));
-    let dialing = Dialing { tls, needs_tokens, heard_of_tokens: false.into() };
+    let dialing =
+        Dialing { tls, zone: args.zone.clone(), needs_tokens, heard_of_tokens: false.into() };
     let client = Driver::start(config, dialing, gate.clone())?;
     let (names, follower) = (Names::look_up(args.frontends.clone(), resolve).await, client.clone());
     client.set_frontends(names.found());

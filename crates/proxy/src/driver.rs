@@ -15,7 +15,7 @@ use tailcut_core::client::{
 use tailcut_core::frontend::{LinkId, Refusal};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
-use tailcut_transport::relay::{RequestHead, ToProxy};
+use tailcut_transport::relay::{RequestHead, ToProxy, Zone};
 use tailcut_wire::{Timer, Vital, now, vital};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::AbortHandle;
@@ -201,18 +201,24 @@ impl Driver {
         head: ToProxy,
         body: Bytes,
     ) -> io::Result<()> {
+        let mut is_remote = false;
         if let ToProxy::Alive { ready, usual_timeout, .. } = head {
             self.gate.set_deadline(usual_timeout);
             let mut state = self.state.lock().unwrap();
-            // One that is not ready may have yet to hear of any model.
-            if ready && let Ok(models) = postcard::from_bytes(&body) {
-                state.deadlines.hear(link, address, models);
+            if let Ok((models, rest)) = postcard::take_from_bytes(&body) {
+                let theirs: Zone = postcard::from_bytes(rest).unwrap_or_default();
+                let ours = self.dialing.zone.as_ref().filter(|zone| !zone.is_empty());
+                is_remote = !theirs.is_empty() && ours.is_some_and(|ours| *ours != theirs);
+                // One that is not ready may have yet to hear of any model.
+                if ready {
+                    state.deadlines.hear(link, address, models);
+                }
             }
             if state.troubles.remove(address).is_some() {
                 tracing::info!("frontend {address} is in reach");
             }
         }
-        self.tell(Event::Message { link, message: link::decode(head, body)? });
+        self.tell(Event::Message { link, message: link::decode(head, body, is_remote)? });
         Ok(())
     }
 }

@@ -32,6 +32,7 @@ pub struct Response {
 /// How a proxy reaches its frontends.
 pub struct Dialing {
     pub tls: Option<CallerTls>,
+    pub zone: Option<String>,
     /// Other machines can call us, and only the frontends can check their tokens.
     pub needs_tokens: bool,
     /// Some frontend has said that it asks for them.
@@ -138,11 +139,15 @@ fn encode(message: FromClient<Relayed>) -> Option<(FromProxy, Bytes)> {
     })
 }
 
-pub fn decode(head: ToProxy, body: Bytes) -> io::Result<FromFrontend<Relayed>> {
+/// `is_remote` is for an `Alive`.
+pub fn decode(head: ToProxy, body: Bytes, is_remote: bool) -> io::Result<FromFrontend<Relayed>> {
     Ok(match head {
-        ToProxy::Alive { ready, usual_timeout, point } => {
-            FromFrontend::Alive { ready, usual_timeout: Some(usual_timeout), point: Point(point) }
-        }
+        ToProxy::Alive { ready, usual_timeout, point } => FromFrontend::Alive {
+            ready,
+            usual_timeout: Some(usual_timeout),
+            point: Point(point),
+            is_remote,
+        },
         ToProxy::Receipt { id, receipt, timeout, held, server } => {
             FromFrontend::Receipt { id: CallId(id), receipt, timeout, held, server: Point(server) }
         }

@@ -266,12 +266,18 @@ impl Proxy {
 
     fn metrics(&self) -> String {
         let status = self.client.status();
-        let Stats { calls, pings, silences, collected, resent } = status.stats;
+        let Stats { calls, pings, silences, collected, resent, cross_zone } = status.stats;
         let refusals = self.refusals.0.lock().unwrap().clone();
         metrics::render(move |text| {
             text.gauge("tailcut_proxy_frontends_ready", "Frontends that would be given a request.")
                 .value(status.ready);
             text.counter("tailcut_proxy_requests_total", "Requests taken.").value(calls);
+            text.counter(
+                "tailcut_proxy_sent_total",
+                "Times that a request was sent to a frontend.",
+            )
+            .with(&[("zone", "own")], (calls + collected + resent).saturating_sub(cross_zone))
+            .with(&[("zone", "other")], cross_zone);
             text.counter("tailcut_proxy_pings_total", "Pings for an overdue receipt or response.")
                 .value(pings);
             text.counter("tailcut_proxy_silences_total", "Pings that went unanswered.")

@@ -328,6 +328,7 @@ impl Driver {
             ToServer::Acquitted(bundle, input) => ToServer::Acquitted(bundle, input),
             ToServer::Summons(bundle) => ToServer::Summons(bundle),
             ToServer::Collect(tag) => ToServer::Collect(tag),
+            ToServer::Ping => ToServer::Ping,
             ToServer::Run(job) => {
                 let model = self.models.iter().find(|model| model.can_run(&job)).cloned();
                 ToServer::Run(job.map_input(|input| Work { model, input }))

@@ -75,6 +75,9 @@ pub type Deadlines = BTreeMap<String, Duration>;
 /// Follows the [`Deadlines`].
 pub type Stocks = BTreeMap<String, Stock>;
 
+/// Follows the [`Stocks`], and is empty if the frontend names none. Release 0.3 leaves it out.
+pub type Zone = String;
+
 /// What a frontend has of one model.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stock {

@@ -59,6 +59,7 @@ const FAILED_RECHECK: u8 = 53;
 const FENCE: u8 = 54;
 const LIFT: u8 = 55;
 const EPOCHS: u8 = 60;
+const PING: u8 = 80;
 /// A reserved byte.
 const UNUSED: u8 = 0;
 
@@ -66,6 +67,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
     fn since(&self) -> Version {
         match self {
             Self::Recheck(_) | Self::Fence(..) | Self::Lift(_) | Self::Epochs(_) => Version::V5,
+            Self::Ping => Version::V5,
             _ => Version::V4,
         }
     }
@@ -104,6 +106,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u8(COLLECT);
                 out.put_slice(&tag.0);
             }
+            Self::Ping => out.put_u8(PING),
             Self::Cancel(job) => {
                 out.put_u8(CANCEL);
                 out.put_u64_le(job.0);
@@ -189,6 +192,7 @@ impl Decode for ToServer<Bytes> {
                 },
                 input: Bytes::copy_from_slice(std::mem::take(rest)),
             }),
+            PING => Self::Ping,
             COLLECT => Self::Collect(get_tag(rest)?),
             RECHECK => Self::Recheck(Recheck {
                 id: RecheckId(rest.try_get_u64_le()?),

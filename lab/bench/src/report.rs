@@ -8,7 +8,7 @@ use tailcut_bundle::Bundle;
 use tailcut_workload::{Counts, Row, Summary, Tally, Workload, table};
 
 use crate::check::{Verdict, check};
-use crate::record::{Record, Usage};
+use crate::record::{LinkTraffic, Record, Usage};
 use crate::split::{Kind, share};
 
 #[derive(Serialize)]
@@ -73,7 +73,11 @@ impl Report {
         let usage = records.iter().map(|record| record.usage).fold(Usage::default(), Usage::plus);
         let rollouts = records.iter().flat_map(|record| &record.rollouts);
         let rollout_s: Vec<_> = rollouts.map(Duration::as_secs_f64).collect();
+        let total = |count: fn(&LinkTraffic) -> u64| {
+            records.iter().flat_map(|record| &record.traffic).map(count).sum::<u64>() as f64
+        };
         let summary = Summary {
+            cross_zone: total(|it| it.cross_zone_rows) / total(|it| it.rows).max(1.0),
             violations: verdict.violations.count(),
             rollouts_finished: rollout_s.len(),
             ..verdict
@@ -81,11 +85,9 @@ impl Report {
                 .summary(usage.inference, records.iter().map(|record| record.servers).sum())
         };
         let per_query_us = |cpu: Duration| summary.counts.per_query(cpu.as_secs_f64() * 1e6);
-        let traffic = records.iter().flat_map(|record| &record.traffic);
-        let (bytes, queries) =
-            traffic.fold((0, 0), |sum, it| (sum.0 + it.bytes, sum.1 + it.queries));
+        let (bytes, queries) = (total(|it| it.bytes), total(|it| it.queries));
         Ok(Self {
-            bytes_per_query: (queries > 0).then(|| bytes as f64 / queries as f64),
+            bytes_per_query: (queries > 0.0).then(|| bytes / queries),
             policy: records[0].policy.clone(),
             seed: records[0].seed,
             frontend_cpu_us: per_query_us(usage.frontend_cpu),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tailcut_fleet::store::LocalEtcd;
-use tailcut_workload::{Change, FaultEvent, Network, Node};
+use tailcut_workload::{Change, Client, FaultEvent, Network, Node};
 
 use crate::assets::Images;
 use crate::cluster::{Cluster, Setup};
@@ -48,7 +48,10 @@ pub fn run(setup: &Setup, workload_text: &str, images: &Images) -> Result<Record
     let mut record =
         Record { startup, ..play(&mut cluster, setup, &faults, workload_text, images)? };
     record.crashes.extend(cluster.crashes());
-    record.traffic = cluster.frontends().into_iter().filter_map(link_traffic).collect();
+    let proxies =
+        (setup.client == Client::Tailcut && setup.other_proxy.is_none()).then(|| cluster.proxies());
+    let nodes = cluster.frontends().into_iter().chain(proxies.into_iter().flatten());
+    record.traffic = nodes.filter_map(link_traffic).collect();
     record.audit_logs = cluster.audit_logs()?;
     Ok(record)
 }

@@ -133,8 +133,10 @@ impl World<'_> {
     }
 
     pub fn serve(&mut self, channel: usize, message: FromClient<Symbolic>) -> Option<Node> {
-        let Channel { frontend, clock, .. } = &mut self.channels[channel];
+        let Channel { frontend, proxy, clock, .. } = &mut self.channels[channel];
         let (frontend, node) = (*frontend, &self.frontends[*frontend]);
+        let zone = |index| self.workload.fleet.zone_of(Node::Frontend(index));
+        let is_remote = zone(frontend) != zone(*proxy);
         match message {
             FromClient::Ping { sent_at } => {
                 clock.prompt_arrival(sent_at, self.now);
@@ -143,7 +145,12 @@ impl World<'_> {
                 let point = Point::of_frontend(&Node::Frontend(frontend).to_string());
                 self.relay(
                     channel,
-                    Relayed::ToProxy(FromFrontend::Alive { ready, usual_timeout, point }),
+                    Relayed::ToProxy(FromFrontend::Alive {
+                        ready,
+                        usual_timeout,
+                        point,
+                        is_remote,
+                    }),
                 );
                 None
             }

@@ -47,6 +47,37 @@ pub struct Need {
     pub cost: f64,
 }
 
+/// How the workload's own fleet fares under `auto` once one of its zones is lost.
+#[derive(Serialize)]
+struct ZoneLoss {
+    survives: bool,
+    servers: usize,
+    missed: f64,
+    /// The smallest fleet that would survive.
+    need: Need,
+}
+
+impl ZoneLoss {
+    fn new(workload: &Workload, settings: &Settings, target: f64) -> Self {
+        let (workload, servers) = (workload.losing_a_zone(), workload.fleet.with_spares());
+        let runs = on_servers(&workload, settings, servers);
+        let missed = runs.iter().map(|run| run.missed).fold(0.0, f64::max);
+        let need = fewest_servers(&workload, settings, target);
+        Self { survives: missed <= target, servers, missed, need }
+    }
+
+    fn advice(&self) -> String {
+        let Self { survives, servers, missed, need } = self;
+        format!(
+            "Your {servers} servers {} the loss of a zone: `auto` then misses {:.4}%. That takes {}{} servers in all.",
+            if *survives { "survive" } else { "do not survive" },
+            missed * 100.0,
+            if need.meets_target { "" } else { "more than " },
+            need.servers
+        )
+    }
+}
+
 /// The same traffic and faults on a fleet of `servers` in all. Those beyond the workload's own are
 /// spares. `replicate` has half as many and their twins.
 fn resized(workload: &Workload, policy: Policy, servers: usize) -> Workload {
@@ -110,6 +141,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         need
     };
     let needs: Vec<Need> = policies.into_par_iter().map(plan).collect();
+    let zone_loss =
+        (workload.fleet.zones > 1).then(|| ZoneLoss::new(&workload, &settings, args.missed));
     let int8_hedge = (int8_time < 1.0).then(|| {
         let mut quicker = workload.clone();
         quicker.service.median_ms *= int8_time;
@@ -117,8 +150,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
 
     if args.json {
-        let plan =
-            json!({ "target_missed": args.missed, "policies": needs, "int8_hedge": int8_hedge });
+        let plan = json!({
+            "target_missed": args.missed,
+            "policies": needs,
+            "int8_hedge": int8_hedge,
+            "zone_loss": zone_loss,
+        });
         println!("{plan}");
         return Ok(());
     }
@@ -135,6 +172,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             missed * 100.0,
             good * 100.0
         );
+    }
+    if let Some(loss) = zone_loss {
+        println!("\n{}", loss.advice());
     }
     if let Some(hedge) = int8_hedge {
         println!("\n{}", advice(&hedge, &needs, int8_time));

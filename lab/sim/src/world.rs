@@ -82,8 +82,11 @@ impl<'a> World<'a> {
             name: Node::Server(index).to_string().into(),
             address: index.to_string().into(),
             rack: fleet.rack_of(index).to_string().into(),
+            zone: fleet.zone_name(Node::Server(index)).unwrap_or_default().into(),
         };
         let names = (0..fleet.frontends).map(|index| Node::Frontend(index).to_string().into());
+        let zone = |node: Node| Some((node.to_string().into(), fleet.zone_name(node)?.into()));
+        let zones = (0..fleet.frontends).map(Node::Frontend).filter_map(zone).collect();
         let code = |version| Arc::new(SymbolCode::new(version, settings));
         Self {
             workload,
@@ -91,7 +94,9 @@ impl<'a> World<'a> {
             now: Time::ZERO,
             agenda: Agenda::new(),
             rng: Pcg64Mcg::seed_from_u64(workload.seed),
-            ring: Arc::new(Ring::new((0..servers).map(info).collect(), names.collect())),
+            ring: Arc::new(
+                Ring::new((0..servers).map(info).collect(), names.collect()).with_zones(zones),
+            ),
             codes: (0..=workload.rollouts.len()).map(code).collect(),
             clients: Clients::new(workload),
             frontends: (0..fleet.frontends).map(|_| FrontendNode::default()).collect(),

@@ -207,6 +207,14 @@ impl Workload {
         Duration::from_secs_f64(self.deadline_ms / 1e3)
     }
 
+    /// The same, with the first zone lost as measuring starts. No other has more nodes.
+    pub fn losing_a_zone(&self) -> Self {
+        let loss = "kind = 'kill'\ntarget = 'zone'\nzone = 0\nat_s = 0";
+        let mut workload = self.clone();
+        workload.faults.push(toml::from_str(loss).expect("it is a fault"));
+        workload
+    }
+
     /// When measuring starts.
     pub fn warmup(&self) -> Duration {
         self.moment(0.0)

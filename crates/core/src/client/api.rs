@@ -92,6 +92,8 @@ pub enum FromFrontend<C: Payload> {
         /// The deadline of a request that names none, as a rule.
         usual_timeout: Option<Duration>,
         point: Point,
+        /// Whether it is in another zone than the client.
+        is_remote: bool,
     },
     /// The call's jobs have left for their servers. It replaces any earlier receipt.
     Receipt {
@@ -128,6 +130,8 @@ pub struct Status {
 pub struct Stats {
     pub calls: u64,
     pub pings: u64,
+    /// Times that a call was sent to another zone.
+    pub cross_zone: u64,
     /// Times that a frontend let a ping go unanswered.
     pub silences: u64,
     /// Calls sent on with a receipt, which costs no inference.

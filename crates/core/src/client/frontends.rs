@@ -65,6 +65,7 @@ pub struct Frontend {
     pub pinged_at: Option<Time>,
     pub round_trip: RoundTrip,
     pub point: Point,
+    pub is_remote: bool,
     lags: bool,
     state: State,
     /// On this connection.
@@ -89,6 +90,7 @@ impl Frontend {
             pinged_at: None,
             round_trip: RoundTrip::default(),
             point: Point::default(),
+            is_remote: false,
             lags: false,
             state: State::Down { retry_at: now },
             has_spoken: false,
@@ -186,7 +188,7 @@ impl Frontends {
         self.connected.iter().map(move |frontend| frontend.health(now))
     }
 
-    /// Among the healthiest that are no worse than `worst`, the less busy of two. That spreads the
+    /// Among the healthiest that are no worse than `worst`, in our zone if possible, the less busy of two. That spreads the
     /// load, without all clients choosing alike.
     /// To collect from a server, it is the nearest to that.
     pub fn choose(
@@ -198,8 +200,12 @@ impl Frontends {
     ) -> Option<&mut Frontend> {
         let untried = (self.connected.iter().enumerate())
             .filter(|(_, it)| !it.is_replaced && !tried.contains(&it.link));
-        let best = untried.clone().map(|(_, it)| it.health(now)).min().filter(|&it| it <= worst)?;
-        let choices = untried.filter(|(_, frontend)| frontend.health(now) == best);
+        let (is_dark, is_thinned) = (self.is_zone_dark(), self.is_zone_thinned(now));
+        let rank = |it: &Frontend| {
+            (it.health(now), if is_dark { !it.is_remote } else { it.is_remote && !is_thinned })
+        };
+        let best = untried.clone().map(|(_, it)| rank(it)).min().filter(|it| it.0 <= worst)?;
+        let choices = untried.filter(|(_, frontend)| rank(frontend) == best);
         let (index, _) = match server {
             Some(server) => choices.min_by_key(|(_, it)| it.point.distance(server))?,
             None => {
@@ -209,6 +215,23 @@ impl Frontends {
             }
         };
         Some(&mut self.connected[index])
+    }
+
+    fn nearby(&self) -> impl Iterator<Item = &Frontend> {
+        self.connected.iter().filter(|it| it.wanted && !it.is_remote)
+    }
+
+    /// Whether two of our zone's frontends owe a ping, and none has spoken since. To find each of the
+    /// rest silent in turn would take a call all of its time.
+    fn is_zone_dark(&self) -> bool {
+        let last_heard = self.nearby().map(|it| it.last_heard).max();
+        self.nearby().filter(|it| it.has_spoken && it.pinged_at > last_heard).count() >= 2
+    }
+
+    /// Whether too few of them are well to take the zone's load.
+    fn is_zone_thinned(&self, now: Time) -> bool {
+        2 * self.nearby().filter(|it| it.health(now) <= Health::Resting).count()
+            < self.nearby().count()
     }
 
     pub fn refused(&mut self, link: LinkId, now: Time) {
@@ -300,13 +323,17 @@ impl Frontends {
             let kept = replaced.iter().filter(|&old| old == address).count();
             GIVE_UP_AFTER * (1 << kept.min(MOST_DOUBLINGS))
         };
-        let mut stuck = Vec::new();
+        let (mut stuck, is_dark) =
+            (Vec::new(), self.is_zone_dark() && self.connected.iter().any(|it| it.is_remote));
         for frontend in &mut self.connected {
             match (frontend.state, frontend.pinged_at) {
                 (State::Down { retry_at }, _) if now >= retry_at => {
                     out.extend(frontend.connect(now))
                 }
                 (State::Up { ready: false }, None) => out.push_back(frontend.ping(now)),
+                (State::Up { .. }, None) if is_dark && !frontend.is_remote => {
+                    out.push_back(frontend.ping(now))
+                }
                 (_, Some(at)) if now - at >= give_up_after(&frontend.address) => {
                     stuck.push(frontend.link);
                 }

@@ -165,11 +165,11 @@ impl<C: Payload> Client<C> {
         // Any slower, and it was a stall.
         let is_usual = |took: &Duration| *took <= self.usual_timeout / 4;
         match message {
-            FromFrontend::Alive { ready, usual_timeout, point } => {
+            FromFrontend::Alive { ready, usual_timeout, point, is_remote } => {
                 if let Some(took) = frontend.is_alive(ready, now).filter(is_usual) {
                     frontend.round_trip.record(took);
                 }
-                frontend.point = point;
+                (frontend.point, frontend.is_remote) = (point, is_remote);
                 self.usual_timeout = usual_timeout.unwrap_or(self.usual_timeout);
             }
             FromFrontend::Receipt { id, receipt, timeout, held, server } => {
@@ -363,6 +363,7 @@ impl<C: Payload> Client<C> {
             let Stats { collected, resent, .. } = &mut self.stats;
             *if call.receipt.is_some() { collected } else { resent } += 1;
         }
+        self.stats.cross_zone += u64::from(frontend.is_remote);
         frontend.open_calls += 1;
         call.tried.push(frontend.link);
         call.open.push(frontend.link);

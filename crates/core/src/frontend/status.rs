@@ -15,6 +15,9 @@ pub struct Stats {
     pub groups_by_size: Vec<u64>,
     /// Groups that have ended, by the number of members whose output never came.
     pub groups_by_losses: Vec<u64>,
+    /// Jobs sent within the frontend's zone, and to others.
+    #[serde(default)]
+    pub jobs_by_zone: [u64; 2],
     /// Second jobs sent as a precaution.
     pub copies: u64,
     /// Jobs sent again because their server was in trouble.

@@ -184,6 +184,9 @@ impl<I, O: Clone> Server<I, O> {
             Event::Message { peer, message: ToServer::Collect(tag) } => {
                 self.collect(peer, tag, now)
             }
+            Event::Message { peer, message: ToServer::Ping } => {
+                self.tell(peer, Update::Heartbeat, now)
+            }
             Event::Finished { lane, result } => self.finish(lane, result, now),
             // The models are the driver's.
             Event::Message {

@@ -113,7 +113,7 @@ fn a_frontend_that_proxies_use_links_to_the_servers_nearest_to_it_beforehand() {
     nearest.sort_by_key(|it| point.distance(ServerId::of(&it.to_string()).point()));
     let server = |index: &usize| {
         let name = Arc::<str>::from(index.to_string());
-        ServerInfo { address: name.clone(), rack: name.clone(), name }
+        ServerInfo { address: name.clone(), rack: name.clone(), name, zone: Default::default() }
     };
     let frontends = (0..51).map(|index| format!("f{index}").into()).collect();
     harness

@@ -110,7 +110,7 @@ pub struct Sent {
 pub fn ring_of(servers: &[usize]) -> Ring {
     let info = |it: &usize| {
         let name: Arc<str> = it.to_string().into();
-        ServerInfo { address: name.clone(), rack: name.clone(), name }
+        ServerInfo { address: name.clone(), rack: name.clone(), name, zone: Default::default() }
     };
     Ring::new(servers.iter().map(info).collect(), vec!["f".into()])
 }
@@ -198,6 +198,7 @@ impl Harness {
             name: index.to_string().into(),
             address: index.to_string().into(),
             rack: (index % racks).to_string().into(),
+            zone: Default::default(),
         };
         let ring = Ring::new(
             (0..servers).map(server).collect(),

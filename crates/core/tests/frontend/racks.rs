@@ -28,6 +28,7 @@ fn list(h: &mut Harness, servers: impl Iterator<Item = (String, usize, usize)>) 
         name: name.into(),
         address: address.to_string().into(),
         rack: rack.to_string().into(),
+        zone: Default::default(),
     };
     h.handle(Event::Fleet(Arc::new(Ring::new(servers.map(info).collect(), vec!["f".into()]))));
 }
@@ -61,6 +62,7 @@ fn a_frontend_of_a_large_fleet_finds_the_small_racks_beside_a_large_one() {
         name: server.to_string().into(),
         address: server.to_string().into(),
         rack: rack(server).to_string().into(),
+        zone: Default::default(),
     };
     let frontends = (0..19).map(|it| format!("f{it}").into()).chain(["f".into()]).collect();
     h.handle(Event::Fleet(Arc::new(Ring::new((0..101).map(info).collect(), frontends))));

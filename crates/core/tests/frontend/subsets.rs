@@ -16,6 +16,7 @@ fn join(h: &mut Harness, fleet: usize, without: Option<usize>) {
         name: index.to_string().into(),
         address: index.to_string().into(),
         rack: (index % RACKS).to_string().into(),
+        zone: Default::default(),
     };
     let servers = (0..750).filter(|&index| Some(index) != without).map(server).collect();
     let others = (1..200).map(|index| format!("{index}-{fleet}").into());

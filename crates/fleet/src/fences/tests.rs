@@ -14,7 +14,7 @@ fn fleet(servers: usize, per_machine: usize) -> Vec<Member> {
 
 fn failure(Member { name, address, rack, .. }: &Member) -> FailedRecheck {
     let [name, address, rack] = [name, address, rack].map(|it| it.as_str().into());
-    let server = ServerInfo { name, address, rack };
+    let server = ServerInfo { name, address, rack, zone: Default::default() };
     FailedRecheck {
         id: RecheckId(rand::random()),
         server,

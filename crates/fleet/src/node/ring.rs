@@ -19,6 +19,8 @@ pub struct Placements {
 pub fn build(servers: &[Member], frontends: &[Member], placements: &Placements) -> Ring {
     let names = frontends.iter().map(|frontend| (*frontend.name).into());
     let ring = Ring::new(servers.iter().map(server_info).collect(), names.collect());
+    let zoned = frontends.iter().filter(|frontend| !frontend.zone.is_empty());
+    let ring = ring.with_zones(zoned.map(|it| ((*it.name).into(), (*it.zone).into())).collect());
     if placements.all.iter().all(Placement::is_everywhere) {
         return ring;
     }
@@ -33,6 +35,7 @@ pub fn build(servers: &[Member], frontends: &[Member], placements: &Placements) 
         .with_homes(placements.by_bundle.iter().map(home).collect())
 }
 
-fn server_info(Member { name, address, rack, .. }: &Member) -> ServerInfo {
-    ServerInfo { name: (**name).into(), address: (**address).into(), rack: (**rack).into() }
+fn server_info(Member { name, address, rack, zone, .. }: &Member) -> ServerInfo {
+    let [name, address, rack, zone] = [name, address, rack, zone].map(|it| it.as_str().into());
+    ServerInfo { name, address, rack, zone }
 }

@@ -219,7 +219,11 @@ impl Session<'_> {
             let deadlines: Deadlines = (configured.borrow().iter())
                 .map(|(model, deadline)| (model.clone(), deadline.unwrap_or(usual_timeout)))
                 .collect();
-            let body = postcard::to_stdvec(&(deadlines, &*stocks.borrow_and_update()));
+            let body = postcard::to_stdvec(&(
+                deadlines,
+                &*stocks.borrow_and_update(),
+                &self.edge.settings.zone,
+            ));
             let body = body.expect("it is plain data").into();
             let alive =
                 ToProxy::Alive { ready, usual_timeout, point: self.edge.dispatcher.point.0 };

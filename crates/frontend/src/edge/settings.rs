@@ -34,6 +34,10 @@ pub struct Settings {
     /// [default: 2, and for small photos all cores but one, up to 8]
     #[arg(long, env = "TAILCUT_DECODE_THREADS", value_parser = value_parser!(u16).range(1..=256))]
     decode_threads: Option<u16>,
+
+    /// The node's `--zone`, for proxies.
+    #[arg(skip)]
+    pub zone: String,
 }
 
 impl Settings {

@@ -147,6 +147,12 @@ impl FrontendSnapshot {
             "Answers that a smaller job gave, as the servers were full.",
         )
         .value(self.stats.rebuilt_for_room);
+        text.counter(
+            "tailcut_jobs_sent_total",
+            "Jobs sent to servers, by whose zone those are in.",
+        )
+        .with(&[("zone", "own")], self.stats.jobs_by_zone[0])
+        .with(&[("zone", "other")], self.stats.jobs_by_zone[1]);
         text.counter("tailcut_reroutes_total", "Jobs sent on because a server had no room.")
             .value(self.stats.reroutes);
         text.counter(

@@ -197,6 +197,10 @@ impl Cluster {
             .collect()
     }
 
+    pub fn proxies(&self) -> Vec<SocketAddr> {
+        self.proxies.addresses()
+    }
+
     /// Where this host's clients connect, in order.
     pub fn endpoints(&self) -> Vec<SocketAddr> {
         Some(self.proxies.addresses())

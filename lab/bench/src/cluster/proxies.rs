@@ -4,6 +4,7 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result};
+use tailcut_workload::Node;
 
 use super::port::Port;
 use super::process::{Footprint, Process};
@@ -26,6 +27,8 @@ impl Proxies {
             };
             command.env("TAILCUT_FRONTENDS", frontends.join(","));
             command.env("TAILCUT_HTTP", port.address.to_string());
+            let zone = setup.workload.fleet.zone_name(Node::Frontend(home));
+            command.envs(zone.map(|zone| ("TAILCUT_ZONE", zone)));
             let log = setup.dir.join(format!("logs/proxy-{home}.log"));
             Ok((port, Process::spawn(command, &log).context("cannot start a proxy")?))
         };

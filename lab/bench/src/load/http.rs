@@ -36,12 +36,17 @@ pub fn link_traffic(address: SocketAddr) -> Option<LinkTraffic> {
         .write_all(b"GET /metrics HTTP/1.1\r\nhost: tailcut\r\nconnection: close\r\n\r\n")
         .ok()?;
     stream.read_to_string(&mut text).ok()?;
-    let total = |name| {
+    let total = |name: &str| {
         let series = text.lines().filter(|line| line.starts_with(name));
         series.filter_map(|line| line.rsplit(' ').next()?.parse().ok()).reduce(|a: u64, b| a + b)
     };
-    let (queries, bytes) = (total("tailcut_queries_total")?, total("tailcut_link_bytes_total")?);
-    Some(LinkTraffic { queries, bytes })
+    let name = if text.contains("tailcut_proxy_sent_total") { "proxy" } else { "jobs" };
+    Some(LinkTraffic {
+        queries: total("tailcut_queries_total").unwrap_or(0),
+        bytes: total("tailcut_link_bytes_total").unwrap_or(0),
+        rows: total(&format!("tailcut_{name}_sent_total"))?,
+        cross_zone_rows: total(&format!("tailcut_{name}_sent_total{{zone=\"other\"}}"))?,
+    })
 }
 
 /// The part of an inference request that differs between queries of one image: all that comes before

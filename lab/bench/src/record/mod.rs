@@ -19,7 +19,7 @@ pub use crate::query_id::QueryId;
 use crate::split::Part;
 
 /// A record file is this line, then a [`Saved`] in postcard's encoding, under zstd.
-const MAGIC: &[u8] = b"tailcut record 9\n";
+const MAGIC: &[u8] = b"tailcut record 10\n";
 
 /// One host's part of a run. Its times count from the run's start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,16 +55,19 @@ pub struct Record {
     /// What the nodes used in the measured time.
     pub usage: Usage,
     pub machine: Ticks,
-    /// From each frontend that was there at the end.
+    /// From each frontend and proxy that was there at the end.
     pub traffic: Vec<LinkTraffic>,
 }
 
-/// What one frontend has counted since it started.
+/// What one frontend or proxy has counted since it started.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LinkTraffic {
     pub queries: u64,
     /// To and from its servers.
     pub bytes: u64,
+    /// The jobs or the requests that it sent.
+    pub rows: u64,
+    pub cross_zone_rows: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -81,7 +81,7 @@ impl Budget {
         }
 
         let needed = self.needed();
-        let filled = if usage.is_on_cores { FULL } else { FILLED };
+        let filled = (needed * (1.0 + EXTRA_WHEN_FILLED)).clamp(FILLED, FULL);
         let lanes = self.most_lanes.max(QUIET - needed).min(filled - needed);
         let most = if usage.is_on_cores { self.most_on_cores } else { ALLOWANCE.1 };
         self.allowance = (lanes / needed).clamp(ALLOWANCE.0, most);

@@ -40,8 +40,10 @@ pub const LEAST_SPARE: f32 = 0.25;
 pub const QUIET: f32 = 0.7;
 /// Past this share of the lanes, queues grow quickly. Redundancy never fills more.
 pub const FULL: f32 = 0.9;
-/// Where it may be a large share of the work, it stops here: the queues would cost more than it saves.
+/// Past this share, it is only enough for a seat in a group of four. More would cost more in queues
+/// than it saves.
 pub const FILLED: f32 = 0.84;
+pub const EXTRA_WHEN_FILLED: f32 = 0.3;
 /// Servers that are busier than this have more queries than they can answer.
 pub const SATURATED: f32 = 0.95;
 /// For up to this many reviews in a row, that may be chance: it is common at 90% busy.

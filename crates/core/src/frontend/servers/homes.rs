@@ -30,8 +30,12 @@ mod tests {
 
     #[test]
     fn a_bundle_is_sent_elsewhere_only_while_its_own_servers_lack_it() {
-        let server =
-            |name: &str| ServerInfo { name: name.into(), address: name.into(), rack: name.into() };
+        let server = |name: &str| ServerInfo {
+            name: name.into(),
+            address: name.into(),
+            rack: name.into(),
+            zone: Default::default(),
+        };
         let ring = || Ring::new(vec![server("old"), server("new")], vec!["f".into()]);
         let (bundle, mut servers) = (Digest([1; 32]), Servers::new("f".into()));
         servers.set_ring(Arc::new(ring().with_homes(vec![(bundle, ["new".into()].into())])));

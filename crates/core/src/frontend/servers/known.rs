@@ -39,6 +39,12 @@ impl Servers {
         self.links.iter().filter(|link| link.serves(bundle)).count()
     }
 
+    /// How many a group can spread over. It stays in our zone, if that has a server for its parity.
+    pub fn holding_nearby(&self, bundle: Digest) -> usize {
+        let near = self.links.iter().filter(|it| it.serves(bundle) && it.remote.is_none()).count();
+        if near > 1 { near } else { self.holding(bundle) }
+    }
+
     /// The same servers' places on the circle.
     pub fn points(&self, bundle: Digest) -> Vec<u64> {
         self.links.iter().filter(|link| link.serves(bundle)).map(Link::point).collect()
@@ -69,7 +75,11 @@ impl Servers {
 
     /// Those that show how full the fleet is. One that we do not use is not idle for saying nothing.
     fn sample(&self, bundle: Digest, now: Time) -> impl Iterator<Item = &Link> {
-        self.healthy(bundle).filter(move |link| !link.is_spare || link.recent_load(now).is_some())
+        let spills = self.spill.contains_key(&bundle);
+        self.healthy(bundle).filter(move |link| match link.remote {
+            None => !link.is_spare || link.recent_load(now).is_some(),
+            Some(_) => spills && link.recent_load(now).is_some(),
+        })
     }
 
     pub fn is_silent(&self, id: LinkId) -> bool {

@@ -79,10 +79,9 @@ impl Servers {
         usual: Duration,
         now: Time,
     ) {
-        let excess =
-            (took.as_secs_f32() - usual.as_secs_f32()) / usual.max(SHORTEST_JOB).as_secs_f32();
         if let Some(link) = self.link_mut(id) {
-            link.lag.record(excess, flight.sent_at, now);
+            let excess = took.as_secs_f32() - (usual + link.detour()).as_secs_f32();
+            link.lag.record(excess / usual.max(SHORTEST_JOB).as_secs_f32(), flight.sent_at, now);
         }
     }
 

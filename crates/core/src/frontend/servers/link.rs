@@ -11,6 +11,7 @@ use super::flight::{Flight, Watch};
 use super::lag::Lag;
 use super::queue::{Pace, Queue};
 use super::ring::ServerInfo;
+use super::zones::Remote;
 use crate::frontend::trust::{Culprit, Held};
 use crate::numerics::Numerics;
 use crate::point::ServerId;
@@ -67,6 +68,8 @@ pub struct Link {
     pub bundles: SmallVec<[Digest; 2]>,
     pub notices: Notices,
     pub lag: Lag,
+    /// `None` if it is in our zone.
+    pub remote: Option<Remote>,
     flights: Vec<Flight>,
     load: Load,
     /// The recent share of its reports in which other frontends had jobs there.
@@ -160,6 +163,7 @@ impl Link {
             bundles: SmallVec::new(),
             notices: Notices::default(),
             lag: Lag::default(),
+            remote: None,
             flights: Vec::new(),
             load: Load::default(),
             shared: 0.0,
@@ -287,7 +291,13 @@ impl Link {
             self.queue.add_to_lane(self.lanes, turn, flight.sent_at);
         }
         let (written_off, stalled) = (self.is_suspect(), self.state == State::Silent);
-        self.flights.push(Flight { written_off, stalled, ..flight });
+        let later = |it: Watch| Watch { overdue_at: it.overdue_at + self.detour(), ..it };
+        self.flights.push(Flight {
+            written_off,
+            stalled,
+            watch: flight.watch.map(later),
+            ..flight
+        });
         self.set_alarm();
     }
 
@@ -304,6 +314,7 @@ impl Link {
 
     pub fn heard(&mut self, load: Load, now: Time) {
         (self.last_heard, self.load) = (now, load);
+        self.remote.iter_mut().for_each(|remote| remote.heard(now));
         self.shared += (f32::from(load.others > 0) - self.shared) / 16.0;
         if let Some(opening) = load.opening {
             let Pace { turn, round_trip } = self.pace;
@@ -318,6 +329,16 @@ impl Link {
             self.state = State::Up;
         }
         self.set_alarm();
+    }
+
+    pub fn quiet_for(&self, now: Time) -> Duration {
+        now - self.last_heard
+    }
+
+    /// How much further away it is than most servers.
+    pub fn detour(&self) -> Duration {
+        let round_trip = self.remote.as_ref().map(|remote| remote.round_trip);
+        round_trip.unwrap_or_default().saturating_sub(self.pace.round_trip)
     }
 
     pub fn recent_load(&self, now: Time) -> Option<Load> {
@@ -359,7 +380,8 @@ impl Link {
     }
 
     fn heartbeat_due(&self, flight: &Flight, watch: Watch) -> Time {
-        let (earliest, round_trip) = (flight.sent_at + self.pace.round_trip, self.pace.round_trip);
+        let round_trip = self.pace.round_trip + self.detour();
+        let earliest = flight.sent_at + round_trip;
         let due = earliest.max(self.last_heard) + watch.heartbeat;
         // The job may have got there sooner than most do.
         let is_quiet = self.last_heard > flight.sent_at + round_trip / 2;

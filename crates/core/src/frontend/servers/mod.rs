@@ -9,6 +9,7 @@ mod link;
 mod queue;
 mod ring;
 mod routing;
+mod zones;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ pub use link::{Disconnect, Health, Place};
 use link::{Link, State};
 pub use queue::Pace;
 use rand::Rng;
+use ring::Deck;
 pub use ring::{Ring, ServerInfo};
 pub use routing::{Needs, Route};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -55,10 +57,12 @@ pub struct Servers {
     /// Where each is in `links`. A hot frontend has hundreds, and looks one up for every message.
     index: FxHashMap<LinkId, usize>,
     ring: Arc<Ring>,
-    /// What each of the ring's pools has dealt us, as far as we have needed to know.
-    hands: Vec<Vec<ServerInfo>>,
-    /// The names of the racks that links have used; a rack's number is its place here.
-    racks: Vec<Arc<str>>,
+    /// `None` until the next upkeep after a new ring.
+    decks: Option<Vec<Deck>>,
+    /// The share of each bundle's jobs that go to other zones, where any do.
+    spill: FxHashMap<Digest, f32>,
+    /// The zones and names of the racks that links have used; a rack's number is its place here.
+    racks: Vec<[Arc<str>; 2]>,
     /// See [`Servers::exclude`].
     excluded: FxHashSet<Culprit>,
     sought: Vec<ServerId>,
@@ -67,6 +71,8 @@ pub struct Servers {
     is_searching: bool,
     last_link: u64,
     next_upkeep: Time,
+    /// Within our zone, and to others.
+    pub jobs_sent: [u64; 2],
     suspicions: u64,
     stall_risk: f32,
     false_alarms: f32,
@@ -77,6 +83,7 @@ pub enum Chore {
     Open(LinkId, Arc<str>),
     /// Report it to [`Servers::link_down`] once it is closed.
     Close(LinkId, Disconnect),
+    Ping(LinkId),
 }
 
 /// Choosing servers, and keeping links to them open.
@@ -87,7 +94,8 @@ impl Servers {
             links: Vec::new(),
             index: FxHashMap::default(),
             ring: Arc::default(),
-            hands: Vec::new(),
+            decks: None,
+            spill: FxHashMap::default(),
             racks: Vec::new(),
             excluded: FxHashSet::default(),
             sought: Vec::new(),
@@ -95,6 +103,7 @@ impl Servers {
             is_searching: false,
             last_link: 0,
             next_upkeep: Time::ZERO,
+            jobs_sent: [0; 2],
             suspicions: 0,
             stall_risk: 0.0,
             false_alarms: 0.0,
@@ -104,7 +113,11 @@ impl Servers {
     /// It takes effect at the next upkeep.
     pub fn set_ring(&mut self, ring: Arc<Ring>) {
         self.ring = ring;
-        self.hands.clear();
+        self.decks = None;
+        for link in &mut self.links {
+            let is_remote = self.ring.is_remote(&self.frontend, &link.server);
+            link.remote = is_remote.then(|| link.remote.take().unwrap_or_default());
+        }
         self.prefer_homes();
     }
 
@@ -133,7 +146,9 @@ impl Servers {
             self.prefer_homes();
         }
         self.compare_lags(now);
+        self.review_spill(now);
         self.choose_servers(now);
+        let pings = self.due_a_ping(now).into_iter().map(Chore::Ping);
         let chores = self.links.iter_mut().filter_map(|link| match link.state {
             State::Down { retry_at } if link.wanted && now >= retry_at => {
                 link.state = State::Connecting { give_up_at: now + CONNECT_TIMEOUT };
@@ -144,7 +159,7 @@ impl Servers {
             }
             _ => link.is_stuck(now).then_some(Chore::Close(link.id, Disconnect::Stuck)),
         });
-        chores.collect()
+        chores.chain(pings).collect()
     }
 
     /// Forgets the links that are no longer wanted, and returns those of them that are open. Old
@@ -171,6 +186,7 @@ impl Servers {
         self.index.insert(link.id, index);
         link.state = State::Down { retry_at: now + wait };
         (link.numerics, link.notices) = Default::default();
+        link.remote = link.remote.take().map(|_| Default::default());
         link.failures = link.failures.saturating_add(1);
         link.lose_flights()
     }
@@ -184,20 +200,15 @@ impl Servers {
 
     /// Marks the first servers that it is dealt as wanted, with one more for each that is out or gray.
     fn choose_servers(&mut self, now: Time) {
-        let (ring, size) = (self.ring.clone(), self.size_needed());
-        let mut hands = std::mem::take(&mut self.hands);
-        hands.resize(ring.pools().len(), Vec::new());
+        let (frontend, size) = (self.frontend.clone(), self.size_needed());
+        let mut decks = self.decks.take().unwrap_or_else(|| self.ring.decks_for(&frontend));
         self.links.iter_mut().for_each(|link| link.wanted = false);
         self.is_searching = false;
-        for (pool, hand) in ring.pools().iter().zip(&mut hands) {
-            let in_use = size.max(pool.covering_size()).max(FEWEST_IN_USE);
+        for deck in &mut decks {
+            let in_use = size.max(deck.covering).max(FEWEST_IN_USE);
             let mut needed = in_use.max(SMALLEST);
-            let spares = needed - in_use;
-            let most = needed + MOST_STAND_INS;
-            if hand.len() < most.min(pool.size()) {
-                *hand = pool.dealt_to(&self.frontend, most);
-            }
-            for server in hand.iter().take(most) {
+            let (spares, most) = (needed - in_use, needed + MOST_STAND_INS);
+            for server in deck.deal(&frontend, most) {
                 let link = self.link_to(server, now);
                 (link.wanted, link.is_spare) = (true, needed <= spares);
                 needed -= usize::from(!link.is_out() && !link.lag.is_gray());
@@ -205,14 +216,11 @@ impl Servers {
                     break;
                 }
             }
-            if needed > 0 && pool.size() > most {
-                if hand.len() < pool.size() {
-                    *hand = pool.dealt_to(&self.frontend, pool.size());
-                }
-                self.search(&hand[most..], needed, now);
+            if needed > 0 && deck.size() > most {
+                self.search(&deck.deal(&frontend, usize::MAX)[most..], needed, now);
             }
         }
-        self.hands = hands;
+        self.decks = Some(decks);
         self.keep_sought(now);
     }
 
@@ -236,14 +244,16 @@ impl Servers {
     fn link_to(&mut self, server: &ServerInfo, now: Time) -> &mut Link {
         let known = self.links.iter().position(|link| link.server == *server);
         let index = known.unwrap_or_else(|| {
-            let rack =
-                self.racks.iter().position(|rack| *rack == server.rack).unwrap_or_else(|| {
-                    self.racks.push(server.rack.clone());
-                    self.racks.len() - 1
-                });
+            let name = [server.zone.clone(), server.rack.clone()];
+            let rack = self.racks.iter().position(|rack| *rack == name).unwrap_or_else(|| {
+                self.racks.push(name);
+                self.racks.len() - 1
+            });
             self.last_link += 1;
             self.index.insert(LinkId(self.last_link), self.links.len());
-            self.links.push(Link::new(LinkId(self.last_link), server.clone(), rack as u32, now));
+            let mut link = Link::new(LinkId(self.last_link), server.clone(), rack as u32, now);
+            link.remote = self.ring.is_remote(&self.frontend, server).then(Default::default);
+            self.links.push(link);
             self.links.len() - 1
         });
         &mut self.links[index]
@@ -261,11 +271,15 @@ impl Servers {
 /// Jobs, and what their servers say.
 impl Servers {
     pub fn route(&self, needs: &Needs, rng: &mut impl Rng, now: Time) -> Option<Route> {
-        routing::route(&self.links, needs, rng, now)
+        let spills = self.spill.get(&needs.bundle).is_some_and(|&it| rng.random::<f32>() < it);
+        routing::route(&self.links, needs, spills, rng, now)
     }
 
     pub fn launch(&mut self, id: LinkId, flight: Flight, pace: Option<Pace>) {
-        self.link_mut(id).expect("a route is used at once").launch(flight, pace);
+        let link = self.link_mut(id).expect("a route is used at once");
+        link.launch(flight, pace);
+        let is_remote = link.remote.is_some();
+        self.jobs_sent[usize::from(is_remote)] += 1;
     }
 
     pub fn flight(&self, id: LinkId, job: JobId) -> Option<(Place, &Flight)> {
@@ -332,7 +346,9 @@ impl Servers {
 
     /// A slow server gets no queries, so without a probe we would never see it recover.
     pub fn due_a_probe(&self, bundle: Digest, now: Time) -> Option<LinkId> {
-        Some(self.links.iter().find(|link| link.is_due_a_probe(now) && link.serves(bundle))?.id)
+        let is_due = |link: &&Link| link.is_due_a_probe(now) && link.serves(bundle);
+        let is_wanted = |link: &&Link| link.remote.is_none() || self.spill.contains_key(&bundle);
+        Some(self.links.iter().filter(is_due).find(is_wanted)?.id)
     }
 
     pub fn probed(&mut self, id: LinkId, now: Time) {
@@ -357,6 +373,7 @@ mod tests {
             name: format!("{index:03}").into(),
             address: format!("{index:03}").into(),
             rack: "rack".into(),
+            zone: Default::default(),
         };
         let (all, far) =
             (Vec::from_iter((0..750).map(server)), Vec::from_iter((370..375).map(server)));

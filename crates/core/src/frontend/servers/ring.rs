@@ -18,12 +18,39 @@ use crate::point::{ServerId, stable_hash};
 
 /// The first stretch is at least this long, and every frontend has this many racks if there are.
 const FIRST_STRETCH: usize = 8;
+/// A zone is taken to have at least one in this many of the frontends.
+const MOST_ZONES: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ServerInfo {
     pub name: Arc<str>,
     pub address: Arc<str>,
     pub rack: Arc<str>,
+    /// Empty if it names none, and so is near to every frontend.
+    pub zone: Arc<str>,
+}
+
+/// The servers that a frontend draws one set of links from.
+pub(super) struct Deck {
+    ring: Ring,
+    /// How many each frontend must use for every server to have two frontends.
+    pub covering: usize,
+    dealt: Vec<ServerInfo>,
+}
+
+impl Deck {
+    pub fn size(&self) -> usize {
+        self.ring.servers.len()
+    }
+
+    /// The first `count` that `frontend` is dealt, or all that there are.
+    pub fn deal(&mut self, frontend: &str, count: usize) -> &[ServerInfo] {
+        let count = count.min(self.size());
+        if self.dealt.len() < count {
+            self.dealt = self.ring.dealt_to(frontend, count);
+        }
+        &self.dealt[..count]
+    }
 }
 
 /// The fleet's members, with neighbouring servers on different racks wherever that is possible.
@@ -31,6 +58,8 @@ pub struct ServerInfo {
 pub struct Ring {
     servers: Vec<ServerInfo>,
     frontends: Vec<Arc<str>>,
+    /// Of the frontends that name one.
+    zones: BTreeMap<Arc<str>, Arc<str>>,
     /// Smaller rings, when models are placed on some servers only.
     pools: Vec<Ring>,
     /// The bundles that are placed on some servers only, each with those servers' names.
@@ -58,13 +87,18 @@ impl Ring {
         }
         placed.sort_by(|a, b| a.0.total_cmp(&b.0));
         let servers = placed.into_iter().map(|(_, server)| server).collect();
-        Self { servers, frontends, pools: Vec::new(), homes: Vec::new(), fences: Fences::default() }
+        Self { servers, frontends, ..Self::default() }
     }
 
     /// Divides the fleet into sets of servers that hold the same model. They may overlap.
     pub fn with_pools(self, pools: Vec<Vec<ServerInfo>>) -> Self {
         let pools = pools.into_iter().map(|servers| Self::new(servers, self.frontends.clone()));
         Self { pools: pools.collect(), ..self }
+    }
+
+    /// Names each frontend's zone.
+    pub fn with_zones(self, zones: BTreeMap<Arc<str>, Arc<str>>) -> Self {
+        Self { zones, ..self }
     }
 
     /// Names the servers on which each of these bundles is placed.
@@ -85,9 +119,32 @@ impl Ring {
         self.servers.len() as f32 / self.frontends.len().max(1) as f32
     }
 
-    /// A frontend takes servers from each, so it reaches every model.
-    pub(super) fn pools(&self) -> &[Ring] {
-        if self.pools.is_empty() { std::slice::from_ref(self) } else { &self.pools }
+    pub(super) fn is_remote(&self, frontend: &str, server: &ServerInfo) -> bool {
+        self.zones.get(frontend).is_some_and(|zone| is_outside(server, zone))
+    }
+
+    /// A frontend takes servers from each pool, so it reaches every model. Those of its own zone are
+    /// dealt among that zone's frontends, and it takes as many again from the other zones.
+    pub(super) fn decks_for(&self, frontend: &str) -> Vec<Deck> {
+        let zone = self.zones.get(frontend);
+        let is_near = |it: &&Arc<str>| zone.is_none() || self.zones.get(*it) == zone;
+        let neighbours = Vec::from_iter(self.frontends.iter().filter(is_near).cloned());
+        let pools = if self.pools.is_empty() { std::slice::from_ref(self) } else { &self.pools };
+        let mut decks = Vec::new();
+        for pool in pools {
+            let (away, home): (Vec<_>, _) = (pool.servers.iter().cloned())
+                .partition(|server| zone.is_some_and(|zone| is_outside(server, zone)));
+            for (servers, frontends) in [(home, &neighbours), (away, &self.frontends)] {
+                // A zone's few frontends have only their own load, however many its servers.
+                let sharers = frontends.len().max(self.frontends.len() / MOST_ZONES).max(1);
+                let covering = (2 * servers.len()).div_ceil(sharers);
+                if !servers.is_empty() {
+                    let ring = Self { servers, frontends: frontends.clone(), ..Self::default() };
+                    decks.push(Deck { ring, covering, dealt: Vec::new() });
+                }
+            }
+        }
+        decks
     }
 
     pub(crate) fn addresses(&self) -> impl Iterator<Item = &Arc<str>> {
@@ -98,17 +155,8 @@ impl Ring {
         self.servers.iter().find(|it| ServerId::of(&it.address) == server)
     }
 
-    pub(super) fn size(&self) -> usize {
-        self.servers.len()
-    }
-
-    /// How many servers each frontend must use for every server to have two frontends.
-    pub(super) fn covering_size(&self) -> usize {
-        (2 * self.servers.len()).div_ceil(self.frontends.len().max(1))
-    }
-
     /// The first `count` servers that `frontend` should use, in order. It need not be listed yet.
-    pub(super) fn dealt_to(&self, frontend: &str, count: usize) -> Vec<ServerInfo> {
+    fn dealt_to(&self, frontend: &str, count: usize) -> Vec<ServerInfo> {
         let (servers, frontends) = (self.servers.len(), self.frontends.len().max(1));
         let (own, others) = (
             stable_hash(frontend),
@@ -150,6 +198,10 @@ impl Ring {
     }
 }
 
+fn is_outside(server: &ServerInfo, zone: &str) -> bool {
+    !server.zone.is_empty() && *server.zone != *zone
+}
+
 fn shuffle(name: u64, lap: u64) -> u64 {
     Pcg64Mcg::seed_from_u64(name ^ lap.rotate_right(8)).next_u64()
 }
@@ -165,6 +217,7 @@ mod tests {
             name: format!("s{index}").into(),
             address: format!("s{index}:1").into(),
             rack: format!("r{}", index % 30).into(),
+            zone: Default::default(),
         };
         Ring::new(servers.map(server).collect(), (0..200).map(|i| format!("f{i}").into()).collect())
     }

@@ -16,6 +16,8 @@ const UNKNOWN_WAIT: f32 = 0.3;
 /// A hot frontend has hundreds of links. It compares only this many, if one of them has nothing
 /// against it.
 const ENOUGH_CHOICE: usize = 64;
+/// A job that has been to this many servers takes the best of any zone.
+const ZONE_TRIES: usize = 4;
 
 /// What a job needs of a server.
 #[derive(Clone, Copy)]
@@ -61,15 +63,25 @@ struct Cost {
 }
 
 impl Cost {
+    fn is_safe(&self) -> bool {
+        !(self.suspect || self.leaving || self.too_full)
+    }
+
     /// Whether no other server could be better, but by being a little emptier.
     fn is_flawless(&self) -> bool {
-        let has_flaw = self.suspect || self.leaving || self.too_full;
-        !has_flaw && self.rack_mates == 0 && self.delay.is_zero()
+        self.is_safe() && self.rack_mates == 0 && self.delay.is_zero()
     }
 }
 
-/// The best server that runs no other part of the job's group.
-pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Option<Route> {
+/// The best server that runs no other part of the job's group. It is in our zone, or in another if
+/// the job `spills`, unless the job would be in danger there.
+pub fn route(
+    links: &[Link],
+    needs: &Needs,
+    spills: bool,
+    rng: &mut impl Rng,
+    now: Time,
+) -> Option<Route> {
     let Needs { turn, blind, .. } = *needs;
     let first = if links.len() > ENOUGH_CHOICE { rng.random_range(0..links.len()) } else { 0 };
     let links = links[first..].iter().chain(&links[..first]);
@@ -80,7 +92,7 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
         let handicap = if blind { 0.0 } else { link.handicap(turn, now) };
         let wait_if_first = link.wait_if_first(wait.unwrap_or_default(), turn, now);
         let its_wait = if needs.goes_first { Some(wait_if_first) } else { wait };
-        let lag = if blind { Duration::ZERO } else { link.lag.delay(turn) };
+        let lag = if blind { Duration::ZERO } else { link.lag.delay(turn) + link.detour() };
         let too_full = its_wait.unwrap_or_default() + lag > needs.safe_wait;
         let cost = Cost {
             suspect: link.is_suspect(),
@@ -108,18 +120,25 @@ pub fn route(links: &[Link], needs: &Needs, rng: &mut impl Rng, now: Time) -> Op
         needs.tried.contains(&link.id)
             || needs.apart_from.iter().any(|place| place.server == link.server_id)
     };
-    let mut rated = links
-        .filter(|link| link.serves(needs.bundle) && !link.is_full() && !taken(link))
-        .filter(|link| needs.fence.is_none_or(|fence| fence.admits(link.point())))
-        .map(&mut cost);
-    let mut best = rated.next()?;
-    for (compared, next) in (2..).zip(rated) {
-        if next.0 < best.0 {
-            best = next;
+    let mut best_of = |is_remote: bool| {
+        let mut rated = (links.clone())
+            .filter(|link| link.remote.is_some() == is_remote)
+            .filter(|link| link.serves(needs.bundle) && !link.is_full() && !taken(link))
+            .filter(|link| needs.fence.is_none_or(|fence| fence.admits(link.point())))
+            .map(&mut cost);
+        let mut best = rated.next()?;
+        for (compared, next) in (2..).zip(rated) {
+            if next.0 < best.0 {
+                best = next;
+            }
+            if compared >= ENOUGH_CHOICE && best.0.is_flawless() {
+                break;
+            }
         }
-        if compared >= ENOUGH_CHOICE && best.0.is_flawless() {
-            break;
-        }
-    }
-    Some(best.1)
+        Some(best)
+    };
+    let best = best_of(spills);
+    let will_do = best.as_ref().is_some_and(|it| it.0.is_safe()) && needs.tried.len() < ZONE_TRIES;
+    let other = if will_do { None } else { best_of(!spills) };
+    Some(best.into_iter().chain(other).reduce(|a, b| if b.0 < a.0 { b } else { a })?.1)
 }

@@ -56,7 +56,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = &self.table[&id];
         let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
         // Parity needs a server of its own.
-        let room = self.servers.holding(code.digest()).saturating_sub(1);
+        let room = self.servers.holding_nearby(code.digest()).saturating_sub(1);
         let may_go = |input| self.strikes.leave(input, task.owner, now) == Leave::Go;
         let (input, expires) = (task.fingerprints[0], task.schedule.expires);
         let has_server = task.servers_left > 0 && may_go(input) && may_go(input.in_parity());

@@ -41,7 +41,7 @@ use super::servers::{Chore, Disconnect, Flight, Place, Servers};
 use super::status::{JobStatus, Stats, Status};
 use super::trust::{Failures, Leave, Pen, Rechecks, SpotChecks, Strikes, Suspect};
 use super::versions::{Occasion, Versions};
-use crate::protocol::{JobId, LinkId};
+use crate::protocol::{JobId, LinkId, ToServer};
 use crate::{Code, Role, Time};
 
 /// If we are this late for a timer, we were not running.
@@ -267,6 +267,9 @@ impl<C: Code, T> Tasks<C, T> {
                     self.actions.push_back(Action::Connect { link, address })
                 }
                 Chore::Close(link, why) => self.cut_off(link, why, now),
+                Chore::Ping(link) => {
+                    self.actions.push_back(Action::Send { link, message: ToServer::Ping })
+                }
             }
         }
         let unwanted = self.servers.drop_unwanted().into_iter();
@@ -324,6 +327,7 @@ impl<C: Code, T> Tasks<C, T> {
         Status {
             stats: Stats {
                 suspicions: self.servers.suspicions(),
+                jobs_by_zone: self.servers.jobs_sent,
                 checks: self.spot_checks.checks.clone(),
                 fenced,
                 suspended,
