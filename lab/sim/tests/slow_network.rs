@@ -17,6 +17,31 @@ struct Flags {
     assumptions: Assumptions,
 }
 
+fn missed(more: &str, flags: &[&str]) -> f64 {
+    let workload = WORKLOAD
+        .replace("servers = 60", "servers = 15")
+        .replace("frontends = 20", "frontends = 5")
+        .replace("12000", "3000");
+    let settings = Flags::parse_from(flags).assumptions.settings(Policy::Auto).unwrap();
+    simulate(&format!("{workload}\n{more}").parse().unwrap(), &settings).summary.missed
+}
+
+#[test]
+fn a_network_with_room_for_the_queries_alone_is_not_swamped_by_their_cover() {
+    // Its false alarms and re-sends once kept it full, and all were missed.
+    let missed =
+        missed("network = { round_trip_ms = 2, jitter_ms = 1, packet_us = 400 }", &["sim"]);
+    assert!(missed < 0.2, "{missed}");
+}
+
+#[test]
+fn a_reconstruction_is_not_held_until_it_is_too_late_for_a_far_proxy() {
+    let stalls = "faults = [{ kind = 'stalls', share = 0.02, median_ms = 100, sigma = 0.1 }]
+        network = { round_trip_ms = 5 }";
+    let missed = missed(stalls, &["sim", "--client", "tailcut"]);
+    assert!(missed < 0.002, "{missed}");
+}
+
 #[test]
 fn a_slow_rack_among_stuttering_ones_is_left_and_pauses_buy_no_heartbeats() {
     let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/noisy.toml");

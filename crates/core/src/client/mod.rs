@@ -88,9 +88,9 @@ impl Schedule {
         self.patience.max(self.receipt_wait(round_trip))
     }
 
-    /// What is kept from the frontend's time. It sees any delay on the way there for itself.
+    /// What is kept from the frontend's time. It takes the quickest way there for no time at all.
     fn way_back(&self, round_trip: RoundTrip) -> Duration {
-        round_trip.mean().min(self.timeout / 8) / 2
+        round_trip.mean().min(self.timeout / 8) * 3 / 4
     }
 }
 
@@ -303,6 +303,12 @@ impl<C: Payload> Client<C> {
         let news_due = response_due.max(frontend.last_heard + patience);
         let next = match frontend.pinged_at {
             _ if call.acknowledged && now < news_due => news_due,
+            // Its silence would show too late to collect the output elsewhere.
+            None if call.acknowledged
+                && now + patience + 2 * frontend.round_trip.mean() > expires =>
+            {
+                expires
+            }
             None if self.budget.spend_ping(self.usual_timeout, now) => {
                 self.stats.pings += 1;
                 self.actions.push_back(frontend.ping(now));

@@ -82,6 +82,10 @@ impl Servers {
         })
     }
 
+    pub fn is_remote(&self, id: LinkId) -> bool {
+        self.link(id).is_some_and(|link| link.remote.is_some())
+    }
+
     pub fn is_silent(&self, id: LinkId) -> bool {
         self.link(id).is_some_and(|link| link.state == State::Silent)
     }

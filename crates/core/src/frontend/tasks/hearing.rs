@@ -92,6 +92,9 @@ impl<C: Code, T> Tasks<C, T> {
         if flight.sent_at < self.woke_at {
             return;
         }
+        if !self.servers.is_remote(link) {
+            version.latency.note_trip(sample);
+        }
         if let Some(usual) = usual.filter(|_| flight.role == Role::Model) {
             self.servers.time_answer(link, flight, sample.service(), usual.median, now);
         }

@@ -23,6 +23,8 @@ const TRIAL_EVERY: u64 = 512;
 const COPIES_PER_TRIAL: u32 = 64;
 /// This many overruns in a row are no chance.
 const ALWAYS: u32 = 4;
+/// The network is full when messages queue in it for one part in this many of a query's time.
+const CONGESTED: u32 = 8;
 
 pub struct Version<C> {
     pub code: Arc<C>,
@@ -150,6 +152,11 @@ impl<C: Code> Version<C> {
         }
         let stream = self.tenants.stream(tenant);
         stream.count_query(now);
+        // On a full network every alarm is false, and every extra message makes the rest later.
+        let is_congested = self.latency.congestion() > (schedule.expires - now) / CONGESTED;
+        if is_congested && rules.is_budgeted() && rules.parity != Use::Always {
+            return Plan { cover: 0.0, ..Plan::NONE };
+        }
         // A trial of agreement needs groups, whatever they are worth.
         let is_on_trial = stream.agreement.stance(now) == Stance::Try && !exact_only;
         if !rules.is_planned() || !self.latency.knows_its_shape() || is_on_trial {

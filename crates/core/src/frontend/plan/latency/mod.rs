@@ -26,6 +26,8 @@ const EXPECTED_WEIGHT: f32 = 2.0;
 const GUESSED_TURN: Duration = Duration::from_micros(1);
 /// What we allow for the scheduler and the network on top of what has been measured.
 const LEAST_GRACE: Duration = Duration::from_millis(2);
+/// Each answer adds this to the quickest trip, so that a longer way does not pass for a queue for ever.
+const TRIP_AGEING: Duration = Duration::from_nanos(500);
 
 /// One job's times.
 #[derive(Clone, Copy)]
@@ -109,6 +111,7 @@ pub struct Latency {
     best_median: Option<Duration>,
     /// Servers' own times for queries, in seconds.
     runs: Window,
+    trips: Gauge,
     quickest_trip: Option<Duration>,
     sizes: Vec<Size>,
 }
@@ -146,6 +149,7 @@ impl Latency {
             timing: None,
             best_median: None,
             runs: Window::default(),
+            trips: Gauge::default(),
             quickest_trip: None,
             sizes: sizes
                 .iter()
@@ -200,7 +204,18 @@ impl Latency {
     pub fn note(&mut self, sample: Sample) {
         let trip = sample.service().saturating_sub(sample.ran);
         self.runs.push(sample.ran.as_secs_f32());
-        self.quickest_trip = self.quickest_trip.into_iter().chain([trip]).min();
+        self.quickest_trip = Some(self.quickest_trip.map_or(trip, |it| trip.min(it + TRIP_AGEING)));
+    }
+
+    /// Takes even a job that set off an alarm, as every job does on a full network.
+    pub fn note_trip(&mut self, sample: Sample) {
+        self.trips.record(sample.service().saturating_sub(sample.ran).as_secs_f32());
+    }
+
+    /// How long messages have lately queued in the network, there and back.
+    pub fn congestion(&self) -> Duration {
+        let usual = self.trips.median * f32::from(self.trips.samples >= ENOUGH);
+        Duration::from_secs_f32(usual).saturating_sub(self.quickest_trip.unwrap_or_default())
     }
 
     pub fn median_run(&self) -> Option<Duration> {
