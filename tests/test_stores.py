@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -164,7 +165,7 @@ def bucket(nodes):
     """Stands in for S3."""
 
     class Bucket(BaseHTTPRequestHandler):
-        is_slow, stored = False, {}
+        is_slow, stored, signatures = False, {}, []
 
         def reply(self, length):
             self.send_response(200)
@@ -174,6 +175,7 @@ def bucket(nodes):
             self.end_headers()
 
         def do_PUT(self):
+            self.signatures.append(self.headers["Authorization"])
             self.stored[self.path] = self.rfile.read(int(self.headers["Content-Length"]))
             self.reply(0)
 
@@ -214,6 +216,36 @@ def test_no_deploy_is_confirmed_into_another_bucket_of_the_same_name(nodes, buck
     assert not bucket.stored
     bucket.stored = real
     nodes.run("deploy", SECOND)
+
+
+def test_s3_is_set_up_by_a_profile_and_variables_come_first(nodes, bucket):
+    endpoint, home = nodes.environment["AWS_ENDPOINT"], nodes.folder / "home"
+    (home / ".aws").mkdir(parents=True)
+    (home / ".aws/credentials").write_text(
+        "\ufeff[default]\r\naws_access_key_id = USUAL\r\naws_secret_access_key = a\r\n"
+        "# Work\n[work]\naws_access_key_id=WORK\naws_secret_access_key=b/c+d=\n"
+    )
+    (home / ".aws/config").write_text(
+        f"[default]\nendpoint_url = {endpoint}\n[profile sso]\nsso_session = x\n"
+        f"[profile work]\nregion = eu-north-1\nendpoint_url = {endpoint}\n"
+        "s3 =\n  max_concurrent_requests = 2\n"
+    )
+    usual = {k: v for k, v in nodes.environment.items() if not k.startswith("AWS_")}
+    # Whatever goes wrong, nothing but the stand-in is asked.
+    usual |= {"HOME": str(home), "AWS_METADATA_ENDPOINT": endpoint, "AWS_ENDPOINT_URL_S3": endpoint}
+
+    def deploy(**variables) -> str:
+        bucket.signatures.clear()
+        nodes.environment = usual | variables
+        done = nodes.run("deploy", DEMO_BUNDLE, "--bundle-store=s3://bucket/t", check=False)
+        return done.stderr if done.returncode else bucket.signatures[0]
+
+    assert "Credential=USUAL/" in deploy(AWS_PROFILE="", AWS_ACCESS_KEY_ID="")
+    assert re.search(r"Credential=WORK/\d+/eu-north-1/", deploy(AWS_PROFILE="work"))
+    keys = {"AWS_ACCESS_KEY_ID": "OWN", "AWS_SECRET_ACCESS_KEY": "e", "AWS_REGION": "us-west-2"}
+    assert re.search(r"Credential=OWN/\d+/us-west-2/", deploy(AWS_PROFILE="work", **keys))
+    assert "no profile `play`" in deploy(AWS_PROFILE="play")
+    assert "aws configure export-credentials" in deploy(AWS_PROFILE="sso")
 
 
 def test_a_frontend_with_an_audit_log_outlives_a_hangup(nodes):

@@ -81,11 +81,7 @@ fn bench_with_impostor(mark: Digest) -> (bool, Value, String) {
 
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let me = Member::server("impostor", &listener.local_addr().unwrap().to_string(), "its-own");
-    let args = NodeArgs {
-        store: StoreArgs::from(store),
-        cache: Some(dir.path().join("cache")),
-        zone: None,
-    };
+    let args = NodeArgs::new(StoreArgs::from(store), dir.path().join("cache"));
     let _node = Node::start(&args, me, Impostor).unwrap();
     let jobs = Arc::new(AtomicUsize::new(0));
     let counter = jobs.clone();

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::TryStreamExt;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::AmazonS3ConfigKey;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
@@ -22,8 +22,8 @@ use tailcut_core::Digest;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use crate::cache;
 use crate::files::draft_in;
-use crate::node::cache;
 use crate::store::Address;
 
 /// No ONNX file can be larger.
@@ -84,7 +84,7 @@ impl BundleStore {
                 // Nodes retry for ever by themselves, and should report trouble soon.
                 let retry_timeout = Duration::from_secs(10);
                 let retry = RetryConfig { max_retries: 3, retry_timeout, ..Default::default() };
-                let s3 = AmazonS3Builder::from_env()
+                let s3 = crate::aws::s3_builder()?
                     .with_bucket_name(bucket)
                     .with_retry(retry)
                     .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "7days");

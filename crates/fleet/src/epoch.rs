@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use tailcut_core::Digest;
 
-use crate::rollout::Phase;
-use crate::{Defaults, Model};
+use crate::model::{Model, Phase};
+use crate::settings::Defaults;
 
 /// How long a server takes to enforce a new epoch. It is time for the frontends to hear of it from
 /// the store, and for the queries that they have sent to arrive.
@@ -24,7 +24,7 @@ pub const GRACE: Duration = Duration::from_secs(2);
 const ALL_TRAFFIC: u32 = 1_000_000;
 
 /// The digests of each model's live bundles.
-pub(crate) type Bundles = BTreeMap<String, BTreeSet<String>>;
+pub type Bundles = BTreeMap<String, BTreeSet<String>>;
 
 /// It follows from the store's contents, and is not stored itself.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -108,7 +108,7 @@ pub struct Announcement {
     pub(crate) process: String,
     pub(crate) epoch: Epoch,
     pub(crate) has_lease: bool,
-    /// The last [roll call](crate::processes) that it heard of while it had a lease.
+    /// The last [round](crate::processes) that it heard of while it had a lease.
     pub(crate) round: u64,
     /// As in its [record](crate::processes::Record::partners).
     pub(crate) partners: BTreeSet<String>,
@@ -139,7 +139,8 @@ impl Announcement {
     }
 
     pub fn lease(&self) -> LeaseState {
-        LeaseState { process: self.process.clone(), is_held: self.has_lease, round: self.round }
+        let (process, number) = (self.process.clone(), self.epoch.number);
+        LeaseState { process, is_held: self.has_lease, round: self.round, number }
     }
 
     /// Whether this frontend may send queries for a bundle to a `server`, whose epoch it has known
@@ -170,6 +171,9 @@ pub struct LeaseState {
     pub(crate) process: String,
     pub is_held: bool,
     pub(crate) round: u64,
+    /// Of a server's epoch.
+    #[serde(skip)]
+    pub(crate) number: Number,
 }
 
 #[cfg(test)]

@@ -61,7 +61,7 @@ impl Lasting {
     /// For a model that has no record. One that `was_lost` gets its rank back from the nodes, and any
     /// other comes after all that they know of, which the store may have lost too.
     pub fn rank_among(&mut self, model: &str, was_lost: bool, fleet: &[Report]) {
-        let memories = || fleet.iter().flat_map(|node| &node.memories);
+        let memories = || fleet.iter().flat_map(|node| &*node.memories);
         let is_free = |rank: &u64| self.0.values().all(|kept| kept.rank != Some(*rank));
         let own = memories().filter(|(name, _)| was_lost && *name == model);
         let own = own.map(|(_, it)| it.rank).filter(is_free).min();

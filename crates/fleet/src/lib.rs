@@ -5,8 +5,11 @@
 //! No query ever waits for any of this, and no answer's correctness rests on it: every job and
 //! every output names its bundle, so a stale view can only cost time.
 
+mod aws;
 mod backoff;
 mod bundles;
+mod cache;
+mod cells;
 pub mod commands;
 mod contents;
 mod epoch;
@@ -14,27 +17,33 @@ mod fences;
 mod files;
 mod interface;
 mod lasting;
+mod layout;
 mod member;
 mod model;
 mod node;
 mod processes;
-mod reading;
+mod report;
 pub mod rollout;
 mod server_link;
+pub mod session;
 mod settings;
+mod shared;
 mod status;
 pub mod store;
 mod store_key;
 pub mod timing;
+mod transaction;
 mod trial;
 mod withdrawal;
 
 pub use commands::deploy::deploy;
 pub use epoch::{Announcement, GRACE, LeaseState};
-pub use member::{Findings, Kind, Member, Report, Withdrawn};
+pub use member::{Kind, Member};
 pub use model::{Model, Outcome, Version};
-pub use node::{Host, Node, NodeArgs, Partners, Pushes, Served};
+pub use node::{Host, Node, NodeArgs, Pushes, Served};
+pub use report::{Findings, Memory, Report, Withdrawn};
 pub use server_link::Notice;
+pub use session::Partners;
 pub use settings::{Defaults, Placement, Settings};
 pub use status::Status;
 

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
-use crate::reading::Reading;
 use crate::store::{Section, Store};
 
 /// One key holds all of it, so every change is a single compare-and-swap.
@@ -264,21 +263,5 @@ impl Model {
         };
         let missing = || format!("there is no model `{key}`\nhint: the models are: {all}");
         Self::parse(key, &entries.remove(key).with_context(missing)?)
-    }
-
-    /// Stores what `change` makes of the model, and returns it. `change` runs again if anyone else
-    /// wrote first, and may meet its own result when a confirmation is lost.
-    pub async fn update(
-        store: &dyn Store,
-        name: &str,
-        change: impl Fn(Option<Self>) -> Result<Self>,
-    ) -> Result<Self> {
-        loop {
-            let reading = Reading::of(store, name).await?;
-            let changed = change(reading.model()?)?;
-            if let Some(stored) = reading.write_model(changed).await? {
-                return Ok(stored);
-            }
-        }
     }
 }

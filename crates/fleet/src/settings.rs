@@ -12,8 +12,6 @@ use sha2::{Digest, Sha256};
 use tailcut_core::frontend::Config;
 
 use crate::Member;
-use crate::reading::Reading;
-use crate::store::Store;
 
 /// Begins the last field of stored settings. The previous release leaves it out as it rewrites them.
 const CHECKSUM: &str = r#","checksum":"#;
@@ -112,39 +110,6 @@ impl Settings {
         })?;
         settings.defaults.tame();
         Ok(settings)
-    }
-
-    pub async fn of(store: &dyn Store, model: &str) -> Result<Self> {
-        Reading::of(store, model).await?.settings()
-    }
-
-    /// Stores what `change` makes of them, as [`Model::update`](crate::Model::update) does.
-    pub async fn update(
-        store: &dyn Store,
-        model: &str,
-        change: impl Fn(&mut Self),
-    ) -> Result<Self> {
-        Self::update_if(store, model, |_, settings| {
-            change(settings);
-            Ok(())
-        })
-        .await
-    }
-
-    /// The same, for a change that depends on the model's record too, and may be refused.
-    pub(crate) async fn update_if(
-        store: &dyn Store,
-        model: &str,
-        change: impl Fn(&Reading, &mut Self) -> Result<()>,
-    ) -> Result<Self> {
-        loop {
-            let reading = Reading::of(store, model).await?;
-            let mut settings = reading.settings_or_new()?;
-            change(&reading, &mut settings)?;
-            if let Some(stored) = reading.write_settings(settings).await? {
-                return Ok(stored);
-            }
-        }
     }
 
     /// Those that differ from a new model's, in words.

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::contents::Contents;
 use crate::epoch::GRACE;
-use crate::processes::{Process, ROUND, Roll, with_partners};
+use crate::processes::{Process, Processes, with_partners};
 use crate::server_link::{Reply, push};
 use crate::status::warnings;
 use crate::store::Store;
@@ -75,22 +75,23 @@ impl Order<'_> {
     }
 
     /// Says what to do if it concerns nodes that follow another store's record of the model.
-    fn foreign(&self, roll: &Roll) -> Option<String> {
-        let concerned =
-            roll.running().filter(|it| self.ended == Ended::Terms || self.concerns_process(it));
+    fn foreign(&self, processes: &Processes) -> Option<String> {
+        let concerned = processes
+            .running()
+            .filter(|it| self.ended == Ended::Terms || self.concerns_process(it));
         let nodes = Vec::from_iter(concerned.filter_map(|it| it.report.clone()));
         warnings::foreign(self.contents.models.get(self.model)?, &nodes)
     }
 
     /// Those of the `unheard` that nothing stops.
-    fn holdouts<'a>(&self, roll: &Roll, unheard: &[&'a Process]) -> Vec<&'a Process> {
+    fn holdouts<'a>(&self, processes: &Processes, unheard: &[&'a Process]) -> Vec<&'a Process> {
         let paired = with_partners(unheard, |model, digest| self.concerns(model, digest));
-        let unbound = roll
+        let unbound = processes
             .unbound_frontends()
             .filter(|_| matches!(self.ended, Ended::Terms | Ended::Share(_)));
         let keys = BTreeSet::from_iter(paired.into_iter().chain(unbound).map(|it| &it.key));
         // While one has a lease, it also serves with those whose records were swept.
-        let may_have_partner = |it: &Process| it.report.is_some() && roll.round > 0;
+        let may_have_partner = |it: &Process| it.report.is_some() && processes.round > 0;
         unheard
             .iter()
             .copied()
@@ -149,10 +150,12 @@ pub async fn confirm(
     let mut acknowledged = None::<BTreeSet<String>>;
     loop {
         // A later order may have brought a version back.
-        let (now, mut roll) = (read().await?, Roll::read(store).await?);
-        if let Some(advice) = now.foreign(&roll) {
+        let (asked_at, now, mut processes) =
+            (Instant::now(), read().await?, Processes::read(store).await?);
+        let rest = LOOK_EVERY.max(asked_at.elapsed());
+        if let Some(advice) = now.foreign(&processes) {
             ensure!(began.elapsed() < PATIENCE, advice);
-            sleep(LOOK_EVERY).await;
+            sleep(rest).await;
             continue;
         }
         let has_heard = |node: &Report| given.is_known_to(node) || now.is_known_to(node);
@@ -160,27 +163,27 @@ pub async fn confirm(
             |it: &&Process| now.concerns_process(it) && !it.report.as_ref().is_some_and(has_heard);
         let is_present = |it: &&Process| it.report.is_some();
         let Some(acknowledged) = &acknowledged else {
-            let unheard = Vec::from_iter(roll.running().filter(is_unheard));
+            let unheard = Vec::from_iter(processes.running().filter(is_unheard));
             if unheard.iter().any(is_present) && began.elapsed() < PATIENCE {
-                sleep(LOOK_EVERY).await;
+                sleep(rest).await;
             } else {
                 acknowledged = Some(tell_servers(store, dialer, unheard, are_down).await?);
             }
             continue;
         };
-        let relies_on_servers = roll.running().filter(is_unheard).any(|it| !it.is_server());
+        let relies_on_servers = processes.running().filter(is_unheard).any(|it| !it.is_server());
         if are_down {
-            roll.write_off_absent();
+            processes.write_off_absent();
         }
-        let unheard = roll.running().filter(is_unheard);
+        let unheard = processes.running().filter(is_unheard);
         let unheard = Vec::from_iter(unheard.filter(|it| !acknowledged.contains(&it.key)));
-        let holdouts = now.holdouts(&roll, &unheard);
+        let holdouts = now.holdouts(&processes, &unheard);
         // One that has only just died may be no cause for doubt once its lease has ended.
-        if holdouts.iter().any(is_present) && began.elapsed() < ROUND {
-            sleep(LOOK_EVERY).await;
+        if holdouts.iter().any(is_present) && began.elapsed() < processes.time_to_be_missed() {
+            sleep(rest).await;
             continue;
         }
-        match roll.sweep(store, "").await {
+        match processes.sweep(store, "").await {
             Err(error) if are_down => return Err(error),
             Err(error) => tracing::debug!("cannot sweep the records of the dead: {error:#}"),
             Ok(()) => {}

@@ -3,9 +3,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 
 use super::wait_for_nodes;
-use crate::reading::Reading;
 use crate::status::warnings;
 use crate::store::{Store, StoreArgs};
+use crate::transaction::Transaction;
 use crate::withdrawal::Ended;
 use crate::{Defaults, Kind, Model, Placement, Report, Settings};
 
@@ -83,11 +83,14 @@ impl Args {
             (None, _) if !has_defaults => return Settings::of(store, name).await,
             _ => {}
         }
-        let settings = Settings::update_if(store, name, |reading, settings| {
-            ensure!(reading.exists() || self.before_deploy, "`{name}` was undeployed meanwhile");
+        let settings = Settings::update_if(store, name, |transaction, settings| {
+            ensure!(
+                transaction.exists() || self.before_deploy,
+                "`{name}` was undeployed meanwhile"
+            );
             if let Some(placement) = placement.as_ref().filter(|it| **it != settings.placement) {
                 // A model that is there may only be moved, or its queries would be refused.
-                ensure!(!reading.exists(), self.overtaken());
+                ensure!(!transaction.exists(), self.overtaken());
                 (settings.placement, settings.moving_from) = (placement.clone(), None);
             }
             // Nodes tell by this that somebody has chosen them, even if they are the usual ones.
@@ -132,13 +135,13 @@ impl Args {
     /// the two steps, both hold the model until it is run again.
     async fn relocate(&self, store: &dyn Store, to: &Placement) -> Result<()> {
         let name = &self.model;
-        let deployed = |reading: &Reading| {
-            reading.model()?.with_context(|| format!("`{name}` was undeployed meanwhile"))
+        let deployed = |transaction: &Transaction| {
+            transaction.model()?.with_context(|| format!("`{name}` was undeployed meanwhile"))
         };
         let nodes = Report::list(store).await?;
-        let moving = Settings::update_if(store, name, |reading, settings| {
+        let moving = Settings::update_if(store, name, |transaction, settings| {
             ensure!(
-                deployed(reading)?.rollout.is_none(),
+                deployed(transaction)?.rollout.is_none(),
                 "`{name}` cannot move during a rollout\n\
                  hint: end that with `tailcut rollout promote` or `tailcut rollout rollback`"
             );
@@ -152,8 +155,8 @@ impl Args {
 
         eprintln!("{name}: moving from {from} to {to}");
         let arrived = self.wait_for_arrival(store, &moving).await?;
-        let settled = Settings::update_if(store, name, |reading, settings| {
-            deployed(reading)?;
+        let settled = Settings::update_if(store, name, |transaction, settings| {
+            deployed(transaction)?;
             if settings.placement == *to
                 && let Some(from) = settings.moving_from.take()
                 && arrived.is_err()
@@ -205,8 +208,8 @@ impl Args {
         tokio::time::sleep(CONNECTING).await;
 
         // A report outlives its server, so each must answer to a new epoch.
-        let asked = Settings::update_if(store, &model.name, |reading, settings| {
-            ensure!(reading.exists(), "`{}` was undeployed meanwhile", model.name);
+        let asked = Settings::update_if(store, &model.name, |transaction, settings| {
+            ensure!(transaction.exists(), "`{}` was undeployed meanwhile", model.name);
             settings.epoch += 1;
             Ok(())
         });
@@ -243,7 +246,7 @@ impl Args {
     /// Ends, with the reason, once the model is no longer on its way to that placement.
     async fn interruption(&self, store: &dyn Store, to: &Placement) -> String {
         loop {
-            match Reading::of(store, &self.model).await {
+            match Transaction::of(store, &self.model).await {
                 Ok(now) if !now.exists() => {
                     return format!("`{}` was undeployed meanwhile", self.model);
                 }

@@ -8,10 +8,10 @@ use tailcut_core::frontend::Config;
 
 use crate::bundles::{self, BundleStore};
 use crate::files::create_dir_durably;
-use crate::reading::Reading;
 use crate::status::warnings;
 use crate::store::{Address, Store, StoreArgs};
 use crate::timing::{self, Timing};
+use crate::transaction::Transaction;
 use crate::{Defaults, Model, Report, Settings, Version, interface};
 
 /// How long `deploy` waits for the nodes to load a version that serves at once.
@@ -163,9 +163,9 @@ pub async fn deploy_to(
         Version { digest, stored_in, group_size: code.k, tensors, offers, exact_only, answers };
     let as_read = own.and_then(|model| model.versions.get(version_name));
     loop {
-        let reading = read_and_check(store, bundle).await?;
+        let transaction = read_and_check(store, bundle).await?;
         let first = || Model::new(name, version_name, version.clone());
-        let mut model = reading.model()?.unwrap_or_else(first);
+        let mut model = transaction.model()?.unwrap_or_else(first);
         if !model.versions.contains_key(version_name) {
             model.untried.insert(version_name.clone());
         }
@@ -174,7 +174,7 @@ pub async fn deploy_to(
         if bundle_store.is_some() || as_read.is_some_and(|it| it.stored_in == entry.stored_in) {
             *entry = version.clone();
         }
-        if let Some(model) = reading.write_model(model).await? {
+        if let Some(model) = transaction.write_model(model).await? {
             return Ok(model);
         }
     }
@@ -205,25 +205,25 @@ async fn check_shared(location: &str, models: &[Model], bundle: &Bundle) -> Resu
     )
 }
 
-async fn read_and_check<'a>(store: &'a dyn Store, bundle: &'a Bundle) -> Result<Reading<'a>> {
+async fn read_and_check<'a>(store: &'a dyn Store, bundle: &'a Bundle) -> Result<Transaction<'a>> {
     // These come first, or a model that has only just been deployed could look lost.
     let fleet = Report::list(store).await?;
-    let mut reading = Reading::of(store, &bundle.manifest().model).await?;
-    check_unused(&reading, bundle)?;
-    if reading.may_be_lost() {
+    let mut transaction = Transaction::of(store, &bundle.manifest().model).await?;
+    check_unused(&transaction, bundle)?;
+    if transaction.may_be_lost() {
         super::lost::check_serving(&fleet, bundle)?;
-        if !reading.has_settings() {
+        if !transaction.has_settings() {
             super::lost::check_settings(&fleet, &bundle.manifest().model)?;
         }
     }
-    reading.keep_order_of(&fleet);
-    Ok(reading)
+    transaction.keep_order_of(&fleet);
+    Ok(transaction)
 }
 
-fn check_unused(reading: &Reading, bundle: &Bundle) -> Result<()> {
+fn check_unused(transaction: &Transaction, bundle: &Bundle) -> Result<()> {
     let (Manifest { model, version, .. }, digest) = (bundle.manifest(), bundle.digest_hex());
-    let deployed = reading.model()?.and_then(|mut it| it.versions.remove(version));
-    let retired = reading.settings()?.retired.remove(version);
+    let deployed = transaction.model()?.and_then(|mut it| it.versions.remove(version));
+    let retired = transaction.settings()?.retired.remove(version);
     let Some(taken) = deployed.map(|it| it.digest).or(retired) else { return Ok(()) };
     ensure!(
         taken == digest,

@@ -5,10 +5,10 @@
 use anyhow::{Context, Result, bail, ensure};
 use tailcut_bundle::{Bundle, Manifest};
 
-use crate::reading::Reading;
 use crate::rollout::Plan;
 use crate::status::warnings;
 use crate::store::Store;
+use crate::transaction::Transaction;
 use crate::{Model, Report};
 
 pub fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
@@ -70,10 +70,10 @@ pub async fn rejoin(
         foreign.all(|node| node.memories.get(name).is_some_and(|it| it.digest == *digest));
     ensure!(is_theirs || !plan.has_trial(), warning);
     loop {
-        let reading = Reading::of(store, name).await?;
-        let model = reading.model()?.context("the model has gone from the store")?;
+        let transaction = Transaction::of(store, name).await?;
+        let model = transaction.model()?.context("the model has gone from the store")?;
         model.version(version)?;
-        if reading.write_model(model.settled(version, None)).await?.is_some() {
+        if transaction.write_model(model.settled(version, None)).await?.is_some() {
             return Ok(());
         }
     }

@@ -31,11 +31,11 @@ async fn wait_for_nodes(
 ) -> Result<Vec<Report>> {
     let began = Instant::now();
     loop {
-        let nodes = Report::list(store).await?;
+        let (asked_at, nodes) = (Instant::now(), Report::list(store).await?);
         if nodes.iter().all(&is_done) || began.elapsed() >= patience {
             return Ok(nodes);
         }
-        tokio::time::sleep(LOOK_EVERY).await;
+        tokio::time::sleep(LOOK_EVERY.max(asked_at.elapsed())).await;
     }
 }
 

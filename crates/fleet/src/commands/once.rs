@@ -3,9 +3,9 @@
 use anyhow::{Context, Result, ensure};
 
 use super::rollout::{GONE, follow};
-use crate::reading::Reading;
 use crate::status::ModelStatus;
 use crate::store::Store;
+use crate::transaction::Transaction;
 use crate::{Model, Outcome, Report};
 
 /// The model, if `order` has been given already.
@@ -16,9 +16,9 @@ pub async fn find_repeat(
     order: &str,
 ) -> Result<Option<Model>> {
     loop {
-        let mut reading = Reading::of(store, name).await?;
-        let model = reading.model()?.context(GONE)?;
-        if let Some(last) = reading.last_order() {
+        let mut transaction = Transaction::of(store, name).await?;
+        let model = transaction.model()?.context(GONE)?;
+        if let Some(last) = transaction.last_order() {
             return Ok((last == order).then_some(model));
         }
         // A tool may have given it before it began to pass `--once`.
@@ -26,8 +26,8 @@ pub async fn find_repeat(
         {
             return Ok(None);
         }
-        reading.remember_order(order);
-        reading.write_model(model).await?;
+        transaction.remember_order(order);
+        transaction.write_model(model).await?;
     }
 }
 

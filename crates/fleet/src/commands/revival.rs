@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 
 use super::AbsentArgs;
-use crate::processes::Roll;
+use crate::processes::Processes;
 use crate::status::warnings;
 use crate::store::Store;
 use crate::{Model, Report, Settings};
@@ -23,13 +23,13 @@ pub async fn check(
     if is_on_trial || model.is_untried(version) && !retired.contains_key(version) {
         return Ok(());
     }
-    let mut roll = Roll::read(store).await?;
+    let mut processes = Processes::read(store).await?;
     if absent.forget_absent {
-        roll.write_off_absent();
+        processes.write_off_absent();
     }
     let is_behind = |node: &Report| !node.is_server() && !node.has_seen(&model.name, model.epoch);
     let fleet = super::wait_for_nodes(store, super::PATIENCE, |node| !is_behind(node)).await?;
-    let unheard = roll.unbound_frontends().map(|it| &it.record.node);
+    let unheard = processes.unbound_frontends().map(|it| &it.record.node);
     let unheard =
         unheard.filter(|node| !fleet.iter().any(|it| it.member == **node && !is_behind(it)));
     let Some(names) = warnings::names_of(unheard) else { return Ok(()) };

@@ -2,10 +2,10 @@ use anyhow::{Context, Result, ensure};
 
 use super::{FROM_WITHDRAWN, lost, once, revival, share};
 use crate::interface::Interfaces;
-use crate::reading::Reading;
 use crate::rollout::{Counts, Driver, Plan, Rollout, lacks_counts};
 use crate::status::ModelStatus;
 use crate::store::{Store, StoreArgs};
+use crate::transaction::Transaction;
 use crate::withdrawal::Ended;
 use crate::{Model, Outcome, Report};
 
@@ -84,7 +84,7 @@ struct Start {
     // a slower version (journal 087).
     #[arg(long)]
     keep_if_worse: bool,
-    /// Roll back if the fleet has not loaded the version by then
+    /// Processes back if the fleet has not loaded the version by then
     #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.load_timeout_s)]
     load_timeout_s: u64,
     /// Go ahead though the version does not take or give all that the serving one does
@@ -97,6 +97,11 @@ struct Start {
     // where one tool gives all orders, as the chart's Job does. Nothing was measured (journal 238).
     #[arg(long)]
     replace: bool,
+    /// If the version has served before, go back to it as `rollout rollback` does, with no canary
+    // Takes all traffic from a bad version at once. Off, as `start` does what its other flags say. Use
+    // it where a tool names the version to go back to, as the chart's Job does (journal 1522).
+    #[arg(long)]
+    back_at_once: bool,
     /// Change nothing if the last order with this flag had the same version and key, so that a
     /// version which was rolled back since stays so. Another key tries again
     // Makes an order safe to repeat. Off, as a person who repeats one means to try again. Use it
@@ -111,6 +116,10 @@ impl Start {
     /// What tells it from other orders, if it is to be carried out only once.
     fn identity(&self) -> Option<String> {
         self.once.as_ref().map(|key| format!("{}/{key}", self.version))
+    }
+
+    fn goes_back(&self, model: &Model) -> bool {
+        self.back_at_once && model.has_served(&self.version)
     }
 
     fn plan(&self) -> Plan {
@@ -170,6 +179,9 @@ impl Order {
             );
         }
         match *self {
+            Self::Start(ref start) if start.goes_back(&model) => {
+                model.go_back_to(&start.version, start.plan(), servers)
+            }
             Self::Start(ref start) => {
                 if !start.new_tensors {
                     known.check(&model, &start.version, OTHER_TENSORS)?;
@@ -239,7 +251,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     }
     let mut known = Interfaces::default();
     if let Order::Start(start @ Start { version, new_tensors, replace, .. }) = order {
-        if !new_tensors {
+        if !new_tensors && !start.goes_back(&before) {
             known = Interfaces::fetch(&target.store.address(), &before, version).await;
             // Here too, so that an order which will be refused abandons nothing.
             known.check(&before, version, OTHER_TENSORS)?;
@@ -256,18 +268,18 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let (counts, judged) = (Counts::of(&before, &fleet), mirror_of(&before));
 
     let model = loop {
-        let mut reading = Reading::of(store, &name).await?;
-        let now = reading.model()?.context(GONE)?;
+        let mut transaction = Transaction::of(store, &name).await?;
+        let now = transaction.model()?.context(GONE)?;
         if let Order::Start(start) = order {
             if start.version == now.current && !start.plan().has_trial() {
-                reading.impose();
+                transaction.impose();
             }
             if let Some(identity) = start.identity() {
-                reading.remember_order(&identity);
+                transaction.remember_order(&identity);
             }
         }
         let next = order.carry_out(now, servers, &known, judged)?;
-        if let Some(stored) = reading.write_model(next).await? {
+        if let Some(stored) = transaction.write_model(next).await? {
             break stored;
         }
     };
@@ -426,7 +438,7 @@ pub(super) async fn follow(store: &dyn Store, mut status: ModelStatus) -> Result
             eprintln!("{line}");
             shown = line;
         }
-        tokio::time::sleep(driver.rest()).await;
+        tokio::time::sleep(driver.rest(1)).await;
     }
     Ok(status)
 }

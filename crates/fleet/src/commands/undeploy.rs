@@ -1,9 +1,9 @@
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::interface::Interfaces;
-use crate::reading::Reading;
 use crate::status::{ModelStatus, warnings};
 use crate::store::{Store, StoreArgs};
+use crate::transaction::Transaction;
 use crate::withdrawal::Ended;
 use crate::{Model, Report, Settings};
 
@@ -55,8 +55,8 @@ impl Args {
     /// Each turn takes the next step that the store's state calls for.
     async fn remove_version(&self, store: &dyn Store, name: &str, version: &str) -> Result<()> {
         loop {
-            let reading = Reading::of(store, name).await?;
-            let (model, mut settings) = (reading.model()?, reading.settings()?);
+            let transaction = Transaction::of(store, name).await?;
+            let (model, mut settings) = (transaction.model()?, transaction.settings()?);
             let is_deployed = model.as_ref().is_some_and(|it| it.versions.contains_key(version));
             if !is_deployed && settings.retired.contains_key(version) {
                 return Ok(());
@@ -67,7 +67,7 @@ impl Args {
                 None if model.versions.len() > 1 => bail!(no_successor(&model)),
                 None => {
                     self.check_forced(name)?;
-                    if step_to_removal(reading).await? {
+                    if step_to_removal(transaction).await? {
                         return Ok(());
                     }
                 }
@@ -84,10 +84,10 @@ impl Args {
                 // The name is set aside first, so that it cannot be reused if this is killed.
                 Some(_) if settings.retired.get(version) != Some(&digest) => {
                     settings.retired.insert(version.into(), digest);
-                    reading.write_settings(settings).await?;
+                    transaction.write_settings(settings).await?;
                 }
                 Some(_) => {
-                    if reading.write_model(model.without(version)?).await?.is_some() {
+                    if transaction.write_model(model.without(version)?).await?.is_some() {
                         return Ok(());
                     }
                 }
@@ -99,16 +99,16 @@ impl Args {
         let is_running = Report::list(store).await?.iter().any(|it| it.epochs.contains_key(name));
         let (mut at_first, mut is_there) = (None, false);
         loop {
-            let reading = Reading::of(store, name).await?;
-            if reading.exists() || is_running {
+            let transaction = Transaction::of(store, name).await?;
+            if transaction.exists() || is_running {
                 self.check_forced(name)?;
-            } else if !reading.settings()?.undeployed {
+            } else if !transaction.settings()?.undeployed {
                 bail!(no_such_model(store, name).await);
             }
-            let versions = readable(&reading).map(|model| model.versions).unwrap_or_default();
+            let versions = readable(&transaction).map(|model| model.versions).unwrap_or_default();
             // Our own removal may have gone unconfirmed, and any settings are then later ones.
-            let was_there = std::mem::replace(&mut is_there, reading.exists());
-            if was_there && !is_there && reading.settings()?.undeployed {
+            let was_there = std::mem::replace(&mut is_there, transaction.exists());
+            if was_there && !is_there && transaction.settings()?.undeployed {
                 return Ok(());
             }
             let at_first = at_first.get_or_insert_with(|| versions.clone());
@@ -118,7 +118,7 @@ impl Args {
                      hint: run this again if that version should go too"
                 );
             }
-            if step_to_removal(reading).await? {
+            if step_to_removal(transaction).await? {
                 return Ok(());
             }
         }
@@ -135,8 +135,8 @@ impl Args {
 }
 
 /// A record that cannot be read can still be removed.
-fn readable(reading: &Reading) -> Option<Model> {
-    reading.model().ok().flatten()
+fn readable(transaction: &Transaction) -> Option<Model> {
+    transaction.model().ok().flatten()
 }
 
 fn no_successor(model: &Model) -> String {
@@ -158,17 +158,17 @@ async fn no_such_model(store: &dyn Store, name: &str) -> anyhow::Error {
 
 /// Sets the versions' names aside, or if they are, removes the model with its settings. It says
 /// whether the model has gone.
-async fn step_to_removal(reading: Reading<'_>) -> Result<bool> {
-    let before = reading.settings_or_new()?;
-    let versions = readable(&reading).into_iter().flat_map(|model| model.versions);
+async fn step_to_removal(transaction: Transaction<'_>) -> Result<bool> {
+    let before = transaction.settings_or_new()?;
+    let versions = readable(&transaction).into_iter().flat_map(|model| model.versions);
     let mut retired = before.retired.clone();
     retired.extend(versions.map(|(name, version)| (name, version.digest)));
     if !before.undeployed || retired != before.retired {
-        reading.write_settings(Settings { undeployed: true, retired, ..before }).await?;
+        transaction.write_settings(Settings { undeployed: true, retired, ..before }).await?;
         return Ok(false);
     }
     let left = Settings { epoch: before.epoch, undeployed: true, retired, ..Settings::default() };
-    reading.remove_model(left).await
+    transaction.remove_model(left).await
 }
 
 /// Moves the traffic by a rollout, so that no query misses, or else clears the way for one.

@@ -10,8 +10,8 @@ use tokio::time::{Instant, sleep_until};
 use super::Host;
 use super::follower::State;
 use super::records::Records;
-use super::registration::Registered;
 use crate::epoch::{Announcement, Epoch};
+use crate::session::Registered;
 
 /// While there is no lease. It is well within the time for which a server keeps a model that has moved.
 const REPEAT_EVERY: Duration = Duration::from_secs(8);

@@ -9,18 +9,12 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::session::{Registered, Standing};
 use crate::store::{Section, Store};
 use crate::{Findings, Kind, Member};
 
 /// A frontend dials a new server within a second.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Standing {
-    Joining,
-    Joined,
-    Left,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Contact {
@@ -34,11 +28,11 @@ pub enum Contact {
 pub async fn await_frontend(
     store: Arc<dyn Store>,
     mut findings: watch::Receiver<Findings>,
-    mut standing: watch::Receiver<Standing>,
+    mut registered: watch::Receiver<Registered>,
     contact: watch::Sender<Contact>,
 ) {
     let is_alone = async {
-        let _ = standing.wait_for(|now| *now == Standing::Joined).await;
+        let _ = registered.wait_for(|now| now.standing == Standing::Joined).await;
         let overdue_at = Instant::now() + OVERDUE_AFTER;
         while may_have_frontends(&*store).await {
             if Instant::now() >= overdue_at && *contact.borrow() == Contact::Awaited {
@@ -59,11 +53,10 @@ pub async fn await_frontend(
 /// Every server asks this as it starts. If each read the whole list, starting a fleet would cost the
 /// store the square of its size.
 async fn may_have_frontends(store: &dyn Store) -> bool {
-    let stays = |json: &String| serde_json::from_str::<Member>(json).is_ok_and(|it| !it.leaving);
-    for most in [1, usize::MAX] {
+    for most in [1, 64, usize::MAX] {
         match store.list_some(Section::Members, Kind::Frontend.keys(), most).await {
             Ok(frontends) if frontends.is_empty() => break,
-            Ok(frontends) if !frontends.values().any(stays) => {}
+            Ok(frontends) if !frontends.values().any(|json| Member::stays(json)) => {}
             _ => return true,
         }
     }

@@ -16,7 +16,7 @@ use super::ring::Placements;
 use super::slots::Slots;
 use super::trials::Trials;
 use crate::epoch::Epoch;
-use crate::member::Memory;
+use crate::report::Memory;
 use crate::{Kind, Member, Model, Placement, Report, Version};
 
 /// How long a starting node that can serve one model waits for the others. A rolling restart should
@@ -32,8 +32,6 @@ const LOOK_FOR_LAST_REQUEST_EVERY: Duration = Duration::from_millis(50);
 pub struct State {
     pub report: Report,
     /// As in [`Records`].
-    pub read_at: Option<std::time::Instant>,
-    /// Likewise.
     pub epoch: Epoch,
     /// The models that have a rollout.
     pub rolling_out: BTreeSet<String>,
@@ -68,9 +66,8 @@ enum Joining {
 impl Follower {
     pub fn new(me: Member, loader: Loader) -> (Self, watch::Receiver<State>) {
         let (report, placements) = (Report::new(me.clone()), Placements::default());
-        let (read_at, epoch, rolling_out) = Default::default();
-        let (state, states) =
-            watch::channel(State { report, read_at, epoch, rolling_out, placements });
+        let (epoch, rolling_out) = Default::default();
+        let (state, states) = watch::channel(State { report, epoch, rolling_out, placements });
         let (records, slots, served, trials, intakes, sweeps) = Default::default();
         let (loader, joining) = (Arc::new(loader), Joining::NothingToServe);
         let life = rand::random();
@@ -237,29 +234,32 @@ impl Follower {
     }
 
     fn placements(&self) -> Placements {
-        let mut placements = Placements::default();
+        let mut placements = Placements { all: self.records.placements(), by_bundle: Vec::new() };
         for model in self.models() {
             let own = Vec::from_iter(self.records.settings_of(model).placements().cloned());
             if !own.iter().any(Placement::is_everywhere) {
                 let bundles = model.live().filter_map(|version| self.slots.bundle(version));
                 placements.by_bundle.extend(bundles.map(|bundle| (bundle.digest(), own.clone())));
             }
-            placements.all.extend(own);
         }
         placements
     }
 
     fn report(&self) {
-        let Records { models, settings, read_at, .. } = &self.records;
+        let Records { models, settings, .. } = &self.records;
         let elsewhere = self.models().filter(|model| !self.holds(model));
         let finishing = self.models().filter(|model| self.intakes.is_finishing(model));
         let memory = |model| Memory::of(model, self.records.settings_of(model));
         let mut report = Report {
             life: Some(self.life),
-            epochs: models.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
-            settings: settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
-            memories: models.iter().map(|(name, it)| (name.clone(), memory(it))).collect(),
-            elsewhere: elsewhere.map(|model| model.name.clone()).collect(),
+            epochs: Arc::new(models.iter().map(|(name, it)| (name.clone(), it.epoch)).collect()),
+            settings: Arc::new(
+                settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
+            ),
+            memories: Arc::new(
+                models.iter().map(|(name, it)| (name.clone(), memory(it))).collect(),
+            ),
+            elsewhere: Arc::new(elsewhere.map(|model| model.name.clone()).collect()),
             foreign: models.keys().filter(|name| self.records.is_foreign(name)).cloned().collect(),
             trials: self.trials.counts(),
             finishing: finishing.map(|model| model.name.clone()).collect(),
@@ -268,15 +268,14 @@ impl Follower {
         };
         for (digest, attempt) in self.slots.attempts() {
             match attempt {
-                Some(Ok(_)) => drop(report.loaded.insert(digest.clone())),
+                Some(Ok(_)) => drop(Arc::make_mut(&mut report.loaded).insert(digest.clone())),
                 Some(Err(problem)) => drop(report.problems.insert(digest.clone(), problem)),
-                None => {}
+                None => drop(report.loading.insert(digest.clone())),
             }
         }
         let rolling_out = self.models().filter(|model| model.rollout.is_some());
         let state = State {
             report,
-            read_at: *read_at,
             epoch: self.records.epoch(),
             rolling_out: rolling_out.map(|model| model.name.clone()).collect(),
             placements: self.placements(),

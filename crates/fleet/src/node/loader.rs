@@ -13,11 +13,11 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::Host;
-use super::cache::{Cache, Pin};
 use crate::Version;
 use crate::backoff::{Backoff, jittered};
 use crate::bundles::{self, BadBundle, BundleStore};
-use crate::member::Problem;
+use crate::cache::{Cache, Pin};
+use crate::report::Problem;
 use crate::store::Address;
 
 /// Every node hears of a new version at the same moment. If all loaded it then, they would slow

@@ -8,51 +8,44 @@ use tailcut_secure::Dialer;
 use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::sleep;
 
-use super::Host;
+use super::cleanup::{self, Peers};
 use super::follower::State;
-use super::ring;
-use super::roll_call;
 use super::roster::Roster;
-use super::suspects;
+use super::{Host, ring, suspects};
+use crate::Kind;
 use crate::rollout::Driver;
 use crate::server_link::answers;
-use crate::store::{Section, Store};
+use crate::session::{Directory, Session};
+use crate::store::Store;
 use crate::withdrawal::{Ended, confirm};
-use crate::{Kind, Member};
 
-/// However fast a starting fleet changes, a frontend rebuilds its ring no more often than this.
+/// However fast a fleet changes, a frontend rebuilds its ring no more often than this.
 const REBUILD_INTERVAL: Duration = Duration::from_millis(200);
+const LONGEST_REBUILD_INTERVAL: Duration = Duration::from_secs(2);
+/// Between those, it rests this many times as long as a rebuild takes.
+const REST_FACTOR: u32 = 100;
+const CONFIRM_IN_TURN: Duration = Duration::from_secs(3);
 const FORGET_INTERVAL: Duration = Duration::from_secs(5);
-/// The first few frontends by name drive rollouts. That needs no election, and when they die
-/// their leases end and the next few take over.
-const DRIVERS: usize = 3;
-
-/// The members that have a lease, as one frontend sees them.
-#[derive(Clone, Default)]
-pub struct Peers {
-    pub servers: Vec<Member>,
-    pub frontends: usize,
-    /// How many of those come before this one by name.
-    pub rank: Option<usize>,
-    /// Some others' leases have ended lately.
-    pub have_expired: bool,
-}
 
 pub async fn follow(
-    store: Arc<dyn Store>,
+    session: Arc<Session>,
     dialer: Dialer,
-    me: Member,
     host: Arc<dyn Host>,
     has_ring: watch::Sender<bool>,
+    rank: watch::Sender<Option<usize>>,
     mut states: watch::Receiver<State>,
 ) {
-    let (is_driver, on_duty) = watch::channel(false);
+    let Session { store, me, .. } = &*session;
     let (tell_peers, peers) = watch::channel(Peers::default());
-    tokio::spawn(vital(roll_call::call(store.clone(), dialer.clone(), peers.clone())));
-    tokio::spawn(vital(roll_call::watch_servers(store.clone(), dialer.clone(), me.clone(), peers)));
-    tokio::spawn(vital(drive_rollouts(store.clone(), dialer.clone(), on_duty, states.clone())));
+    tokio::spawn(vital(cleanup::watch_servers(store.clone(), dialer.clone(), me.clone(), peers)));
+    tokio::spawn(vital(drive_rollouts(
+        store.clone(),
+        dialer.clone(),
+        rank.subscribe(),
+        states.clone(),
+    )));
 
     let (tell_fences, mut fences) = watch::channel(None);
     let (tell_servers, servers) = watch::channel(Default::default());
@@ -60,14 +53,31 @@ pub async fn follow(
     let records = suspects::record_failures(store.clone(), host.clone(), fences.clone(), servers);
     tokio::spawn(vital(records));
 
-    let mut changes = store.watch(Section::Members);
-    let (mut roster, mut routed, mut calls) = (Roster::default(), None, JoinSet::new());
     // No ring is given out before the fences and the members are known.
     let Ok(()) = fences.changed().await else { return };
-    let Ok(()) = changes.changed().await else { return };
+    let mut directory = Directory::open(session.clone()).await;
+    let (mut roster, mut cell) = (Roster::default(), String::new());
+    let (mut routed, mut calls, mut placements) = (None, JoinSet::new(), Default::default());
     loop {
-        let rebuilt = Instant::now();
-        roster.update(&changes.borrow_and_update().entries, rebuilt);
+        tokio::select! {
+            () = directory.changed() => {}
+            Ok(()) = fences.changed() => {}
+            true = async { states.wait_for(|now| now.placements != placements).await.is_ok() } => {}
+            () = sleep(FORGET_INTERVAL), if roster.has_expired_members() => {}
+        }
+        let began = Instant::now();
+        placements = states.borrow().placements.clone();
+        let next_rank = directory.rank();
+        rank.send_if_modified(|rank| std::mem::replace(rank, next_rank) != next_rank);
+        directory.with_members(|members| {
+            if std::mem::replace(&mut cell, directory.cell().into()) != cell {
+                roster = Roster::default();
+            }
+            roster.update(members, began);
+        });
+        if !roster.has_started() {
+            continue;
+        }
         for member in roster.take_doubtful() {
             let dialer = dialer.clone();
             calls.spawn(async move {
@@ -79,20 +89,13 @@ pub async fn follow(
                 roster.presume_dead(&member);
             }
         }
-
-        let ahead = roster.registered(Kind::Frontend).filter(|other| other.name < me.name);
-        let rank = ahead.count();
-        is_driver.send_replace(rank < DRIVERS);
         tell_peers.send_replace(Peers {
             servers: roster.registered(Kind::Server).cloned().collect(),
             frontends: roster.registered(Kind::Frontend).count(),
-            rank: Some(rank),
-            have_expired: roster.has_expired_members(),
         });
 
         let others = roster.members(Kind::Frontend).filter(|other| other.name != me.name);
-        let frontends = Vec::from_iter(others.chain([&me]).cloned());
-        let placements = states.borrow().placements.clone();
+        let frontends = Vec::from_iter(others.chain([me]).cloned());
         let (servers, known) = (roster.servers(), fences.borrow_and_update().clone());
         let fenced = known.map(|it| it.apply(&servers)).unwrap_or_default();
         tell_servers.send_replace((servers.clone(), roster.registered(Kind::Server).count()));
@@ -102,32 +105,27 @@ pub async fn follow(
             has_ring.send_replace(true);
             routed = Some(view);
         }
-
-        sleep_until((rebuilt + REBUILD_INTERVAL).into()).await;
-        tokio::select! {
-            Ok(()) = changes.changed() => {}
-            Ok(()) = fences.changed() => {}
-            true = async { states.wait_for(|now| now.placements != placements).await.is_ok() } => {}
-            () = sleep(FORGET_INTERVAL), if roster.has_expired_members() => {}
-            else => return,
-        }
+        sleep((REST_FACTOR * began.elapsed()).clamp(REBUILD_INTERVAL, LONGEST_REBUILD_INTERVAL))
+            .await;
     }
 }
 
+/// The first few frontends by name do this, and they alone have a `rank`.
 async fn drive_rollouts(
     store: Arc<dyn Store>,
     dialer: Dialer,
-    mut on_duty: watch::Receiver<bool>,
+    mut rank: watch::Receiver<Option<usize>>,
     mut states: watch::Receiver<State>,
 ) {
     loop {
         let (mut driver, mut driven) = (Driver::default(), BTreeSet::<String>::new());
-        while *on_duty.borrow_and_update() {
+        while let Some(rank) = { *rank.borrow_and_update() } {
             let rolling_out = states.borrow_and_update().rolling_out.clone();
             // No command may be there to see the end through.
             for model in driven.difference(&rolling_out) {
                 let (store, dialer, model) = (store.clone(), dialer.clone(), model.clone());
                 tokio::spawn(async move {
+                    sleep(CONFIRM_IN_TURN * rank as u32).await;
                     confirm(&*store, &dialer, &model, Ended::Versions, false).await.is_ok()
                 });
             }
@@ -138,10 +136,10 @@ async fn drive_rollouts(
             if let Err(error) = driver.step(&*store).await {
                 tracing::debug!("cannot move the rollout on: {error:#}");
             }
-            sleep(driver.rest()).await;
+            sleep(driver.rest(10 * (rank as u32 + 1))).await;
         }
         tokio::select! {
-            Ok(()) = on_duty.changed() => {}
+            Ok(()) = rank.changed() => {}
             Ok(()) = states.changed() => {}
             else => return,
         }

@@ -4,24 +4,23 @@
 //! reach it pushes nothing, and the node serves on from its last view.
 
 mod announcing;
-pub(crate) mod cache;
+mod cleanup;
 mod contact;
+mod coordinator;
 mod finishing;
 mod follower;
 mod loader;
 mod membership;
-mod partners;
 mod pushes;
 mod records;
-mod registration;
 mod ring;
-mod roll_call;
 mod roster;
 mod slots;
 mod suspects;
 mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,20 +32,20 @@ use tailcut_secure::Dialer;
 use tailcut_wire::vital;
 use tokio::sync::{Notify, oneshot, watch};
 
+use crate::cache::Cache;
 use crate::epoch::{Announcement, GRACE};
 use crate::processes::Record;
 use crate::processes::exit::{Handles, Held};
 use crate::rollout::Trial;
+use crate::session::{Inputs, Partners, Registered, Registration, Session, Standing};
 use crate::store::StoreArgs;
-use crate::{Defaults, Findings, Kind, Member};
-use cache::Cache;
-use contact::{Contact, Standing};
+use crate::{Defaults, Findings, Kind, Member, Report};
+use contact::Contact;
+use coordinator::Coordinator;
 use finishing::Intake;
-use follower::Follower;
+use follower::{Follower, State};
 use loader::Loader;
-pub use partners::Partners;
 pub use pushes::Pushes;
-use registration::News;
 
 /// How long a node that is leaving tries to say so. Peers also find out from its connections.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -64,9 +63,19 @@ pub struct NodeArgs {
     /// that has room
     #[arg(long, env = "TAILCUT_ZONE", value_name = "NAME")]
     pub zone: Option<String>,
+    /// For frontends: a fleet of more nodes than this is split into cells, and each frontend then
+    /// knows only the servers of its own
+    #[arg(long, env = "TAILCUT_SPLIT_ABOVE", value_name = "NODES", default_value_t = Self::SPLIT_ABOVE)]
+    pub split_above: NonZeroUsize,
 }
 
 impl NodeArgs {
+    const SPLIT_ABOVE: NonZeroUsize = NonZeroUsize::new(1500).unwrap();
+
+    pub fn new(store: StoreArgs, cache: PathBuf) -> Self {
+        Self { store, cache: Some(cache), zone: None, split_above: Self::SPLIT_ABOVE }
+    }
+
     fn cache(&self) -> PathBuf {
         let home = || Some(std::env::home_dir()?.join(".cache"));
         let base = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or_else(home);
@@ -170,7 +179,7 @@ impl Served {
 
 /// Dropping it stops the thread without a word to the store, as a crash would.
 pub struct Node {
-    standing: watch::Receiver<Standing>,
+    registered: watch::Receiver<Registered>,
     contact: watch::Receiver<Contact>,
     leaving: watch::Sender<bool>,
     _stop: oneshot::Sender<()>,
@@ -193,37 +202,43 @@ impl Node {
             (format!("{:016x}", rand::random::<u64>()), host.needs_store());
         me.process = Some(process.clone());
         let (handles, held) = Handles::take(&args.cache(), &Record::key_of(&me));
-        let record = Record { handles: handles.clone(), needs_store, ..Record::of(me.clone()) };
         let announced = Announcement { process, needs_store, ..Announcement::default() };
         host.announce(announced.clone());
 
+        let session = Session::new(store.clone(), me.clone());
+        let registration =
+            Registration::new(session.clone()).of_process(handles.clone(), needs_store);
+        let registered = registration.registered();
         let (leaving, is_leaving) = watch::channel(false);
-        let (tell_standing, standing) = watch::channel(Standing::Joining);
         let (has_ring, waits_for_ring) = watch::channel(me.kind == Kind::Server);
         let (follower, states) = Follower::new(me.clone(), loader);
         let (tell_contact, contact) = watch::channel(Contact::Awaited);
-        let (findings, suspects, pushes) = (host.findings(), host.suspects(), host.pushes());
-        let greeted = contact::await_frontend(
-            store.clone(),
-            findings.clone(),
-            standing.clone(),
-            tell_contact,
-        );
+        let (tell_report, report) = watch::channel(Report::new(me.clone()));
         let (declare, bundles) = watch::channel(Default::default());
-        let (tell_registered, registered) = watch::channel(Default::default());
-        let news = News {
-            states: states.clone(),
-            contact: contact.clone(),
-            findings,
-            suspects,
-            is_leaving,
-            bundles,
-            partners: host.partners(),
-        };
-        let delay = if me.kind == Kind::Server { GRACE } else { Duration::ZERO };
         let (tell_records, records) = watch::channel(Default::default());
-        let (prompt, has_read) = (Arc::new(Notify::new()), Arc::new(Notify::new()));
-        let announces = announcing::follow(
+        let (findings, pushes, partners) = (host.findings(), host.pushes(), host.partners());
+        let inputs =
+            Inputs { report, bundles, suspects: host.suspects(), partners: partners.clone() };
+        let (delay, has_read) =
+            (if me.kind == Kind::Server { GRACE } else { Duration::ZERO }, Arc::new(Notify::new()));
+
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.spawn(vital(assemble_reports(
+            states.clone(),
+            contact.clone(),
+            findings.clone(),
+            is_leaving,
+            tell_report,
+        )));
+        runtime.spawn(vital(registration.keep(inputs)));
+        runtime.spawn(cleanup::retire_predecessors(store.clone(), handles));
+        runtime.spawn(vital(contact::await_frontend(
+            store.clone(),
+            findings,
+            registered.clone(),
+            tell_contact,
+        )));
+        runtime.spawn(vital(announcing::follow(
             host.clone(),
             announced,
             delay,
@@ -231,49 +246,38 @@ impl Node {
             registered.clone(),
             records.clone(),
             has_read.clone(),
-        );
-
+        )));
+        runtime.spawn(vital(records::follow(
+            session.clone(),
+            tell_records.clone(),
+            has_read,
+            declare,
+            registered.clone(),
+        )));
+        runtime.spawn(vital(follower.run(records.clone(), waits_for_ring)));
+        if me.kind == Kind::Frontend {
+            let (tell_rank, rank) = watch::channel(None);
+            runtime.spawn(vital(records::heed_servers(session.clone(), partners, records.clone())));
+            runtime.spawn(vital(membership::follow(
+                session.clone(),
+                dialer.clone(),
+                host,
+                has_ring,
+                tell_rank,
+                states,
+            )));
+            let split_above = args.split_above.get();
+            runtime.spawn(vital(Coordinator { session, dialer, split_above, records }.run(rank)));
+        } else {
+            runtime.spawn(vital(cleanup::report_ends(store, pushes.ends())));
+            runtime.spawn(vital(pushes::follow(pushes, tell_records, session.clone())));
+            runtime.spawn(vital(cleanup::sweep_servers(session)));
+        }
         let (stop, stopped) = oneshot::channel();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let run = async move {
-            if me.kind == Kind::Frontend {
-                tokio::spawn(vital(records::prompt_regularly(prompt.clone())));
-                tokio::spawn(vital(membership::follow(
-                    store.clone(),
-                    dialer,
-                    me,
-                    host,
-                    has_ring,
-                    states,
-                )));
-            } else {
-                tokio::spawn(vital(roll_call::sweep_servers(store.clone(), me)));
-                tokio::spawn(vital(roll_call::report_ends(store.clone(), pushes.ends())));
-            }
-            tokio::spawn(roll_call::retire_predecessors(store.clone(), handles));
-            tokio::spawn(vital(pushes::follow(pushes, tell_records.clone(), prompt.clone())));
-            tokio::spawn(vital(records::follow(
-                store.clone(),
-                tell_records,
-                prompt,
-                has_read,
-                declare,
-                registered,
-            )));
-            tokio::spawn(vital(follower.run(records, waits_for_ring)));
-            tokio::spawn(vital(greeted));
-            tokio::spawn(vital(announces));
-            tokio::spawn(vital(registration::keep(
-                store,
-                record,
-                news,
-                tell_standing,
-                tell_registered,
-            )));
-            let _ = stopped.await;
-        };
-        std::thread::Builder::new().name("fleet".into()).spawn(move || runtime.block_on(run))?;
-        Ok(Self { standing, contact, leaving, _stop: stop, _held: held })
+        std::thread::Builder::new()
+            .name("fleet".into())
+            .spawn(move || runtime.block_on(stopped))?;
+        Ok(Self { registered, contact, leaving, _stop: stop, _held: held })
     }
 
     /// Waits until the node has caught up with the store and is registered there.
@@ -283,7 +287,8 @@ impl Node {
 
     /// Whether it has joined, and a frontend has got through to it, or there was none to wait for.
     pub fn is_ready(&self) -> bool {
-        *self.standing.borrow() == Standing::Joined && *self.contact.borrow() == Contact::Settled
+        self.registered.borrow().standing == Standing::Joined
+            && *self.contact.borrow() == Contact::Settled
     }
 
     /// Tells frontends to forget this node now, instead of when they tire of its silence.
@@ -293,7 +298,30 @@ impl Node {
     }
 
     async fn reach(&self, standing: Standing) {
-        let mut changes = self.standing.clone();
-        changes.wait_for(|now| *now == standing).await.expect("the fleet thread has died");
+        let mut changes = self.registered.clone();
+        changes.wait_for(|now| now.standing == standing).await.expect("the fleet thread has died");
+    }
+}
+
+async fn assemble_reports(
+    mut states: watch::Receiver<State>,
+    mut contact: watch::Receiver<Contact>,
+    mut findings: watch::Receiver<Findings>,
+    mut is_leaving: watch::Receiver<bool>,
+    reports: watch::Sender<Report>,
+) {
+    loop {
+        let mut report = states.borrow_and_update().report.clone();
+        report.unreached = *contact.borrow_and_update() == Contact::Overdue;
+        report.member.leaving = *is_leaving.borrow_and_update();
+        report.findings = findings.borrow_and_update().clone();
+        reports.send_replace(report);
+        tokio::select! {
+            Ok(()) = states.changed() => {}
+            Ok(()) = contact.changed() => {}
+            Ok(()) = findings.changed() => {}
+            Ok(()) = is_leaving.changed() => {}
+            else => return,
+        }
     }
 }

@@ -1,15 +1,14 @@
 //! What a server is told on its own port, for when it cannot hear it from the store.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tailcut_core::protocol::Recall;
-use tokio::sync::{Notify, broadcast, watch};
+use tokio::sync::{broadcast, watch};
 use tokio::time::{Instant, sleep};
 
-use super::records::Records;
-use crate::epoch::Epoch;
+use super::records::{Pushed, Records};
 use crate::server_link::TIME_TO_CONTRADICT;
+use crate::session::Session;
 
 const RECALLS_WAITING: usize = 4096;
 const ENDS_WAITING: usize = 256;
@@ -53,24 +52,9 @@ impl Pushes {
     }
 }
 
-/// It overrides the node's records until the store has been read again.
-#[derive(Clone, Default, PartialEq)]
-pub struct Pushed {
-    pub epoch: Option<Epoch>,
-    recalled: BTreeSet<String>,
-    pub heard_at: Option<Instant>,
-}
-
-impl Pushed {
-    pub fn has_ended(&self, model: &str, digest: &str) -> bool {
-        self.recalled.contains(digest)
-            || self.epoch.as_ref().is_some_and(|it| it.has_ended(model, digest))
-    }
-}
-
 /// A push may be late, or come from a copy of the store, and a store may have been restored. So it
-/// first prompts a `reading`, and holds only if that does not come in time.
-pub async fn follow(pushes: Pushes, records: watch::Sender<Records>, reading: Arc<Notify>) {
+/// first prompts a reading, and holds only if that does not come in time.
+pub async fn follow(pushes: Pushes, records: watch::Sender<Records>, session: Arc<Session>) {
     let (mut epochs, mut recalls) = (pushes.epochs.subscribe(), pushes.recalls.subscribe());
     loop {
         let first = tokio::select! {
@@ -94,7 +78,7 @@ pub async fn follow(pushes: Pushes, records: watch::Sender<Records>, reading: Ar
             continue;
         }
         pushed.heard_at = Some(Instant::now());
-        reading.notify_one();
+        session.reread.notify_one();
         sleep(TIME_TO_CONTRADICT).await;
         if records.borrow().asked_at < pushed.heard_at {
             take_in(&mut pushed);

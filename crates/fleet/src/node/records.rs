@@ -8,22 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use futures::future::select_all;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
-use super::pushes::Pushed;
-use super::registration::Registered;
-use crate::backoff::{Backoff, jittered};
 use crate::contents::Contents;
 use crate::epoch::{Bundles, Confirmed, Epoch, Number, Terms};
-use crate::store::{Snapshot, Store, View};
+use crate::session::{Mirror, Partners, Registered, Session};
 use crate::store_key::{StoreId, StoreKey};
-use crate::{Model, Settings, Version};
+use crate::{Model, Placement, Settings, Version};
 
-/// How long a watch may differ from our last reading before we read again.
-const WATCH_LAG: Duration = Duration::from_secs(2);
-const CONFIRM_EVERY: Duration = Duration::from_secs(4);
+const HEED_SERVERS_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
 pub struct Records {
@@ -33,8 +27,6 @@ pub struct Records {
     /// The models that cannot be served, since we have never had both their record and their settings
     /// in a form that can be read. Each has its [`Model::rank`].
     pub damaged: BTreeMap<String, u64>,
-    /// When the models' watch began afresh, as it does on every reconnection.
-    pub read_at: Option<std::time::Instant>,
     /// When we asked for the reading that these are from.
     pub asked_at: Option<Instant>,
     /// Of that reading's epoch.
@@ -56,87 +48,74 @@ pub struct Records {
 /// Sends nothing until it has read the store, and no bundle before it is `declared` in the process's
 /// record, so that whoever withdraws it will look for us.
 pub async fn follow(
-    store: Arc<dyn Store>,
+    session: Arc<Session>,
     sender: watch::Sender<Records>,
-    prompt: Arc<Notify>,
     has_read: Arc<Notify>,
-    declared: watch::Sender<Bundles>,
+    declared: watch::Sender<Arc<Bundles>>,
     mut registered: watch::Receiver<Registered>,
 ) -> Option<()> {
-    let mut watches = Snapshot::SECTIONS.map(|section| store.watch(section));
-    for watch in &mut watches {
-        watch.changed().await.ok()?;
-    }
-    let (mut backoff, mut sent) = (Backoff::default(), None);
+    let (mut mirror, mut is_new) = (Mirror::open(session).await, true);
     loop {
-        let (asked_at, read_at) = (Some(Instant::now()), watches[0].borrow().read_at);
-        let Ok(snapshot) = store.snapshot().await else {
-            tokio::select! {
-                () = sleep(backoff.next()) => continue,
-                () = prompt.notified() => continue,
-            }
-        };
-        let mut next = Records { asked_at, read_at, ..sender.borrow().clone() };
+        let (asked_at, has_changed) = mirror.read().await;
+        is_new |= has_changed;
+        let mut next = Records { asked_at: Some(asked_at), ..sender.borrow().clone() };
         let pushed = std::mem::take(&mut next.pushed);
-        let has_changed = sent.as_ref() != Some(&snapshot);
-        if has_changed {
-            next.adopt(&Contents::of(&snapshot));
+        if is_new {
+            next.adopt(&Contents::of(&mirror.snapshot));
         }
 
         let bundles = next.epoch().bundles();
         if !registered.borrow().covers(&bundles) {
             declared.send_modify(|declared| {
                 for (model, digests) in bundles.clone() {
-                    declared.entry(model).or_default().extend(digests);
+                    Arc::make_mut(declared).entry(model).or_default().extend(digests);
                 }
             });
             registered.wait_for(|it| it.covers(&bundles)).await.ok()?;
             // An order may have come, and found no sign of us, before that was written.
             continue;
         }
-        if asked_at < pushed.heard_at {
+        if next.asked_at < pushed.heard_at {
             next.pushed = pushed;
         }
         sender.send_if_modified(|records| {
             let old = std::mem::replace(records, next);
-            has_changed || old.pushed != records.pushed || old.read_at != read_at
+            std::mem::take(&mut is_new) || old.pushed != records.pushed
         });
         has_read.notify_one();
-        let snapshot = sent.insert(snapshot);
-        declared.send_if_modified(|old| std::mem::replace(old, bundles) != *old);
-        tokio::select! {
-            changed = next_change(&mut watches, snapshot, read_at) => changed?,
-            () = prompt.notified() => {}
+        declared.send_if_modified(|old| std::mem::replace(old, bundles.into()) != *old);
+        mirror.wait().await;
+    }
+}
+
+/// A server that is ahead of this frontend has heard of an order that it missed, or else has terms
+/// that the store no longer does. A reading settles both.
+pub async fn heed_servers(
+    session: Arc<Session>,
+    partners: Partners,
+    records: watch::Receiver<Records>,
+) {
+    loop {
+        let announced = partners.next_epoch().await;
+        if announced > records.borrow().number {
+            session.reread.notify_one();
+            sleep(HEED_SERVERS_EVERY).await;
         }
     }
 }
 
-/// A frontend reads the store though nothing has changed, to learn that a server's terms are stale.
-pub async fn prompt_regularly(prompt: Arc<Notify>) {
-    loop {
-        sleep(jittered(CONFIRM_EVERY)).await;
-        prompt.notify_one();
-    }
+/// What a server was [told on its own port](super::Pushes). It overrides the records until the store has been read again.
+#[derive(Clone, Default, PartialEq)]
+pub struct Pushed {
+    pub epoch: Option<Epoch>,
+    pub recalled: BTreeSet<String>,
+    pub heard_at: Option<Instant>,
 }
 
-/// The watches only say when to read. Each may lag, so together they may show a state that never was.
-async fn next_change(
-    watches: &mut [watch::Receiver<View>; 3],
-    snapshot: &Snapshot,
-    read_at: Option<std::time::Instant>,
-) -> Option<()> {
-    let read = snapshot.sections();
-    loop {
-        let lags = watches.iter().zip(read).any(|(watch, read)| watch.borrow().entries != *read);
-        let changes = select_all(watches.iter_mut().map(|watch| Box::pin(watch.changed())));
-        let which = tokio::select! {
-            (changed, which, _) = changes => changed.ok().and(Some(which))?,
-            () = sleep(WATCH_LAG), if lags => return Some(()),
-        };
-        if watches[which].borrow().entries != *read[which] || watches[0].borrow().read_at != read_at
-        {
-            return Some(());
-        }
+impl Pushed {
+    pub fn has_ended(&self, model: &str, digest: &str) -> bool {
+        self.recalled.contains(digest)
+            || self.epoch.as_ref().is_some_and(|it| it.has_ended(model, digest))
     }
 }
 
@@ -144,6 +123,11 @@ impl Records {
     pub fn settings_of(&self, model: &Model) -> &Settings {
         static NONE: LazyLock<Settings> = LazyLock::new(Settings::default);
         self.settings.get(&model.name).unwrap_or(&NONE)
+    }
+
+    /// Of all the models.
+    pub fn placements(&self) -> BTreeSet<Placement> {
+        self.models.values().flat_map(|it| self.settings_of(it).placements()).cloned().collect()
     }
 
     /// Whether it is the one for requests that name no model.

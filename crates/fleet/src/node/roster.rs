@@ -6,8 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::registration::LEASE;
-use crate::store::Entries;
+use crate::layout::SHORTEST_LEASE as LEASE;
 use crate::{Kind, Member};
 
 const FORGET_AFTER: Duration = Duration::from_secs(30);
@@ -29,19 +28,19 @@ pub struct Roster {
 
 impl Roster {
     /// `entries` are all that the store has now.
-    pub fn update(&mut self, entries: &Entries, now: Instant) {
+    pub fn update(&mut self, entries: &mut dyn Iterator<Item = (&str, &str)>, now: Instant) {
         for (_, expired) in self.known.values_mut() {
             expired.get_or_insert(now);
         }
         self.started.get_or_insert(now);
-        if !self.known.is_empty() {
-            let new = entries.keys().filter(|key| !self.known.contains_key(*key));
-            self.arrivals.extend(new.map(|key| (key.clone(), now)));
-        }
+        let is_first = self.known.is_empty();
         for (key, json) in entries {
+            if !is_first && !self.known.contains_key(key) {
+                self.arrivals.insert(key.into(), now);
+            }
             match serde_json::from_str::<Member>(json) {
                 Ok(member) if member.leaving => _ = self.known.remove(key),
-                Ok(member) => _ = self.known.insert(key.clone(), (member, None)),
+                Ok(member) => _ = self.known.insert(key.into(), (member, None)),
                 Err(error) => tracing::warn!("ignoring member `{key}`: {error}"),
             }
         }
@@ -87,6 +86,10 @@ impl Roster {
         self.doubtful.entry(member.key()).and_modify(|is_dead| *is_dead = true);
     }
 
+    pub fn has_started(&self) -> bool {
+        self.started.is_some()
+    }
+
     pub fn has_expired_members(&self) -> bool {
         self.known.values().any(|(_, expired)| expired.is_some())
     }
@@ -128,7 +131,8 @@ mod tests {
         time: Instant,
     ) -> usize {
         let entry = |member: Member| (member.key(), serde_json::to_string(&member).unwrap());
-        roster.update(&stored.into_iter().map(entry).collect(), time);
+        let entries = Vec::from_iter(stored.into_iter().map(entry));
+        roster.update(&mut entries.iter().map(|(key, json)| (&**key, &**json)), time);
         roster.servers().len()
     }
 

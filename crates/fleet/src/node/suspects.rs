@@ -23,14 +23,14 @@ pub async fn follow(
     host: Arc<dyn Host>,
     known: watch::Sender<Option<FenceList>>,
 ) {
-    let (mut changes, mut was_damaged) = (store.watch(Section::Suspects), false);
+    let (mut changes, mut was_damaged) = (store.watch(Section::Suspects, ""), false);
     while changes.changed().await.is_ok() {
         let view = changes.borrow_and_update();
-        let others = view.entries.iter().filter(|(key, _)| **key != own_key);
+        let others = view.iter().filter(|(key, _)| **key != own_key);
         let lists = others.flat_map(|(_, json)| serde_json::from_str::<Vec<Suspect>>(json));
         host.set_suspects(lists.flatten().collect());
 
-        let (stored, last) = (FenceList::parse(&view.entries), known.borrow().clone());
+        let (stored, last) = (FenceList::parse(&view), known.borrow().clone());
         let has_told = std::mem::replace(&mut was_damaged, stored.is_err());
         if let (Err(error), false) = (&stored, has_told) {
             tracing::error!("{error:#}");

@@ -6,8 +6,8 @@
 //! the other kind that has a bundle in common with it, and that lost the store at about the same time
 //! or had named it as a partner.
 //!
-//! That time is counted in rounds. While any process is newly absent, one frontend calls the roll
-//! every [`ROUND`], and notes the round in which each was first missed. Every process reads the round
+//! That time is counted in rounds. While any process is newly absent, one frontend begins a new one
+//! every [`ROUND`], or less often in a large fleet, and notes the round in which each was first missed. Every process reads the round
 //! as it renews its lease. A record goes once its process has ended, or can have no partner.
 
 pub mod exit;
@@ -15,6 +15,7 @@ pub mod trace;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -22,10 +23,11 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use crate::epoch::Bundles;
-use crate::store::{Entries, Section, Store};
+use crate::layout::{self, CELL_KEYS, Layout};
+use crate::shared::{self, Part, Parts};
+use crate::store::{Entries, MOST_WRITES, Section, Store};
 use crate::{Kind, Member, Report};
 use exit::Handles;
-use trace::Trace;
 
 /// It is longer than a lease, so a process that is present in one round has read the one before.
 pub const ROUND: Duration = Duration::from_secs(15);
@@ -34,11 +36,9 @@ pub const ROUND: Duration = Duration::from_secs(15);
 const ROUNDS_APART: u64 = 3;
 /// Only the records that were missed in the latest this many rounds with any losses are kept.
 const MOST_LOSSES: usize = 64;
-/// etcd takes 128 steps in a transaction.
-const REMOVALS_AT_ONCE: usize = 64;
 
 // These lie among the frontends' reports, where frontends may write.
-const ROUND_KEY: &str = "frontend-[round]";
+pub const ROUND_KEY: &str = "frontend-[round]";
 const MISSED_KEY: &str = "frontend-[missed]";
 const ENDED: &str = "[ended]";
 
@@ -48,11 +48,14 @@ pub fn key_of_end(witness: Kind, process: &str) -> String {
 }
 
 /// It lies among the reports, under no lease.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     pub node: Member,
     /// All that it may be serving: it acts on no other until it has written it here. `None` is unknown.
-    pub bundles: Option<Bundles>,
+    pub bundles: Option<Arc<Bundles>>,
+    /// Only in the store: the key of the [shared part](crate::shared) that has those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shared: Option<String>,
     /// The processes that it serves with, though they have lost the store.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub partners: BTreeSet<String>,
@@ -68,11 +71,20 @@ impl Record {
         Self {
             node,
             bundles: None,
+            shared: None,
             partners: [].into(),
             handles: Handles::default(),
             needs_store: false,
             nonce: 0,
         }
+    }
+
+    pub fn to_stored(&self, compact: bool) -> Result<(String, Option<Part>)> {
+        let mut own = self.clone();
+        let part =
+            own.bundles.take_if(|_| compact).map(|it| Part::new(own.node.kind, &it)).transpose()?;
+        own.shared = part.as_ref().map(|it| it.key.clone());
+        Ok((serde_json::to_string(&own)?, part))
     }
 
     pub fn key_of(node: &Member) -> String {
@@ -129,7 +141,7 @@ struct Profile<'a> {
     partners: &'a BTreeSet<String>,
     /// `None` serves with those of any round.
     round: Option<u64>,
-    bundles: &'a Option<Bundles>,
+    bundles: &'a Option<Arc<Bundles>>,
     needs_store: bool,
 }
 
@@ -149,7 +161,7 @@ impl Profile<'_> {
         };
         self.is_server != other.is_server
             && may_link
-            && self.bundles.as_ref().zip(other.bundles.as_ref()).is_none_or(are_shared)
+            && self.bundles.as_deref().zip(other.bundles.as_deref()).is_none_or(are_shared)
     }
 }
 
@@ -169,45 +181,57 @@ pub fn with_partners<'a>(
 type Missed = BTreeMap<String, (u32, u64)>;
 
 /// Every process that has not said goodbye.
-pub struct Roll {
-    /// How many times it has been called.
+pub struct Processes {
+    /// The one under way.
     pub round: u64,
-    processes: Vec<Process>,
+    all: Vec<Process>,
     entries: Entries,
+    /// The keys of the shared parts that are in use.
+    parts: BTreeSet<String>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Round {
-    round: u64,
+pub struct Round {
+    pub round: u64,
 }
 
-fn parse<T: Default + for<'a> Deserialize<'a>>(json: Option<&String>) -> T {
+pub fn parse_or_default<T: Default + for<'a> Deserialize<'a>>(json: Option<&String>) -> T {
     json.and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
 }
 
 pub async fn read_round(store: &dyn Store) -> Result<u64> {
-    Ok(parse::<Round>(store.get(Section::Reports, ROUND_KEY).await?.as_ref()).round)
+    Ok(parse_or_default::<Round>(store.get(Section::Reports, ROUND_KEY).await?.as_ref()).round)
 }
 
-impl Roll {
+impl Processes {
     pub async fn read(store: &dyn Store) -> Result<Self> {
-        let entries = store.list(Section::Reports).await?;
+        let entries = store.list_except(Section::Reports, &[CELL_KEYS]).await?;
         Ok(spawn_blocking(|| Self::new(entries)).await?)
     }
 
     fn new(entries: Entries) -> Self {
-        let Round { round } = parse(entries.get(ROUND_KEY));
-        let missed: Missed = parse(entries.get(MISSED_KEY));
+        let Round { round } = parse_or_default(entries.get(ROUND_KEY));
+        let missed: Missed = parse_or_default(entries.get(MISSED_KEY));
         let identity = |node: &Member| (node.key(), node.process.clone());
-        let reports = entries.values().filter_map(|it| serde_json::from_str::<Report>(it).ok());
+        let (mut parts, mut bundles) = (BTreeSet::new(), Parts::new(&entries));
+        let reports =
+            Report::parse_all(&entries, &mut |key| _ = parts.insert(key.clone())).into_iter();
         let mut reports = BTreeMap::from_iter(reports.map(|it| (identity(&it.member), it)));
         let addresses = reports.values().map(|it| it.member.address.clone());
         let taken = BTreeSet::from_iter(addresses.filter(|it| names_one_machine(it)));
 
         let mut processes = Vec::new();
         for (key, json) in &entries {
-            let record = serde_json::from_str(json).ok().or_else(|| Trace::as_record(json));
-            let Some(record @ Record { .. }) = record else { continue };
+            let record = match key {
+                _ if trace::is_key(key) => trace::as_record(json),
+                _ if key.contains("-[process]") => serde_json::from_str(json).ok(),
+                _ => None,
+            };
+            let Some(mut record) = record else { continue };
+            if let Some(key) = record.shared.take() {
+                parts.insert(key.clone());
+                record.bundles = bundles.get(key);
+            }
             let (node, report) = (&record.node, reports.remove(&identity(&record.node)));
             let missed = missed.get(key).filter(|(nonce, _)| *nonce == record.nonce);
             let missed_in = missed.map_or(round + 1, |&(_, round)| round);
@@ -234,17 +258,23 @@ impl Roll {
         let has_left = |it: &Report| it.member.leaving;
         processes.retain(|it| !it.record.node.leaving && !it.report.as_ref().is_some_and(has_left));
         processes.sort_by_cached_key(|it| it.record.node.key());
-        Self { round, processes, entries }
+        Self { round, all: processes, entries, parts }
+    }
+
+    /// By then a process that has just died is absent.
+    pub fn time_to_be_missed(&self) -> Duration {
+        parse_or_default::<Layout>(self.entries.get(layout::KEY)).lease() + ROUND
+            - layout::SHORTEST_LEASE
     }
 
     /// As [`Report::list`] gives them.
     pub fn reports(&self) -> impl Iterator<Item = &Report> {
-        self.processes.iter().filter_map(|it| it.report.as_ref())
+        self.all.iter().filter_map(|it| it.report.as_ref())
     }
 
     /// All but those that are known to have ended.
     pub fn running(&self) -> impl Iterator<Item = &Process> + Clone {
-        self.processes.iter().filter(|it| !it.has_ended)
+        self.all.iter().filter(|it| !it.has_ended)
     }
 
     pub fn absent(&self) -> impl Iterator<Item = &Process> + Clone {
@@ -277,8 +307,8 @@ impl Roll {
     }
 
     /// Notes who is missing, and begins the next round, unless somebody else has. This one must have
-    /// begun at least a [`ROUND`] before the roll was read.
-    pub async fn call(&self, store: &dyn Store) -> Result<()> {
+    /// begun at least a [`ROUND`] before these were read.
+    pub async fn end_round(&self, store: &dyn Store) -> Result<()> {
         let missed = self.absent().map(|it| (it.key.clone(), (it.record.nonce, it.missed_in)));
         let missed = serde_json::to_string(&Missed::from_iter(missed))?;
         let next = serde_json::to_string(&Round { round: self.round + 1 })?;
@@ -290,13 +320,13 @@ impl Roll {
 
     /// On the operator's word that they are down.
     pub fn write_off_absent(&mut self) {
-        self.processes.iter_mut().for_each(|it| it.has_ended |= it.report.is_none());
+        self.all.iter_mut().for_each(|it| it.has_ended |= it.report.is_none());
     }
 
     /// Removes what is no longer needed among the keys that begin with `start`.
     pub async fn sweep(&self, store: &dyn Store, start: &str) -> Result<()> {
         let unneeded = self.unneeded().into_iter().filter(|(key, _)| key.starts_with(start));
-        for some in Vec::from_iter(unneeded).chunks(REMOVALS_AT_ONCE) {
+        for some in Vec::from_iter(unneeded).chunks(MOST_WRITES) {
             // Others sweep at the same time, and a process may have come back.
             if !remove(store, some).await? {
                 for one in some.chunks(1) {
@@ -319,7 +349,7 @@ impl Roll {
             .chain(self.absent().filter(|it| self.is_recent(it) || it.id_among(&named).is_some()));
         let kept = BTreeSet::from_iter(kept.map(|it| &it.key));
         let (kept, gone): (Vec<_>, Vec<_>) =
-            self.processes.iter().partition(|it| it.report.is_some() || kept.contains(&it.key));
+            self.all.iter().partition(|it| it.report.is_some() || kept.contains(&it.key));
 
         let ids = |some: &[&Process]| {
             BTreeSet::from_iter(some.iter().filter_map(|it| it.record.node.process.clone()))
@@ -327,7 +357,10 @@ impl Roll {
         let (kept_ids, gone_ids) = (ids(&kept), ids(&gone));
         let is_left_over = |(key, json): &(&String, &String)| match key.split_once(ENDED) {
             Some((_, id)) => !kept_ids.contains(id) && !gone_ids.contains(id),
-            None => Trace::owner(json).is_some_and(|id| !kept_ids.contains(&id)),
+            None if key.contains(shared::MARK) => !self.parts.contains(*key),
+            None => {
+                trace::is_key(key) && trace::owner(json).is_some_and(|id| !kept_ids.contains(&id))
+            }
         };
         let records = gone.iter().filter_map(|it| self.entries.get_key_value(&it.key));
         records.chain(self.entries.iter().filter(is_left_over)).collect()
@@ -336,7 +369,9 @@ impl Roll {
 
 /// Removes these keys from among the reports, unless any of them has changed.
 pub async fn remove(store: &dyn Store, entries: &[(&String, &String)]) -> Result<bool> {
-    let read = entries.iter().map(|(key, json)| (Section::Reports, key.as_str(), Some(&***json)));
+    // A shared part never changes, and may be large.
+    let read = entries.iter().filter(|(key, _)| !key.contains(shared::MARK));
+    let read = read.map(|(key, json)| (Section::Reports, key.as_str(), Some(&***json)));
     let removals = entries.iter().map(|(key, _)| (Section::Reports, key.as_str(), None));
     store.write_if(&Vec::from_iter(read), &Vec::from_iter(removals)).await
 }

@@ -1,5 +1,3 @@
-use std::sync::Arc;
-
 use super::*;
 use crate::store::{Address, Lease};
 
@@ -12,7 +10,7 @@ fn store() -> (Arc<dyn Store>, tempfile::TempDir) {
 async fn vanish(store: &dyn Store, name: &str, digest: &str) {
     let kind = if name.starts_with('s') { Kind::Server } else { Kind::Frontend };
     let node = Member { kind, process: Some(name.into()), ..Member::frontend(name, name) };
-    let bundles = Some([("m".into(), [digest.into()].into())].into());
+    let bundles = Some(Arc::new([("m".into(), [digest.into()].into())].into()));
     let record = Record { bundles, nonce: rand::random(), ..Record::of(node) };
     let json = serde_json::to_string(&record).unwrap();
     store.put(Section::Reports, &Record::key_of(&record.node), &json, Lease::NONE).await.unwrap();
@@ -20,13 +18,13 @@ async fn vanish(store: &dyn Store, name: &str, digest: &str) {
 
 async fn pass_rounds(store: &dyn Store, rounds: u64) {
     for _ in 0..rounds {
-        Roll::read(store).await.unwrap().call(store).await.unwrap();
+        Processes::read(store).await.unwrap().end_round(store).await.unwrap();
     }
-    Roll::read(store).await.unwrap().sweep(store, "").await.unwrap();
+    Processes::read(store).await.unwrap().sweep(store, "").await.unwrap();
 }
 
 async fn recorded(store: &dyn Store) -> Vec<String> {
-    Roll::read(store).await.unwrap().absent().map(|it| it.record.node.name.clone()).collect()
+    Processes::read(store).await.unwrap().absent().map(|it| it.record.node.name.clone()).collect()
 }
 
 #[tokio::test]
@@ -39,7 +37,7 @@ async fn only_those_that_vanished_together_with_a_bundle_in_common_are_kept() {
         vanish(&*store, "f", digest).await;
         pass_rounds(&*store, ROUNDS_APART + 1).await;
         assert_eq!(recorded(&*store).await.len(), kept);
-        assert!(Roll::read(&*store).await.unwrap().is_settled());
+        assert!(Processes::read(&*store).await.unwrap().is_settled());
     }
 }
 
@@ -60,9 +58,9 @@ async fn a_process_that_comes_back_during_a_sweep_keeps_its_record_and_no_other(
     let (store, _dir) = store();
     vanish(&*store, "s-back", "a").await;
     vanish(&*store, "s-dead", "a").await;
-    let mut roll = Roll::read(&*store).await.unwrap();
+    let mut processes = Processes::read(&*store).await.unwrap();
     vanish(&*store, "s-back", "a").await;
-    roll.write_off_absent();
-    roll.sweep(&*store, "").await.unwrap();
+    processes.write_off_absent();
+    processes.sweep(&*store, "").await.unwrap();
     assert_eq!(recorded(&*store).await, ["s-back"]);
 }

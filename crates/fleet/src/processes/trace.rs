@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::Record;
 use super::exit::{Handles, boot, namespace};
 use crate::Member;
-use crate::store::{Lease, Section, Store};
+use crate::store::{Lease, Put, Section, Store};
 
 #[derive(Serialize, Deserialize)]
-pub struct Trace {
+struct Trace {
     last_seen: Member,
     process: Option<Identity>,
     #[serde(default)]
@@ -28,38 +28,46 @@ struct Identity {
     pid: i32,
 }
 
-impl Trace {
-    /// A namesake's stays until we have `joined`, since that one may be cut off and serve on.
-    pub async fn write(store: &dyn Store, of: &Record, joined: bool, lease: Lease) -> Result<()> {
-        let key = format!("{}[seen]", of.node.key());
-        if !joined
-            && let Some(json) = store.get(Section::Reports, &key).await?
-            && let Ok(Self { last_seen, .. }) = serde_json::from_str(&json)
-            && !last_seen.leaving
-            && last_seen.process != of.node.process
-        {
-            return Ok(());
-        }
-        let process = Some(Identity { scope: our_scope(), pid: std::process::id().try_into()? });
-        let trace = Self { last_seen: of.node.clone(), process, nonce: of.nonce };
-        store.put(Section::Reports, &key, &serde_json::to_string(&trace)?, lease).await
-    }
+const MARK: &str = "[seen]";
 
-    /// `None` if it is no trace, or that of a process which has a record too.
-    pub(super) fn as_record(json: &str) -> Option<Record> {
-        let trace = serde_json::from_str::<Self>(json).ok();
-        let Self { last_seen, process, nonce } =
-            trace.filter(|it| it.last_seen.process.is_none())?;
-        let beside = process.filter(|it| it.scope.is_some() && it.scope == our_scope());
-        let pid = beside.and_then(|it| Pid::from_raw(it.pid.max(0)));
-        let is_gone = pid.is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH));
-        Some(Record { handles: Handles::of_trace(is_gone), nonce, ..Record::of(last_seen) })
-    }
+pub fn is_key(key: &str) -> bool {
+    key.ends_with(MARK)
+}
 
-    /// The id of the process whose trace this is.
-    pub(super) fn owner(json: &str) -> Option<String> {
-        serde_json::from_str::<Self>(json).ok()?.last_seen.process
+/// A namesake's stays until we have `joined`, since that one may be cut off and serve on.
+pub async fn to_put(
+    store: &dyn Store,
+    of: &Record,
+    joined: bool,
+    lease: Lease,
+) -> Result<Option<Put>> {
+    let key = format!("{}{MARK}", of.node.key());
+    if !joined
+        && let Some(json) = store.get(Section::Reports, &key).await?
+        && let Ok(Trace { last_seen, .. }) = serde_json::from_str(&json)
+        && !last_seen.leaving
+        && last_seen.process != of.node.process
+    {
+        return Ok(None);
     }
+    let process = Some(Identity { scope: our_scope(), pid: std::process::id().try_into()? });
+    let trace = Trace { last_seen: of.node.clone(), process, nonce: of.nonce };
+    Ok(Some(Put { section: Section::Reports, key, value: serde_json::to_string(&trace)?, lease }))
+}
+
+/// `None` if it is no trace, or that of a process which has a record too.
+pub(super) fn as_record(json: &str) -> Option<Record> {
+    let trace = serde_json::from_str::<Trace>(json).ok();
+    let Trace { last_seen, process, nonce } = trace.filter(|it| it.last_seen.process.is_none())?;
+    let beside = process.filter(|it| it.scope.is_some() && it.scope == our_scope());
+    let pid = beside.and_then(|it| Pid::from_raw(it.pid.max(0)));
+    let is_gone = pid.is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH));
+    Some(Record { handles: Handles::of_trace(is_gone), nonce, ..Record::of(last_seen) })
+}
+
+/// The id of the process whose trace this is.
+pub(super) fn owner(json: &str) -> Option<String> {
+    serde_json::from_str::<Trace>(json).ok()?.last_seen.process
 }
 
 fn our_scope() -> Option<String> {

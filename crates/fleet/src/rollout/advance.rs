@@ -16,6 +16,8 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(20);
 /// If some frontends' counts are lost, the others must have tried the new version this often. One
 /// that always fails is known by then.
 const ENOUGH_TRIES: u64 = 20;
+/// The model's record names no more, since every node reads it.
+const MOST_WITNESSES: usize = 64;
 const COUNTS_LOST: &str = "frontends that ran the canary were lost with their counts, and the rest \
                            had too few requests to judge it by";
 
@@ -103,10 +105,10 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
             if let Some(reason) = failure(model, rollout, fleet).or(worse(model, rollout, fleet)) {
                 enter(Phase::RollingBack { reason })
             } else if loaded && rollout.phase == Phase::Loading && !held_for.is_zero() {
-                let witnesses = present(model, fleet).collect();
+                let witnesses = witnesses(model, fleet);
                 store(Rollout { phase: Phase::Canary, witnesses, ..rollout.clone() })
             } else if has_new_witnesses(model, fleet) {
-                store(Rollout { witnesses: present(model, fleet).collect(), ..rollout.clone() })
+                store(Rollout { witnesses: witnesses(model, fleet), ..rollout.clone() })
             } else if is_unproven && held_for.is_zero() {
                 // If the whole fleet was in trouble, the canary may yet show that it can answer.
                 enter(Phase::RollingBack { reason: at_worst.summary().filter(|_| impatient)? })
@@ -209,6 +211,11 @@ pub(super) fn present(model: &Model, fleet: &[Report]) -> impl Iterator<Item = u
     frontends.filter(|node| node.has_seen(&model.name, model.epoch)).filter_map(|node| node.life)
 }
 
+/// Lives are random, so in a large fleet these are a sample.
+fn witnesses(model: &Model, fleet: &[Report]) -> BTreeSet<u32> {
+    BTreeSet::from_iter(present(model, fleet)).into_iter().take(MOST_WITNESSES).collect()
+}
+
 /// Whether the new version has had so few requests that any frontend's counts could tip the scale.
 pub(super) fn is_barely_tried(model: &Model, fleet: &[Report]) -> bool {
     let Counts { new, mirrored, .. } = Counts::of(model, fleet);
@@ -222,7 +229,7 @@ fn has_new_witnesses(model: &Model, fleet: &[Report]) -> bool {
     };
     let present = BTreeSet::from_iter(present(model, fleet));
     plan.hold_s != Some(0)
-        && present.len() > witnesses.len()
+        && present.len().min(MOST_WITNESSES) > witnesses.len()
         && present.is_superset(witnesses)
         && is_barely_tried(model, fleet)
 }

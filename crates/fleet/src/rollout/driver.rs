@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::Phase;
-use super::advance::{Lives, advance, is_barely_tried, present, stop_if_deadly};
+use super::advance::{Lives, PATIENCE, advance, is_barely_tried, present, stop_if_deadly};
 use crate::store::{Section, Store};
 use crate::{Model, Report};
 
@@ -16,6 +16,8 @@ pub struct Driver {
     /// By model.
     seen: BTreeMap<String, Seen>,
     last_step_took: Duration,
+    /// When the last step that succeeded began, and whether one has failed since.
+    last_success: Option<(Instant, bool)>,
 }
 
 /// A model's state, and since when the driver has waited in it.
@@ -33,24 +35,36 @@ impl Driver {
         let began = Instant::now();
         let stepped = self.try_step(store, began).await;
         self.last_step_took = began.elapsed();
-        if stepped.is_err() {
-            // Nodes could not report during an outage either, so it does not count as waiting.
-            self.seen.clear();
-        }
+        self.last_success = match stepped {
+            Ok(_) => Some((began, false)),
+            Err(_) => self.last_success.map(|(at, _)| (at, true)),
+        };
         stepped
     }
 
-    /// How long to rest between steps: longer when the fleet is large or the store is slow.
-    pub fn rest(&self) -> Duration {
-        (10 * self.last_step_took).clamp(STEP_INTERVAL, 10 * STEP_INTERVAL)
+    /// How long to rest between steps: `factor` times as long as one takes, within bounds.
+    pub fn rest(&self, factor: u32) -> Duration {
+        (factor * self.last_step_took).clamp(STEP_INTERVAL, STEP_INTERVAL * factor.max(5))
     }
 
     async fn try_step(&mut self, store: &dyn Store, now: Instant) -> Result<Vec<Report>> {
         let models = store.list(Section::Models).await?;
         let fleet = Report::list(store).await?;
+        if let Some((last, true)) = self.last_success {
+            // Nodes could not report during an outage either, so it does not count as waiting, and
+            // they get time to catch up. A long canary keeps the rest of what it has run.
+            for seen in self.seen.values_mut() {
+                seen.since = now - (last - seen.since).saturating_sub(PATIENCE);
+                seen.lives = Lives::default();
+            }
+        }
         for (name, stored) in &models {
             // A record that we cannot read must not hold up the other models.
             let Ok(model) = Model::parse(name, stored) else { continue };
+            if model.rollout.is_none() {
+                self.seen.remove(name);
+                continue;
+            }
             let (epoch, frontends) = (model.epoch, present(&model, &fleet).count());
             let afresh = || Seen { epoch, frontends, since: now, lives: Lives::default() };
             let seen = self.seen.entry(name.clone()).or_insert_with(afresh);

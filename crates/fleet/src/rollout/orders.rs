@@ -38,6 +38,21 @@ impl Model {
         Ok(self)
     }
 
+    /// Whether it served until a rollout replaced it, and has not been rolled back since.
+    pub fn has_served(&self, version: &str) -> bool {
+        self.current != version && self.predecessors().any(|it| it == version)
+    }
+
+    /// Returns to a version that [has served](Self::has_served), as a rollback does.
+    pub fn go_back_to(mut self, version: &str, plan: Plan, servers: usize) -> Result<Self> {
+        let plan = Plan { hold_s: Some(0), load_timeout_s: plan.load_timeout_s, ..Plan::DEFAULT };
+        if self.rollout.is_some() {
+            return self.start(version, plan, servers)?.promote();
+        }
+        self.begin(version.into(), plan, servers, true);
+        Ok(self)
+    }
+
     /// Turns the rollout under way back, if there is one, to make way for another version.
     pub fn abandon(mut self) -> Self {
         if !self.is_rolling_back()

@@ -1,10 +1,11 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 
 use super::advance::{Lives, PATIENCE, stop_if_deadly};
 use super::{Counts, Phase, Plan, Tally, advance};
-use crate::member::Problem;
+use crate::report::Problem;
 use crate::{Member, Model, Outcome, Report, Version};
 
 const NOW: Duration = Duration::ZERO;
@@ -41,8 +42,8 @@ fn fleet(model: &Model) -> Vec<Report> {
     let frontends = (0..2).map(|i| Member::frontend(&format!("f{i}"), ""));
     let report = |(member, life)| Report {
         life: Some(life),
-        epochs: [(model.name.clone(), model.epoch)].into(),
-        loaded: model.live().map(|version| version.digest.clone()).collect(),
+        epochs: Arc::new([(model.name.clone(), model.epoch)].into()),
+        loaded: Arc::new(model.live().map(|version| version.digest.clone()).collect()),
         ..Report::new(member)
     };
     servers.chain(frontends).zip(0..).map(report).collect()
@@ -89,11 +90,11 @@ fn a_second_start_does_not_pass_a_canary_off_as_a_mirror() {
 fn it_waits_for_a_straggler_but_not_for_ever() {
     let model = started();
     let mut fleet = fleet(&model);
-    fleet[0].loaded.remove("2");
+    Arc::make_mut(&mut fleet[0].loaded).remove("2");
     assert_eq!(phase_after(&model, &fleet, PATIENCE / 2), None);
     assert_eq!(phase_after(&model, &fleet, PATIENCE), Some(Phase::Canary));
 
-    fleet[1].loaded.remove("2");
+    Arc::make_mut(&mut fleet[1].loaded).remove("2");
     assert_eq!(phase_after(&model, &fleet, PATIENCE), None);
     let reason = "after 300 s only 8 of 10 servers and 2 of 2 frontends had loaded it".into();
     assert_eq!(phase_after(&model, &fleet, AGES), Some(Phase::RollingBack { reason }));
@@ -112,9 +113,9 @@ fn only_a_fresh_and_fatal_failure_stops_it() {
     let model = started();
     let failing = |fatal, epoch| {
         let mut fleet = fleet(&model);
-        fleet[3].loaded.remove("2");
+        Arc::make_mut(&mut fleet[3].loaded).remove("2");
         fleet[3].problems.insert("2".into(), Problem { reason: "bad op".into(), fatal });
-        fleet[3].epochs.insert("m".into(), epoch);
+        Arc::make_mut(&mut fleet[3].epochs).insert("m".into(), epoch);
         phase_after(&model, &fleet, NOW)
     };
     let reason = "s3 could not load it: bad op".into();
@@ -154,7 +155,7 @@ fn going_back() -> Model {
 fn with_broken(model: &Model, servers: usize) -> Vec<Report> {
     let mut fleet = fleet(model);
     for server in &mut fleet[..servers] {
-        server.loaded.remove("1");
+        Arc::make_mut(&mut server.loaded).remove("1");
         server.problems.insert("1".into(), Problem { reason: "no memory".into(), fatal: true });
     }
     fleet
@@ -172,9 +173,9 @@ fn going_back_waits_for_no_server_that_is_dead_or_broken() {
 fn going_back_waits_for_half_of_the_frontends() {
     let model = going_back();
     let mut fleet = fleet(&model);
-    fleet[10].loaded.remove("1");
+    Arc::make_mut(&mut fleet[10].loaded).remove("1");
     assert_eq!(phase_after(&model, &fleet, PATIENCE), Some(Phase::Promoting));
-    fleet[11].loaded.remove("1");
+    Arc::make_mut(&mut fleet[11].loaded).remove("1");
     assert_eq!(phase_after(&model, &fleet, PATIENCE), None);
 }
 
@@ -413,7 +414,7 @@ fn it_stops_once_every_server_has_died_twice_before_loading_it() {
         let mut nodes = fleet(&model);
         for node in &mut nodes {
             node.life = node.life.map(|life| life + 100 * restarts);
-            node.loaded.retain(|_| have_loaded);
+            Arc::make_mut(&mut node.loaded).retain(|_| have_loaded);
         }
         stop_if_deadly(&model, &nodes, loading).is_some_and(|it| it.is_rolling_back())
     };

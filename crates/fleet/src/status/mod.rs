@@ -11,7 +11,7 @@ use fences::FenceStatus;
 use serde::Serialize;
 
 use crate::contents::Contents;
-use crate::processes::{Record, Roll};
+use crate::processes::{Processes, Record};
 use crate::rollout::{Counts, Phase, Progress, Rollout};
 use crate::store::{Entries, Section, Store};
 use crate::{Member, Model, Outcome, Report, Settings};
@@ -41,7 +41,7 @@ pub struct Absent {
 impl Absent {
     fn new(Record { node, bundles, .. }: &Record, stored: &Contents) -> Self {
         let mut versions = BTreeSet::new();
-        for (model, digests) in bundles.iter().flatten() {
+        for (model, digests) in bundles.as_deref().into_iter().flatten() {
             for digest in digests {
                 let name =
                     stored.versions(model).find(|it| it.1 == digest).map_or(digest, |it| it.0);
@@ -70,13 +70,13 @@ pub struct ModelStatus {
 impl Status {
     pub async fn read(store: &dyn Store) -> Result<Self> {
         let suspects = store.list(Section::Suspects).await?;
-        Ok(Self::new(&Contents::read(store).await?, &Roll::read(store).await?, &suspects))
+        Ok(Self::new(&Contents::read(store).await?, &Processes::read(store).await?, &suspects))
     }
 
-    fn new(stored: &Contents, roll: &Roll, suspects: &Entries) -> Self {
-        let nodes = Vec::from_iter(roll.reports().cloned());
+    fn new(stored: &Contents, processes: &Processes, suspects: &Entries) -> Self {
+        let nodes = Vec::from_iter(processes.reports().cloned());
         let absent =
-            Vec::from_iter(roll.unchecked().iter().map(|it| Absent::new(&it.record, stored)));
+            Vec::from_iter(processes.unchecked().iter().map(|it| Absent::new(&it.record, stored)));
         let mut racks = BTreeMap::<String, usize>::new();
         for server in nodes.iter().filter(|node| node.is_server()) {
             *racks.entry(server.member.rack.clone()).or_default() += 1;

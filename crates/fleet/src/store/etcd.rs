@@ -1,372 +1,317 @@
 //! The store for a fleet of many machines.
 //!
-//! A node talks to one member at a time and moves to the next when a call fails. The client
-//! library's own balancer would keep sending a share of the calls to a frozen member.
+//! A watch is never resumed from its last revision, and a snapshot is read whole after each break in the
+//! connection. After a wipe or a restore etcd gives the same revisions to another history, and nothing in
+//! its replies says so.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use etcd_client::{
-    Certificate, Client, Compare, CompareOp, ConnectOptions, Error, EventType, GetOptions,
-    Identity, KeyValue, PutOptions, TlsOptions, Txn, TxnOp, TxnOpResponse, WatchOptions,
+    Client, Compare, CompareOp, EventType, GetOptions, GetResponse, KeyValue, KvClient, PutOptions,
+    Txn, TxnOp, TxnOpResponse, TxnResponse,
 };
-use futures::future::join_all;
-use tailcut_secure::{Pems, Reloading};
 use tailcut_wire::vital;
-use tokio::sync::{Mutex, OnceCell, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tonic::Code;
+use tokio::sync::watch;
+use tokio::time::sleep;
 
-use super::etcd_release::{self, Needs};
-use super::{Credentials, Entries, Entry, Lease, Section, Snapshot, Store, View};
-use crate::backoff::{Backoff, jittered};
+use super::etcd_connection::{Connection, LARGEST_REPLY};
+use super::{Credentials, Entries, Entry, Lease, Put, Section, Snapshot, Store};
+use crate::backoff::Backoff;
 
-/// The etcd user whose password is the admin token. Without the token, the user is the common name
-/// of the certificate.
-const ADMIN_USER: &str = "tailcut-admin";
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// A member whose disk hangs answers pings and renews leases, and its watches say nothing. Only a
-/// read shows that, since no member serves one before it has caught up.
-const PROVE_EVERY: Duration = Duration::from_secs(5);
-/// A section of ten thousand nodes is over gRPC's default of 4 MB.
-const LARGEST_REPLY: usize = 64 << 20;
+/// How many keys are read at once, so that each reply comes in time however large the fleet is.
+const PAGE: usize = 2000;
 
 #[derive(Clone)]
-pub struct Etcd(Arc<Shared>);
-
-struct Shared {
-    endpoints: Vec<String>,
-    cluster: String,
-    /// A bad file is an error at the start. Later, the last good ones stay in use.
-    pems: Option<Reloading<Pems>>,
-    credentials: Credentials,
-    /// Set once no member in reach has been found to lose writes.
-    keeps_writes: OnceCell<()>,
-    /// Counts moves from member to member. Watches follow it, which is how they leave a member
-    /// that went silent without closing the connection.
-    turn: watch::Sender<usize>,
-    client: Mutex<Option<(usize, Client)>>,
+pub struct Etcd {
+    connection: Connection,
+    cluster: Arc<str>,
+    /// The value of [`Store::changes`]. It is odd while that watch is in place.
+    generation: Arc<AtomicU64>,
 }
 
 impl Etcd {
     pub fn new(endpoints: &[String], cluster: &str, credentials: &Credentials) -> Result<Self> {
-        Ok(Self(Arc::new(Shared {
-            endpoints: endpoints.to_vec(),
-            cluster: cluster.to_owned(),
-            pems: credentials.cluster_tls.as_deref().map(Pems::follow).transpose()?,
-            credentials: credentials.clone(),
-            keeps_writes: OnceCell::new(),
-            turn: watch::Sender::new(rand::random_range(0..endpoints.len())),
-            client: Mutex::default(),
-        })))
+        let connection = Connection::new(endpoints, credentials)?;
+        Ok(Self { connection, cluster: cluster.into(), generation: Arc::default() })
     }
 
-    fn prefix(&self, section: Section) -> String {
-        format!("/{}/{}/", self.0.cluster, section.name())
+    fn key(&self, section: Section, key: &str) -> String {
+        format!("/{}/{}/{key}", self.cluster, section.name())
     }
 
-    /// The outer error is etcd's. The inner one is our refusal to use it.
-    async fn client(&self, turn: usize) -> Result<Result<Client>, Error> {
-        let mut cached = self.0.client.lock().await;
-        if let Some((_, client)) = cached.as_ref().filter(|(made_in, _)| *made_in >= turn) {
-            return Ok(Ok(client.clone()));
-        }
-        let endpoint = &self.0.endpoints[turn % self.0.endpoints.len()];
-        let client = self.connect(endpoint).await?;
-        if self.0.pems.is_some() {
-            let release = self.release_of(endpoint, client.clone()).await?;
-            if let Err(refusal) = self.check(endpoint, &release, false) {
-                return Ok(Err(refusal));
-            }
-        }
-        Ok(Ok(cached.insert((turn, client)).1.clone()))
+    async fn run(&self, txn: Txn) -> Result<TxnResponse> {
+        self.connection.call(|client| async { keys(client).txn(txn.clone()).await }).await
     }
 
-    async fn connect(&self, endpoint: &str) -> Result<Client, Error> {
-        let mut options = ConnectOptions::new()
-            .with_connect_timeout(CALL_TIMEOUT)
-            .with_keep_alive(Duration::from_secs(15), CALL_TIMEOUT)
-            // Otherwise a member cut off from its peers keeps a watch open and never feeds it.
-            .with_require_leader(true);
-        if let Some(pems) = self.0.pems.as_ref().map(Reloading::get) {
-            let tls = TlsOptions::new().ca_certificate(Certificate::from_pem(&pems.authority));
-            options =
-                options.with_tls(tls.identity(Identity::from_pem(&pems.certificate, &pems.key)));
-        }
-        if let Some(token) = &self.0.credentials.admin_token {
-            options = options.with_user(ADMIN_USER, token).with_auto_token_refresh(true);
-        }
-        Client::connect([endpoint], Some(options)).await
-    }
-
-    async fn release_of(&self, endpoint: &str, mut client: Client) -> Result<String, Error> {
-        if let Some(pems) = self.0.pems.as_ref().map(Reloading::get)
-            && let Ok(release) = etcd_release::ask(endpoint, &pems).await
-        {
-            return Ok(release);
-        }
-        match client.status().await {
-            Err(Error::GRpcStatus(status)) if is_forbidden(&status) => {
-                Ok(etcd_release::UNKNOWN.to_owned())
-            }
-            status => Ok(status?.version().to_owned()),
-        }
-    }
-
-    fn check(&self, endpoint: &str, release: &str, lasting_writes: bool) -> Result<()> {
-        let needs = Needs { lasting_writes, roles: self.0.pems.is_some() };
-        etcd_release::check(endpoint, release, needs, &self.0.credentials.allow_etcd)
-    }
-
-    /// Where the members say that they are. The address may name only some, or a balancer.
-    async fn members(&self) -> Vec<String> {
-        let reply = self.call(|mut client| async move { client.member_list().await }).await;
-        let members = reply.iter().flat_map(|reply| reply.members());
-        let urls = members.filter_map(|member| member.client_urls().first()?.split_once("://"));
-        urls.map(|(_, endpoint)| endpoint.to_owned()).collect()
-    }
-
-    /// Asks every member, since nodes may follow any. One that is down is passed over.
-    async fn check_that_writes_last(&self) -> Result<()> {
-        let ask = async |endpoint: &String| {
-            let release = async { self.release_of(endpoint, self.connect(endpoint).await?).await };
-            let release = timeout(CALL_TIMEOUT, release).await.ok()?.ok()?;
-            Some(self.check(endpoint, &release, true))
-        };
-        let others = async {
-            let mut others = self.members().await;
-            others.retain(|it| !self.0.endpoints.contains(it));
-            join_all(others.iter().map(ask)).await
-        };
-        let (mut verdicts, others) =
-            tokio::join!(join_all(self.0.endpoints.iter().map(ask)), others);
-        if verdicts.iter().all(Option::is_none) {
-            // The usual way says best what is wrong.
-            let ask = |client| self.release_of(self.endpoint_in_use(), client);
-            return self.check(self.endpoint_in_use(), &self.call(ask).await?, true);
-        }
-        verdicts.extend(others);
-        verdicts.into_iter().flatten().collect()
-    }
-
-    fn endpoint_in_use(&self) -> &str {
-        &self.0.endpoints[*self.0.turn.borrow() % self.0.endpoints.len()]
-    }
-
-    /// Moves on to the next member, unless another failed call already has.
-    fn give_up_on(&self, failed: usize) {
-        self.0.turn.send_if_modified(|turn| {
-            let current = *turn == failed;
-            *turn += usize::from(current);
-            current
+    /// The replies to several reads at one revision, and that revision.
+    async fn get_each(&self, gets: Vec<TxnOp>) -> Result<(Vec<GetResponse>, i64)> {
+        let (asked, reply) = (gets.len(), self.run(Txn::new().and_then(gets)).await?);
+        let replies = reply.op_responses().into_iter().filter_map(|reply| match reply {
+            TxnOpResponse::Get(got) => Some(got),
+            _ => None,
         });
+        let replies = Vec::from_iter(replies);
+        ensure!(replies.len() == asked, "etcd left out a reply");
+        Ok((replies, reply.header().context("no header")?.revision()))
     }
 
-    /// Tries each member once.
-    async fn call<T, F>(&self, request: impl Fn(Client) -> F + Sync) -> Result<T>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
-        let (mut problem, mut refusal) = (String::new(), None);
-        for _ in &self.0.endpoints {
-            let turn = *self.0.turn.borrow();
-            // Connecting is a call too, when it logs in.
-            let attempt = async {
-                match self.client(turn).await? {
-                    Ok(client) => request(client).await.map(Ok),
-                    Err(refusal) => Ok(Err(refusal)),
+    /// The first `most` keys that begin with `start` and with none of `skipped`, and the revision that
+    /// they were read at.
+    async fn read(
+        &self,
+        section: Section,
+        start: &str,
+        skipped: &[&str],
+        most: usize,
+    ) -> Result<(Entries, i64)> {
+        let (root, key) = (self.key(section, ""), |key| self.key(section, key).into_bytes());
+        let mut bounds = vec![key(start)];
+        bounds.extend(skipped.iter().flat_map(|it| [key(it), after_prefix(key(it))]));
+        bounds.push(after_prefix(key(start)));
+        // To etcd, revision 0 is the latest.
+        let (mut entries, mut revision) = (Entries::new(), 0);
+        for range in bounds.chunks(2) {
+            let mut from = Some(range[0].clone());
+            while let Some(first) = from.as_ref().filter(|_| entries.len() < most) {
+                let options = GetOptions::new().with_range(&*range[1]).with_revision(revision);
+                let options = options.with_limit(PAGE.min(most - entries.len()).try_into()?);
+                let get =
+                    |client| async { keys(client).get(first.clone(), Some(options.clone())).await };
+                let page = self.connection.call(get).await?;
+                if revision == 0 {
+                    revision = page.header().context("no header")?.revision();
                 }
-            };
-            problem = match timeout(CALL_TIMEOUT, attempt).await {
-                Ok(Ok(Ok(reply))) => return Ok(reply),
-                // While etcd is being upgraded, another member may do.
-                Ok(Ok(Err(error))) => refusal.insert(error).to_string(),
-                // Every member would say the same.
-                Ok(Err(Error::GRpcStatus(status))) if is_forbidden(&status) => bail!(
-                    "etcd refused: {}\n\
-                     hint: changing a model takes TAILCUT_ADMIN_TOKEN, and a node needs a \
-                     certificate that names its etcd user; see docs/security.md",
-                    status.message()
-                ),
-                Ok(Err(Error::GRpcStatus(status))) => status.message().to_owned(),
-                Ok(Err(error)) => error.to_string(),
-                Err(_) => "no answer in time".to_owned(),
-            };
-            self.give_up_on(turn);
+                entries.extend(page.kvs().iter().map(|pair| entry(&root, pair)));
+                from =
+                    page.kvs().last().filter(|_| page.more()).map(|it| [it.key(), &[0]].concat());
+            }
         }
-        refusal.map_or(Ok(()), Err)?;
-        Err(anyhow!(
-            "cannot use etcd at {}: {problem}\n\
-             hint: check `--store` and `--cluster-tls`, and that most of etcd's members are up",
-            self.0.endpoints.join(",")
-        ))
+        Ok((entries, revision))
     }
 
-    /// The first `most` keys under `prefix` that begin with `start`, and the revision they were read at.
-    async fn read(&self, prefix: &str, start: &str, most: usize) -> Result<(Entries, i64)> {
-        // To etcd, a limit of 0 is none.
-        let options = &GetOptions::new().with_prefix().with_limit(most.try_into().unwrap_or(0));
-        let reply = self
-            .call(|client| async move {
-                let mut keys = client.kv_client().max_decoding_message_size(LARGEST_REPLY);
-                keys.get([prefix, start].concat(), Some(options.clone())).await
-            })
-            .await?;
-        let entries = reply.kvs().iter().map(|pair| entry(prefix, pair)).collect();
-        Ok((entries, reply.header().context("no header")?.revision()))
+    /// Reads into `snapshot` the keys that have changed `since` a revision, and says whether any had.
+    /// `None` if that is not enough, as some were removed or the store has gone back.
+    async fn read_since(
+        &self,
+        snapshot: &mut Snapshot,
+        since: Option<i64>,
+    ) -> Result<Option<bool>> {
+        let roots = Snapshot::SECTIONS.map(|section| self.key(section, ""));
+        let options =
+            GetOptions::new().with_prefix().with_min_mod_revision(since.map_or(0, |it| it + 1));
+        let gets = roots.iter().map(|root| TxnOp::get(&**root, Some(options.clone())));
+        let generation = self.generation.load(Relaxed);
+        let (replies, revision) = self.get_each(gets.collect()).await?;
+        let read = roots
+            .iter()
+            .zip(&replies)
+            .map(|(root, got)| got.kvs().iter().map(|it| entry(root, it)).collect());
+        let read: Vec<Entries> = read.collect();
+        // The count is of all the keys in the range, whether they have changed or not.
+        let is_whole = |((new, old), got): ((&Entries, &Entries), &GetResponse)| {
+            old.len() + new.keys().filter(|key| !old.contains_key(*key)).count()
+                == got.count() as usize
+        };
+        if since
+            .is_some_and(|since| revision < since || self.generation.load(Relaxed) != generation)
+            || since.is_some() && !read.iter().zip(snapshot.sections()).zip(&replies).all(is_whole)
+        {
+            return Ok(None);
+        }
+        let mut has_changed = false;
+        let Snapshot { models, settings, lasting, .. } = snapshot;
+        for (old, new) in [models, settings, lasting].into_iter().zip(read) {
+            has_changed |= if since.is_some() { !new.is_empty() } else { *old != new };
+            old.retain(|_, _| since.is_some());
+            old.extend(new);
+        }
+        snapshot.revision = Some((generation, revision));
+        Ok(Some(has_changed))
     }
 
-    /// Reads everything under `prefix` and then follows it, until the connection fails or the
-    /// node moves to another member.
-    ///
-    /// A watch is never resumed from its last revision. After a wipe or a restore etcd gives the
-    /// same revisions to another history, and nothing in its replies says so.
-    async fn follow(&self, section: Section, view: &watch::Sender<View>) -> Result<()> {
-        let prefix = &*self.prefix(section);
-        let mut turns = self.0.turn.subscribe();
-        // The watch comes first: if the snapshot is then of another etcd, the watch has broken.
-        let mut stream = self
-            .call(|client| async move {
-                let mut watches = client.watch_client().max_decoding_message_size(LARGEST_REPLY);
-                let options = WatchOptions::new().with_prefix();
-                let mut stream = watches.watch(prefix, Some(options)).await?;
-                // etcd's first reply says that the watch is in place.
-                stream
-                    .message()
-                    .await
-                    .map(|reply| reply.filter(|it| !it.canceled()).and(Some(stream)))
-            })
-            .await?
-            .context("etcd refused the watch")?;
-        turns.mark_unchanged();
-        let (entries, mut revision) = self.read(prefix, "", usize::MAX).await?;
-        view.send(View::read(entries))?;
-        let mut prove_at = Instant::now() + jittered(PROVE_EVERY);
+    async fn follow_keys(
+        &self,
+        section: Section,
+        start: &str,
+        view: &watch::Sender<Entries>,
+    ) -> Result<()> {
+        // The watch comes first: if the reading is then of another etcd, the watch has broken.
+        let mut watch = self.connection.watch(&[self.key(section, start)]).await?;
+        let (entries, revision) = self.read(section, start, &[], usize::MAX).await?;
+        view.send(entries)?;
+        let root = self.key(section, "");
         loop {
-            let reply = tokio::select! {
-                reply = stream.message() => reply?.filter(|reply| !reply.canceled()),
-                _ = turns.changed() => return Ok(()),
-                // The leased sections are large, and their watches move with the others.
-                () = sleep_until(prove_at), if !section.is_leased() => {
-                    let (entries, read_at) = self.read(prefix, "", usize::MAX).await?;
-                    if view.borrow().entries != entries {
-                        view.send(View::read(entries))?;
-                    }
-                    (revision, prove_at) = (read_at, Instant::now() + jittered(PROVE_EVERY));
-                    continue;
-                }
-            };
-            for event in reply.context("etcd ended the watch")?.events() {
+            for event in watch.next().await?.events() {
                 let pair = event.kv().context("an event without a key")?;
-                let (key, value) = entry(prefix, pair);
+                let (key, value) = entry(&root, pair);
                 if pair.mod_revision() > revision {
-                    view.send_modify(|view| match event.event_type() {
-                        EventType::Put => _ = view.entries.insert(key, value),
-                        EventType::Delete => _ = view.entries.remove(&key),
+                    view.send_modify(|entries| match event.event_type() {
+                        EventType::Put => _ = entries.insert(key, value),
+                        EventType::Delete => _ = entries.remove(&key),
                     });
                 }
             }
         }
     }
+
+    async fn follow_changes(&self, changes: &watch::Sender<u64>) -> Result<()> {
+        let roots = Snapshot::SECTIONS.map(|section| self.key(section, ""));
+        let mut watch = self.connection.watch(&roots).await?;
+        let generation = self.generation.fetch_add(1, Relaxed) + 1;
+        loop {
+            changes.send_replace(generation);
+            watch.next().await.inspect_err(|_| _ = self.generation.fetch_add(1, Relaxed))?;
+        }
+    }
 }
 
-fn is_forbidden(status: &tonic::Status) -> bool {
-    status.code() == Code::PermissionDenied || status.message().contains("authentication failed")
+fn keys(client: Client) -> KvClient {
+    client.kv_client().max_decoding_message_size(LARGEST_REPLY)
 }
 
-fn entry(prefix: &str, pair: &KeyValue) -> (String, String) {
+/// The first key after all that begin with this text, in which no byte is 255.
+fn after_prefix(mut prefix: Vec<u8>) -> Vec<u8> {
+    prefix.last_mut().into_iter().for_each(|last| *last += 1);
+    prefix
+}
+
+fn entry(root: &str, pair: &KeyValue) -> (String, String) {
     let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
-    (text(&pair.key()[prefix.len()..]), text(pair.value()))
+    (text(&pair.key()[root.len()..]), text(pair.value()))
+}
+
+/// Has `follow` feed a channel, and begin again whenever it fails, until the receiver is dropped.
+fn keep_following<T, F>(
+    connection: Connection,
+    follow: impl Fn(watch::Sender<T>) -> F + Send + 'static,
+) -> watch::Receiver<T>
+where
+    T: Default + Send + Sync + 'static,
+    F: Future<Output = Result<()>> + Send,
+{
+    let (sender, receiver) = watch::channel(T::default());
+    tokio::spawn(vital(async move {
+        let mut backoff = Backoff::default();
+        loop {
+            let following = follow(sender.clone());
+            tokio::select! {
+                Err(error) = following => tracing::debug!("watching etcd again: {error:#}"),
+                () = sender.closed() => return,
+            }
+            sleep(backoff.next_in_fleet(connection.spread())).await;
+        }
+    }));
+    receiver
 }
 
 #[async_trait]
 impl Store for Etcd {
     async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries> {
-        Ok(self.read(&self.prefix(section), start, most).await?.0)
+        Ok(self.read(section, start, &[], most).await?.0)
+    }
+
+    async fn list_except(&self, section: Section, skipped: &[&str]) -> Result<Entries> {
+        Ok(self.read(section, "", skipped, usize::MAX).await?.0)
+    }
+
+    async fn get_all(&self, keys: &[(Section, &str)]) -> Result<Vec<Option<String>>> {
+        let gets = keys.iter().map(|&(section, key)| TxnOp::get(self.key(section, key), None));
+        let (replies, _) = self.get_each(gets.collect()).await?;
+        Ok(replies.iter().map(|got| Some(entry("", got.kvs().first()?).1)).collect())
+    }
+
+    async fn get(&self, section: Section, key: &str) -> Result<Option<String>> {
+        Ok(self.get_all(&[(section, key)]).await?.remove(0))
     }
 
     async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
-        if !self.0.credentials.confirms_nothing {
-            self.0.keeps_writes.get_or_try_init(|| self.check_that_writes_last()).await?;
-        }
+        self.connection.ensure_writes_last().await?;
         let unchanged = read.iter().map(|&(section, key, old)| match old {
-            Some(old) => Compare::value(self.prefix(section) + key, CompareOp::Equal, old),
-            None => Compare::version(self.prefix(section) + key, CompareOp::Equal, 0),
+            Some(old) => Compare::value(self.key(section, key), CompareOp::Equal, old),
+            None => Compare::version(self.key(section, key), CompareOp::Equal, 0),
         });
         let writes = writes.iter().map(|&(section, key, new)| match new {
-            Some(new) => TxnOp::put(self.prefix(section) + key, new, None),
-            None => TxnOp::delete(self.prefix(section) + key, None),
+            Some(new) => TxnOp::put(self.key(section, key), new, None),
+            None => TxnOp::delete(self.key(section, key), None),
         });
-        let write = &Txn::new().when(Vec::from_iter(unchanged)).and_then(Vec::from_iter(writes));
-        let reply = self.call(|mut client| async move { client.txn(write.clone()).await });
-        Ok(reply.await?.succeeded())
+        let txn = Txn::new().when(Vec::from_iter(unchanged)).and_then(Vec::from_iter(writes));
+        Ok(self.run(txn).await?.succeeded())
     }
 
     async fn snapshot(&self) -> Result<Snapshot> {
-        let prefixes = Snapshot::SECTIONS.map(|section| self.prefix(section));
-        let get = |prefix| TxnOp::get(prefix, Some(GetOptions::new().with_prefix()));
-        let read = &Txn::new().and_then(prefixes.clone().map(get));
-        let reply = self.call(|client| async move {
-            client.kv_client().max_decoding_message_size(LARGEST_REPLY).txn(read.clone()).await
-        });
-        let mut replies = reply.await?.op_responses().into_iter();
-        let [models, settings, lasting] = prefixes.map(|prefix| match replies.next() {
-            Some(TxnOpResponse::Get(got)) => {
-                Ok(got.kvs().iter().map(|pair| entry(&prefix, pair)).collect())
-            }
-            _ => Err(anyhow!("etcd did not send `{prefix}`")),
-        });
-        Ok(Snapshot { models: models?, settings: settings?, lasting: lasting? })
+        let mut snapshot = Snapshot::default();
+        self.read_since(&mut snapshot, None).await?;
+        Ok(snapshot)
+    }
+
+    async fn refresh(&self, snapshot: &mut Snapshot) -> Result<bool> {
+        let generation = self.generation.load(Relaxed);
+        if let Some((_, since)) =
+            snapshot.revision.filter(|it| it.0 == generation && generation % 2 == 1)
+            && let Some(has_changed) = self.read_since(snapshot, Some(since)).await?
+        {
+            return Ok(has_changed);
+        }
+        Ok(self.read_since(snapshot, None).await? != Some(false))
+    }
+
+    fn set_spread(&self, spread: Duration) {
+        self.connection.set_spread(spread);
     }
 
     fn admin_token(&self) -> Option<&str> {
-        self.0.credentials.admin_token.as_deref()
+        self.connection.admin_token()
     }
 
     async fn grant(&self, ttl: Duration) -> Result<Lease> {
         let seconds = ttl.as_secs().try_into()?;
-        let reply = self.call(|mut client| async move { client.lease_grant(seconds, None).await });
-        Ok(Lease(reply.await?.id()))
+        let grant = |mut client: Client| async move { client.lease_grant(seconds, None).await };
+        Ok(Lease(self.connection.call(grant).await?.id()))
     }
 
     async fn put(&self, section: Section, key: &str, value: &str, lease: Lease) -> Result<()> {
-        let key = &*(self.prefix(section) + key);
-        self.call(|mut client| async move {
-            let options = PutOptions::new().with_lease(lease.0);
-            client.put(key, value, Some(options)).await.map(drop)
-        })
-        .await
+        self.put_all(&[], &[Put { section, key: key.into(), value: value.into(), lease }])
+            .await
+            .map(drop)
+    }
+
+    async fn put_all(&self, needed: &[(Section, &str)], puts: &[Put]) -> Result<bool> {
+        let exists =
+            |&(section, key)| Compare::version(self.key(section, key), CompareOp::Greater, 0);
+        let puts = puts.iter().map(|Put { section, key, value, lease }| {
+            TxnOp::put(
+                self.key(*section, key),
+                &**value,
+                Some(PutOptions::new().with_lease(lease.0)),
+            )
+        });
+        let txn = Txn::new()
+            .when(Vec::from_iter(needed.iter().map(exists)))
+            .and_then(Vec::from_iter(puts));
+        Ok(self.run(txn).await?.succeeded())
     }
 
     async fn renew(&self, lease: Lease) -> Result<bool> {
-        self.call(|mut client| async move {
-            match client.lease_keep_alive(lease.0).await {
-                Ok(_) => Ok(true),
-                Err(Error::LeaseKeepAliveError(_)) => Ok(false),
-                Err(error) => Err(error),
-            }
-        })
-        .await
+        self.connection.renew(lease.0).await
     }
 
-    fn watch(&self, section: Section) -> watch::Receiver<View> {
-        let (view, receiver) = watch::channel(View::default());
-        let (etcd, prefix) = (self.clone(), self.prefix(section));
-        tokio::spawn(vital(async move {
-            let mut backoff = Backoff::default();
-            loop {
-                let ended = tokio::select! {
-                    ended = etcd.follow(section, &view) => ended,
-                    () = view.closed() => return,
-                };
-                if let Err(error) = ended {
-                    tracing::debug!("watching {prefix} again: {error:#}");
-                }
-                sleep(backoff.next()).await;
-            }
-        }));
-        receiver
+    fn watch(&self, section: Section, start: &str) -> watch::Receiver<Entries> {
+        let (etcd, start) = (self.clone(), Arc::<str>::from(start));
+        keep_following(self.connection.clone(), move |view| {
+            let (etcd, start) = (etcd.clone(), start.clone());
+            async move { etcd.follow_keys(section, &start, &view).await }
+        })
+    }
+
+    fn changes(&self) -> watch::Receiver<u64> {
+        let etcd = self.clone();
+        keep_following(self.connection.clone(), move |changes| {
+            let etcd = etcd.clone();
+            async move { etcd.follow_changes(&changes).await }
+        })
     }
 }

@@ -19,7 +19,7 @@ use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::{Entries, Entry, Lease, Section, Store, View};
+use super::{Entries, Entry, Lease, Section, Store};
 use crate::files::{create_dir_durably, replace_file};
 
 /// Watches poll, because Linux allows a user only 128 inotify instances by default.
@@ -208,19 +208,19 @@ impl Folder {
         }
     }
 
-    async fn follow(self, section: Section, view: watch::Sender<View>) {
+    async fn follow(self, section: Section, start: String, view: watch::Sender<Entries>) {
         let dir = self.dir.join(section.name());
-        let (mut scanned, mut due) = (None, Instant::now());
+        let (mut scanned, mut due, mut is_first) = (None, Instant::now(), true);
         while !view.is_closed() {
             let now = Instant::now();
             let modified = fs::metadata(&dir).and_then(|dir| dir.modified()).ok();
             let is_settled = |time: &SystemTime| time.elapsed().is_ok_and(|age| age > CLOCK_GRAIN);
             let settled = modified.filter(is_settled);
             let stale = settled.is_none() || settled != scanned || due <= now;
-            if stale && let Ok((entries, soonest_expiry)) = self.scan(section, "") {
+            if stale && let Ok((entries, soonest_expiry)) = self.scan(section, &start) {
                 (scanned, due) = (settled, now + soonest_expiry.unwrap_or(RESCAN));
-                if view.borrow().read_at.is_none() || view.borrow().entries != entries {
-                    view.send_replace(View::read(entries));
+                if std::mem::take(&mut is_first) || *view.borrow() != entries {
+                    view.send_replace(entries);
                 }
             }
             // Scanning a large fleet that keeps changing takes a twentieth of a core at most.
@@ -302,9 +302,9 @@ impl Store for Folder {
         Ok(true)
     }
 
-    fn watch(&self, section: Section) -> watch::Receiver<View> {
-        let (view, receiver) = watch::channel(View::default());
-        tokio::spawn(vital(self.clone().follow(section, view)));
+    fn watch(&self, section: Section, start: &str) -> watch::Receiver<Entries> {
+        let (view, receiver) = watch::channel(Entries::new());
+        tokio::spawn(vital(self.clone().follow(section, start.into(), view)));
         receiver
     }
 }

@@ -3,15 +3,17 @@
 mod address;
 mod credentials;
 mod etcd;
+mod etcd_connection;
 mod etcd_release;
 mod folder;
 mod local_etcd;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use async_trait::async_trait;
+use futures::future::select_all;
 use tokio::sync::watch;
 
 pub use address::{Address, StoreArgs};
@@ -29,8 +31,8 @@ pub enum Section {
     Lasting,
     /// Who is in the fleet. Leased, and watched by frontends only.
     Members,
-    /// What each node has loaded. Leased, and watched by nobody, since every step of a rollout
-    /// changes all of them.
+    /// What each node has loaded, which is leased, and whatever else nodes write. Nobody watches the
+    /// reports themselves, since every step of a rollout changes all of them.
     Reports,
     /// The inputs that each frontend has seen harm servers, which are leased, and the durable list of
     /// fences. Watched by frontends only.
@@ -61,18 +63,20 @@ impl Section {
 pub type Entries = BTreeMap<String, String>;
 
 /// The durable sections, as they were at one moment.
-#[derive(Default, PartialEq)]
+#[derive(Clone, Default)]
 pub struct Snapshot {
     pub models: Entries,
     pub settings: Entries,
     pub lasting: Entries,
+    /// From etcd, the [connection](Store::changes) and the revision at which it was read.
+    pub revision: Option<(u64, i64)>,
 }
 
 impl Snapshot {
     pub(crate) const SECTIONS: [Section; 3] =
         [Section::Models, Section::Settings, Section::Lasting];
 
-    pub(crate) fn sections(&self) -> [&Entries; 3] {
+    pub fn sections(&self) -> [&Entries; 3] {
         [&self.models, &self.settings, &self.lasting]
     }
 }
@@ -80,18 +84,14 @@ impl Snapshot {
 /// A durable key, and what it holds or is to hold. `None` is no such key.
 pub type Entry<'a> = (Section, &'a str, Option<&'a str>);
 
-/// A section, as its watch knows it.
-#[derive(Clone, Debug, Default)]
-pub struct View {
-    pub entries: Entries,
-    /// When it was last read whole: at first, and again whenever changes may have been missed.
-    pub read_at: Option<Instant>,
-}
+/// etcd takes 128 steps in a transaction.
+pub(crate) const MOST_WRITES: usize = 100;
 
-impl View {
-    fn read(entries: Entries) -> Self {
-        Self { entries, read_at: Some(Instant::now()) }
-    }
+pub struct Put {
+    pub section: Section,
+    pub key: String,
+    pub value: String,
+    pub lease: Lease,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,6 +113,22 @@ pub trait Store: Send + Sync {
     /// The same, but only the first `most` of the keys that begin with `start`.
     async fn list_some(&self, section: Section, start: &str, most: usize) -> Result<Entries>;
 
+    /// All but the keys that begin with one of `skipped`, which are in order.
+    async fn list_except(&self, section: Section, skipped: &[&str]) -> Result<Entries> {
+        let mut entries = self.list(section).await?;
+        entries.retain(|key, _| !skipped.iter().any(|it| key.starts_with(it)));
+        Ok(entries)
+    }
+
+    /// No value is older than one before it.
+    async fn get_all(&self, keys: &[(Section, &str)]) -> Result<Vec<Option<String>>> {
+        let mut values = Vec::new();
+        for &(section, key) in keys {
+            values.push(self.get(section, key).await?);
+        }
+        Ok(values)
+    }
+
     async fn get(&self, section: Section, key: &str) -> Result<Option<String>> {
         Ok(self.list_some(section, key, 1).await?.remove(key))
     }
@@ -123,12 +139,19 @@ pub trait Store: Send + Sync {
         loop {
             let lasting = self.list(Section::Lasting).await?;
             let models = self.list(Section::Models).await?;
-            let read = Snapshot { models, settings: self.list(Section::Settings).await?, lasting };
-            if last.as_ref() == Some(&read) {
+            let settings = self.list(Section::Settings).await?;
+            let read = Snapshot { models, settings, lasting, revision: None };
+            if last.as_ref().map(Snapshot::sections) == Some(read.sections()) {
                 return Ok(read);
             }
             last = Some(read);
         }
+    }
+
+    /// Brings a snapshot up to date, and says whether that changed it.
+    async fn refresh(&self, snapshot: &mut Snapshot) -> Result<bool> {
+        let old = std::mem::replace(snapshot, self.snapshot().await?);
+        Ok(old.sections() != snapshot.sections())
     }
 
     /// Durably makes the `writes`, each to a key of its own, if all that was `read` still holds, and
@@ -147,6 +170,9 @@ pub trait Store: Send + Sync {
         self.write_if(&[(section, key, old)], &[(section, key, Some(new))]).await
     }
 
+    /// Tells it how long a large fleet's calls may queue when all nodes make one at once.
+    fn set_spread(&self, _spread: Duration) {}
+
     /// What gives us the right to write, if nodes that can read lack it.
     fn admin_token(&self) -> Option<&str> {
         None
@@ -157,10 +183,34 @@ pub trait Store: Send + Sync {
     /// Writes a key that lasts as long as `lease`.
     async fn put(&self, section: Section, key: &str, value: &str, lease: Lease) -> Result<()>;
 
+    /// Makes the `puts` in their order, if all the `needed` keys are there, and says whether they are.
+    async fn put_all(&self, needed: &[(Section, &str)], puts: &[Put]) -> Result<bool> {
+        if self.get_all(needed).await?.contains(&None) {
+            return Ok(false);
+        }
+        for Put { section, key, value, lease } in puts {
+            self.put(*section, key, value, *lease).await?;
+        }
+        Ok(true)
+    }
+
     /// False if the lease has expired: its holder must get a new one and write its keys again.
     async fn renew(&self, lease: Lease) -> Result<bool>;
 
-    /// Follows a section through any outage, until the receiver is dropped. Its first change is the
-    /// first reading.
-    fn watch(&self, section: Section) -> watch::Receiver<View>;
+    /// Follows the keys that begin with `start` through any outage, until the receiver is dropped. Its
+    /// first change is the first reading.
+    fn watch(&self, section: Section, start: &str) -> watch::Receiver<Entries>;
+
+    /// Changes once it is in place, and then whenever a [`Snapshot`] may have. Its value is another after
+    /// each break in the connection, when the store may have been wiped or restored.
+    fn changes(&self) -> watch::Receiver<u64> {
+        let (sender, receiver) = watch::channel(0);
+        let mut watches = Snapshot::SECTIONS.map(|section| self.watch(section, ""));
+        tokio::spawn(async move {
+            while select_all(watches.iter_mut().map(|it| Box::pin(it.changed()))).await.0.is_ok()
+                && sender.send(0).is_ok()
+            {}
+        });
+        receiver
+    }
 }

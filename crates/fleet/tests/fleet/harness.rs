@@ -95,7 +95,7 @@ impl Harness {
 
     pub fn launch(&self, member: Member) -> TestNode {
         let store = StoreArgs::from(self.address.clone());
-        let args = NodeArgs { store, cache: Some(self.cache(&member.name)), zone: None };
+        let args = NodeArgs::new(store, self.cache(&member.name));
         let seen = Seen::default();
         TestNode { node: Node::start(&args, member, seen.clone()).unwrap(), seen }
     }

@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use tailcut_fleet::Member;
 use tailcut_fleet::Status;
+use tailcut_fleet::session::{self, Session};
 use tailcut_fleet::store::Section::Models;
 use tailcut_fleet::store::{Address, Entries, LocalEtcd};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -23,7 +25,7 @@ async fn write(fleet: &Harness, key: &str) {
 #[tokio::test]
 async fn a_watch_outlives_each_member() {
     let mut fleet = Harness::etcd().await;
-    let mut mirror = Mirror(fleet.address.open().unwrap().watch(Models), Entries::new());
+    let mut mirror = Mirror(fleet.address.open().unwrap().watch(Models, ""), Entries::new());
     for member in 0..LocalEtcd::MEMBERS {
         let key = format!("without-{member}");
         fleet.etcd.as_mut().unwrap().kill(member);
@@ -39,7 +41,8 @@ async fn a_watch_catches_up_when_what_it_missed_was_compacted() {
     let local = &fleet.etcd.as_ref().unwrap().local;
     let (watched, other) = (local.endpoint(0), local.endpoint(1));
     let watcher = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let watch = watcher.spawn(async { Address::etcd(vec![watched]).open().unwrap().watch(Models) });
+    let watch =
+        watcher.spawn(async { Address::etcd(vec![watched]).open().unwrap().watch(Models, "") });
     let mut mirror = Mirror(watch.await.unwrap(), Entries::new());
     write(&fleet, "before").await;
     mirror.shows("before", Some("yes")).await;
@@ -169,7 +172,19 @@ async fn a_watch_leaves_a_member_that_answers_pings_and_has_no_news() {
         Address::etcd(vec![listener.local_addr().unwrap().to_string(), local.endpoint(1)]);
     tokio::spawn(relay(listener, local.endpoint(0), Arc::clone(&hangs)));
     // Each begins at either member.
-    let mut mirrors = [(); 12].map(|()| Mirror(address.open().unwrap().watch(Models), [].into()));
+    let mut mirrors = [(); 12].map(|()| {
+        let session = Session::new(address.open().unwrap(), Member::server("s", "s:1", "s"));
+        let (tell, told) = tokio::sync::watch::channel(Entries::new());
+        tokio::spawn(async move {
+            let mut mirror = session::Mirror::open(session).await;
+            loop {
+                mirror.read().await;
+                tell.send_replace(mirror.snapshot.models.clone());
+                mirror.wait().await;
+            }
+        });
+        Mirror(told, Entries::new())
+    });
     for key in ["before", "after"] {
         write(&fleet, key).await;
         for mirror in &mut mirrors {

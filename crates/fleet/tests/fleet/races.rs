@@ -11,7 +11,7 @@ use clap::Parser;
 use tailcut_bundle::Bundle;
 use tailcut_fleet::commands::{configure, deploy, rollout, undeploy};
 use tailcut_fleet::store::Section::{self, Lasting, Models};
-use tailcut_fleet::store::{Entries, Entry, Lease, Store, View};
+use tailcut_fleet::store::{Entries, Entry, Lease, Store};
 use tailcut_fleet::{Model, Settings};
 use tokio::sync::{Notify, watch};
 
@@ -141,8 +141,8 @@ impl Store for Pausing<'_> {
         unreachable!("commands take no lease")
     }
 
-    fn watch(&self, section: Section) -> watch::Receiver<View> {
-        self.store.watch(section)
+    fn watch(&self, section: Section, start: &str) -> watch::Receiver<Entries> {
+        self.store.watch(section, start)
     }
 }
 
@@ -224,8 +224,8 @@ impl Store for LosingConfirmation<'_> {
         unreachable!("commands take no lease")
     }
 
-    fn watch(&self, section: Section) -> watch::Receiver<View> {
-        self.0.watch(section)
+    fn watch(&self, section: Section, start: &str) -> watch::Receiver<Entries> {
+        self.0.watch(section, start)
     }
 }
 
@@ -271,8 +271,8 @@ impl Store for Killed<'_> {
         unreachable!("commands take no lease")
     }
 
-    fn watch(&self, section: Section) -> watch::Receiver<View> {
-        self.store.watch(section)
+    fn watch(&self, section: Section, start: &str) -> watch::Receiver<Entries> {
+        self.store.watch(section, start)
     }
 }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tailcut_fleet::store::Entries;
 use tailcut_fleet::store::Section::{Lasting, Members, Models};
-use tailcut_fleet::store::{Entries, View};
 use tokio::sync::watch::Receiver;
 
 use crate::harness::{Harness, PATIENCE, until};
@@ -17,14 +17,14 @@ on_both_stores!(
 );
 
 /// A watch, and the section as it has told it so far.
-pub struct Mirror(pub Receiver<View>, pub Entries);
+pub struct Mirror(pub Receiver<Entries>, pub Entries);
 
 impl Mirror {
     pub async fn shows(&mut self, key: &str, value: Option<&str>) {
         let follow = async {
             while self.1.get(key).map(String::as_str) != value {
                 self.0.changed().await.unwrap();
-                self.1 = self.0.borrow_and_update().entries.clone();
+                self.1 = self.0.borrow_and_update().clone();
             }
         };
         let shown = tokio::time::timeout(PATIENCE, follow).await;
@@ -33,7 +33,7 @@ impl Mirror {
 }
 
 async fn racing_swaps_lose_no_write(fleet: &Harness) {
-    let mut mirror = Mirror(fleet.store.watch(Models), Entries::new());
+    let mut mirror = Mirror(fleet.store.watch(Models, ""), Entries::new());
     let writer = |name: char| {
         let store = fleet.address.open().unwrap();
         let append = async move {
@@ -74,7 +74,7 @@ async fn a_write_holds_only_if_every_key_that_it_read_is_unchanged(fleet: &Harne
 
 async fn a_key_lasts_as_long_as_its_lease(fleet: &Harness) {
     let store = &fleet.store;
-    let mut mirror = Mirror(store.watch(Members), Entries::new());
+    let mut mirror = Mirror(store.watch(Members, ""), Entries::new());
     let kept = store.grant(Duration::from_secs(5)).await.unwrap();
     store.put(Members, "kept", "1", kept).await.unwrap();
     let left = store.grant(Duration::from_secs(6)).await.unwrap();

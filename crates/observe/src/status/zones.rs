@@ -116,7 +116,9 @@ mod tests {
             ["the other servers would be 150% busy; add 2 elsewhere"]
         );
         assert_eq!(reasons(&fleet("ab", "aa"), [0.0; 2]), ["it has all the frontends"]);
-        even[2..6].iter_mut().for_each(|it| it.elsewhere = ["m".to_owned()].into());
+        even[2..6]
+            .iter_mut()
+            .for_each(|it| it.elsewhere = std::sync::Arc::new(["m".into()].into()));
         assert_eq!(reasons(&even, [0.0; 2]), ["it has all the servers of `m`"]);
     }
 }

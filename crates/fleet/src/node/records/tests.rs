@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::*;
 use crate::lasting::Lasting;
-use crate::store::{Address, Entries, Entry, Lease, Section};
+use crate::store::{Address, Entries, Entry, Lease, Section, Snapshot, Store};
 
 fn model(name: &str) -> Model {
     let version = json!({"digest": "", "group_size": 1, "tensors": ""});
@@ -48,7 +48,7 @@ fn models_keep_their_order_at_every_write_as_a_lost_store_is_filled_again() {
 /// Its first watch of the settings hears nothing after its first reading, as if it were still cut off.
 struct Lagging {
     store: Arc<dyn Store>,
-    stuck: Mutex<Option<watch::Receiver<View>>>,
+    stuck: Mutex<Option<watch::Receiver<Entries>>>,
 }
 
 #[async_trait]
@@ -73,9 +73,9 @@ impl Store for Lagging {
         unreachable!("records are only read")
     }
 
-    fn watch(&self, section: Section) -> watch::Receiver<View> {
+    fn watch(&self, section: Section, start: &str) -> watch::Receiver<Entries> {
         let stuck = self.stuck.lock().unwrap().take_if(|_| section == Section::Settings);
-        stuck.unwrap_or_else(|| self.store.watch(section))
+        stuck.unwrap_or_else(|| self.store.watch(section, start))
     }
 }
 
@@ -83,19 +83,18 @@ impl Store for Lagging {
 async fn a_model_comes_with_the_settings_that_were_given_before_it_though_their_watch_lags() {
     let dir = tempfile::tempdir().unwrap();
     let store = Address::Folder(dir.path().into()).open().unwrap();
-    let (first_reading, stuck) = watch::channel(View::default());
-    first_reading.send_replace(View::default());
+    let (first_reading, stuck) = watch::channel(Entries::new());
+    first_reading.send_replace(Entries::new());
     let lagging = Arc::new(Lagging { store: store.clone(), stuck: Some(stuck).into() });
     let (sender, mut records) = watch::channel(Records::default());
-    let bundles = Some([("a".into(), [String::new()].into())].into());
+    let bundles = Some(Arc::new([("a".into(), [String::new()].into())].into()));
     let registered = Registered { bundles, ..Registered::default() };
-    let (prompt, declared) = Default::default();
+    let session = Session::new(lagging, crate::Member::server("s", "", ""));
     tokio::spawn(follow(
-        lagging,
+        session,
         sender,
-        prompt,
         Arc::default(),
-        declared,
+        Default::default(),
         watch::channel(registered).1,
     ));
     records.changed().await.unwrap();

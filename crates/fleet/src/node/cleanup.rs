@@ -1,4 +1,4 @@
-//! The nodes' part in keeping [the roll](crate::processes) short, with no command running.
+//! Removes the [records of processes](crate::processes) that have ended, with no command running.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
@@ -10,61 +10,43 @@ use tailcut_secure::Dialer;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{broadcast, watch};
 use tokio::task::{AbortHandle, spawn_blocking};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::membership::Peers;
 use crate::backoff::{Backoff, jittered};
 use crate::processes::exit::Handles;
-use crate::processes::{ROUND, Record, Roll, key_of_end, read_round, remove};
-use crate::server_link::{push, watch_for_end};
+use crate::processes::{Processes, ROUND, Record, key_of_end, remove};
+use crate::server_link::watch_for_end;
+use crate::session::Session;
 use crate::store::{Lease, Section, Store};
 use crate::{Kind, Member};
 
-/// How often the roll is read while no lease is seen to end.
+/// How often the records are read while no lease is seen to end.
 const SWEEP_EVERY: Duration = Duration::from_secs(120);
 /// About this many frontends watch each server, and more in a small fleet.
 const WATCHERS: usize = 6;
 const LEAST_WATCHED: usize = 32;
 
-/// The first frontend by name calls the roll.
-pub async fn call(store: Arc<dyn Store>, dialer: Dialer, mut peers: watch::Receiver<Peers>) {
-    let mut due = Instant::now();
-    while peers.wait_for(|it| it.rank == Some(0)).await.is_ok() {
-        let round = read_round(&*store).await.ok();
-        sleep(ROUND).await;
-        if due <= Instant::now() || peers.borrow().have_expired {
-            match call_once(&*store, &dialer, round).await {
-                Ok(true) => due = Instant::now() + SWEEP_EVERY,
-                Ok(false) => due = Instant::now(),
-                Err(error) => tracing::debug!("cannot call the roll: {error:#}"),
-            }
-        }
-    }
+/// The members that have a lease, as one frontend sees them.
+#[derive(Clone, Default, PartialEq)]
+pub struct Peers {
+    pub servers: Vec<Member>,
+    pub frontends: usize,
 }
 
-/// Ends the `round` if it is still under way, and says whether the roll is settled.
-async fn call_once(store: &dyn Store, dialer: &Dialer, round: Option<u64>) -> Result<bool> {
-    let roll = Roll::read(store).await?;
-    let servers = roll.absent().filter(|it| it.is_server()).map(|it| &it.record.node);
-    push(store, dialer, &Vec::from_iter(servers)).await?;
-    if !roll.is_settled() && round == Some(roll.round) {
-        roll.call(store).await?;
-    }
-    roll.sweep(store, Kind::Frontend.keys()).await?;
-    // Where we lack the right to this, a server does it.
-    let _ = roll.sweep(store, Kind::Server.keys()).await;
-    Ok(roll.is_settled())
+pub fn sweep_interval(session: &Session) -> Duration {
+    SWEEP_EVERY + 8 * session.layout().check_interval()
 }
 
 /// The first server by name sweeps the servers' records.
-pub async fn sweep_servers(store: Arc<dyn Store>, me: Member) {
+pub async fn sweep_servers(session: Arc<Session>) {
+    let Session { store, me, .. } = &*session;
     loop {
-        sleep(jittered(SWEEP_EVERY)).await;
+        sleep(jittered(sweep_interval(&session))).await;
         let first = store.list_some(Section::Members, me.kind.keys(), 1).await;
         if first.is_ok_and(|it| it.contains_key(&me.key()))
-            && let Ok(roll) = Roll::read(&*store).await
+            && let Ok(processes) = Processes::read(&**store).await
         {
-            let _ = roll.sweep(&*store, me.kind.keys()).await;
+            let _ = processes.sweep(&**store, me.kind.keys()).await;
         }
     }
 }
@@ -87,7 +69,7 @@ async fn retire(store: &dyn Store, key: String) -> Result<bool> {
     let Record { node, .. } = serde_json::from_str(&json)?;
     // If it still has a lease, our disk is only a copy of its own.
     let report = store.get(Section::Reports, &node.key()).await?;
-    let holder = report.and_then(|json| serde_json::from_str::<Member>(&json).ok());
+    let holder = report.and_then(|json| Member::parse(&json));
     Ok(holder.is_some_and(|it| it.process == node.process)
         || remove(store, &[(&key, &json)]).await?)
 }
@@ -101,7 +83,7 @@ pub async fn watch_servers(
 ) {
     let (order, mut watches) = (RandomState::new(), BTreeMap::<_, AbortHandle>::new());
     while peers.changed().await.is_ok() {
-        let Peers { mut servers, frontends, .. } = peers.borrow_and_update().clone();
+        let Peers { mut servers, frontends } = peers.borrow_and_update().clone();
         servers.retain(|it| it.process.is_some());
         servers.sort_by_cached_key(|it| order.hash_one(&it.name));
         servers.truncate((WATCHERS * servers.len() / frontends.max(1)).max(LEAST_WATCHED));

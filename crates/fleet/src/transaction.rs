@@ -11,7 +11,7 @@ use crate::store::{Entry, Section, Store};
 use crate::store_key::StoreKey;
 use crate::{Model, Report, Settings};
 
-pub(crate) struct Reading<'a> {
+pub(crate) struct Transaction<'a> {
     store: &'a dyn Store,
     name: &'a str,
     stored_model: Option<String>,
@@ -24,7 +24,7 @@ pub(crate) struct Reading<'a> {
     lasting: Lasting,
 }
 
-impl<'a> Reading<'a> {
+impl<'a> Transaction<'a> {
     pub async fn of(store: &'a dyn Store, name: &'a str) -> Result<Self> {
         let mut stored = store.snapshot().await?;
         let Contents { mut models, mut settings, mut lasting, .. } = Contents::of(&stored);
@@ -157,11 +157,66 @@ impl<'a> Reading<'a> {
         let key = StoreKey::for_next_order(last, self.store.admin_token())?;
         let key = serde_json::to_string(&key)?;
         // A model's rank changes only once it has come or gone, in case this is killed on a folder.
-        let lasting = [(Section::Lasting, Lasting::KEY, Some(&*json))];
+        // Every node would be sent it, so it is left out if it has not changed.
+        let lasting = (Section::Lasting, Lasting::KEY, Some(&*json));
+        let lasting = &*Vec::from_iter((!read.contains(&lasting)).then_some(lasting));
         let has_record = writes.iter().any(|(section, ..)| *section == Section::Models);
-        let mut writes = if has_record { [writes, &lasting] } else { [&lasting, writes] }.concat();
+        let mut writes = if has_record { [writes, lasting] } else { [lasting, writes] }.concat();
         // This changes every time, so no reading that began before the last write still holds.
         writes.push((Section::Lasting, StoreKey::KEY, Some(&key)));
         self.store.write_if(&read, &writes).await
+    }
+}
+
+impl Model {
+    /// Stores what `change` makes of the model, and returns it. `change` runs again if anyone else
+    /// wrote first, and may meet its own result when a confirmation is lost.
+    pub async fn update(
+        store: &dyn Store,
+        name: &str,
+        change: impl Fn(Option<Self>) -> Result<Self>,
+    ) -> Result<Self> {
+        loop {
+            let transaction = Transaction::of(store, name).await?;
+            let changed = change(transaction.model()?)?;
+            if let Some(stored) = transaction.write_model(changed).await? {
+                return Ok(stored);
+            }
+        }
+    }
+}
+
+impl Settings {
+    pub async fn of(store: &dyn Store, model: &str) -> Result<Self> {
+        Transaction::of(store, model).await?.settings()
+    }
+
+    /// Stores what `change` makes of them, as [`Model::update`](crate::Model::update) does.
+    pub async fn update(
+        store: &dyn Store,
+        model: &str,
+        change: impl Fn(&mut Self),
+    ) -> Result<Self> {
+        Self::update_if(store, model, |_, settings| {
+            change(settings);
+            Ok(())
+        })
+        .await
+    }
+
+    /// The same, for a change that depends on the model's record too, and may be refused.
+    pub(crate) async fn update_if(
+        store: &dyn Store,
+        model: &str,
+        change: impl Fn(&Transaction, &mut Self) -> Result<()>,
+    ) -> Result<Self> {
+        loop {
+            let transaction = Transaction::of(store, model).await?;
+            let mut settings = transaction.settings_or_new()?;
+            change(&transaction, &mut settings)?;
+            if let Some(stored) = transaction.write_settings(settings).await? {
+                return Ok(stored);
+            }
+        }
     }
 }

@@ -1,0 +1,172 @@
+//! What the first frontend by name does for the whole fleet: it publishes the layout and the cells, and
+//! counts the [rounds](crate::processes). Two may do so at once for a moment, which does no harm.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join;
+use tailcut_secure::Dialer;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::cleanup::sweep_interval;
+use super::records::Records;
+use crate::layout::{self, CELL_KEYS, Census, Layout};
+use crate::processes::{Processes, ROUND, parse_or_default, read_round};
+use crate::server_link::push;
+use crate::session::Session;
+use crate::store::{Entries, MOST_WRITES, Section, Store};
+use crate::{Kind, Member, cells};
+
+const SHORTEST_REST: Duration = Duration::from_millis(500);
+const LONGEST_REST: Duration = Duration::from_secs(5);
+/// Between those, it rests this many times as long as it has worked.
+const REST_FACTOR: u32 = 60;
+const SHRINK_EVERY: Duration = Duration::from_secs(120);
+
+pub struct Coordinator {
+    pub session: Arc<Session>,
+    pub dialer: Dialer,
+    pub split_above: usize,
+    pub records: watch::Receiver<Records>,
+}
+
+impl Coordinator {
+    pub async fn run(self, mut rank: watch::Receiver<Option<usize>>) {
+        while rank.wait_for(|it| *it == Some(0)).await.is_ok() {
+            let (has_lost, layout) =
+                (watch::Sender::new(true), watch::Sender::new(self.session.layout()));
+            tokio::select! {
+                _ = join(self.publish(&has_lost, &layout), self.count_rounds(&has_lost, &layout)) => {}
+                _ = rank.wait_for(|it| *it != Some(0)) => {}
+            }
+        }
+    }
+
+    async fn publish(&self, has_lost: &watch::Sender<bool>, published: &watch::Sender<Layout>) {
+        let (store, mut records) = (&*self.session.store, self.records.clone());
+        let _ = records.wait_for(|it| it.asked_at.is_some()).await;
+        let needs = |records: &Records| (records.placements(), records.models.len());
+        let mut watches = [
+            (Section::Members, ""),
+            (Section::Reports, CELL_KEYS),
+            (Section::Reports, layout::KEY),
+        ]
+        .map(|(section, start)| store.watch(section, start));
+        for watch in &mut watches {
+            let _ = watch.changed().await;
+        }
+        let [members, cells, layouts] = &mut watches;
+        let (mut staying, mut shrunk_at) = (BTreeSet::<String>::new(), Instant::now());
+        loop {
+            let began = Instant::now();
+            let (placements, models) = needs(&records.borrow_and_update());
+            let stored = layouts.borrow_and_update().get(layout::KEY).cloned();
+            let old: Layout = parse_or_default(stored.as_ref());
+            let shrink_every = SHRINK_EVERY + 2 * old.check_interval();
+            let may_shrink = shrunk_at.elapsed() >= shrink_every;
+            if may_shrink {
+                shrunk_at = began;
+            }
+            let (new, mut writes) = {
+                let (entries, stored) = (members.borrow_and_update(), cells.borrow_and_update());
+                let all = entries
+                    .iter()
+                    .filter_map(|(key, json)| Some((key, json, Member::parse(json)?)));
+                let all = Vec::from_iter(all);
+                if staying.iter().any(|key| !entries.contains_key(key)) {
+                    has_lost.send_replace(true);
+                }
+                let present = all.iter().filter(|(.., member)| !member.leaving);
+                staying = present.clone().map(|(key, ..)| (*key).clone()).collect();
+                let census = Census {
+                    nodes: staying.len(),
+                    frontends: present.clone().filter(|it| it.2.kind == Kind::Frontend).count(),
+                    models,
+                    has_previous_release: { present }.any(|it| it.2.process.is_none()),
+                };
+                let new = old.next(census, self.split_above, may_shrink);
+                (new, difference(&stored, cells::assign(new, &all, &placements, &stored)))
+            };
+            published.send_replace(new);
+            if new != old {
+                // After the new cells, and before the old ones go.
+                let json = serde_json::to_string(&new).ok().filter(|_| new != Layout::default());
+                writes.insert(
+                    writes.partition_point(|it| it.1.is_some()),
+                    (layout::KEY.into(), json),
+                );
+            }
+            let rest = (REST_FACTOR * began.elapsed()).clamp(SHORTEST_REST, LONGEST_REST);
+            let written = write(store, &writes).await;
+            sleep(rest).await;
+            if let Err(error) = written {
+                tracing::debug!("cannot publish the layout: {error:#}");
+                continue;
+            }
+            let known = (placements, models);
+            let is_news = |now: &Records| needs(now) != known;
+            tokio::select! {
+                Ok(()) = members.changed() => {}
+                Ok(()) = cells.changed() => {}
+                Ok(()) = layouts.changed() => {}
+                true = async { records.wait_for(is_news).await.is_ok() } => {}
+                () = sleep(shrink_every) => {}
+            }
+        }
+    }
+
+    async fn count_rounds(&self, has_lost: &watch::Sender<bool>, layout: &watch::Sender<Layout>) {
+        let (store, mut due) = (&*self.session.store, Instant::now());
+        loop {
+            let round = read_round(store).await.ok();
+            // Every process that is present must have read a round by its end. Some may still go by
+            // the last layout, whose interval and lease were at most a third longer.
+            let interval =
+                || layout.borrow().check_interval().max(self.session.layout().check_interval());
+            let at_first = interval();
+            sleep(ROUND).await;
+            sleep(at_first.max(interval()) * 2).await;
+            if has_lost.send_replace(false) || due <= Instant::now() {
+                let is_settled = self.end_round(round).await;
+                let is_settled =
+                    is_settled.inspect_err(|it| tracing::debug!("cannot end a round: {it:#}"));
+                let wait = is_settled.unwrap_or(false).then(|| sweep_interval(&self.session));
+                due = Instant::now() + wait.unwrap_or_default();
+            }
+        }
+    }
+
+    /// Ends the `round` if it is still under way, and says whether more rounds would change nothing.
+    async fn end_round(&self, round: Option<u64>) -> Result<bool> {
+        let store = &*self.session.store;
+        let processes = Processes::read(store).await?;
+        let servers = processes.absent().filter(|it| it.is_server()).map(|it| &it.record.node);
+        push(store, &self.dialer, &Vec::from_iter(servers)).await?;
+        if !processes.is_settled() && round == Some(processes.round) {
+            processes.end_round(store).await?;
+        }
+        processes.sweep(store, Kind::Frontend.keys()).await?;
+        // Where we lack the right to this, a server does it.
+        let _ = processes.sweep(store, Kind::Server.keys()).await;
+        Ok(processes.is_settled())
+    }
+}
+
+/// The puts and then the removals that turn `stored` into `wanted`.
+fn difference(stored: &Entries, wanted: Entries) -> Vec<(String, Option<String>)> {
+    let gone = stored.keys().filter(|key| !wanted.contains_key(*key));
+    let gone = Vec::from_iter(gone.map(|key| (key.clone(), None)));
+    let new = wanted.into_iter().filter(|(key, json)| stored.get(key) != Some(json));
+    new.map(|(key, json)| (key, Some(json))).chain(gone).collect()
+}
+
+async fn write(store: &dyn Store, writes: &[(String, Option<String>)]) -> Result<()> {
+    for some in writes.chunks(MOST_WRITES) {
+        let some = some.iter().map(|(key, json)| (Section::Reports, key.as_str(), json.as_deref()));
+        store.write_if(&[], &Vec::from_iter(some)).await?;
+    }
+    Ok(())
+}

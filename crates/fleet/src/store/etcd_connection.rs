@@ -1,0 +1,291 @@
+//! The connection to etcd.
+//!
+//! A node talks to one member at a time and moves to the next when a call fails. The client
+//! library's own balancer would keep sending a share of the calls to a frozen member.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use etcd_client::{
+    Certificate, Client, ConnectOptions, Error, Identity, LeaseKeepAliveStream, LeaseKeeper,
+    TlsOptions, WatchOptions, WatchResponse, WatchStream,
+};
+use futures::future::join_all;
+use tailcut_secure::{Pems, Reloading};
+use tokio::sync::{Mutex, OnceCell, watch};
+use tokio::time::timeout;
+use tonic::Code;
+
+use super::credentials::Credentials;
+use super::etcd_release::{self, Needs};
+
+/// The etcd user whose password is the admin token. Without the token, the user is the common name
+/// of the certificate.
+const ADMIN_USER: &str = "tailcut-admin";
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A page of large reports is over gRPC's default of 4 MB.
+pub const LARGEST_REPLY: usize = 256 << 20;
+
+#[derive(Clone)]
+pub struct Connection(Arc<Shared>);
+
+struct Shared {
+    endpoints: Vec<String>,
+    /// A bad file is an error at the start. Later, the last good ones stay in use.
+    pems: Option<Reloading<Pems>>,
+    credentials: Credentials,
+    /// Set once no member in reach has been found to lose writes.
+    keeps_writes: OnceCell<()>,
+    /// Counts moves from member to member. Watches follow it, which is how they leave a member
+    /// that went silent without closing the connection.
+    turn: watch::Sender<usize>,
+    client: Mutex<Option<(usize, Client)>>,
+    /// As in [`Store::set_spread`](super::Store::set_spread).
+    spread: watch::Sender<Duration>,
+    renewals: Mutex<Option<(usize, LeaseKeeper, LeaseKeepAliveStream)>>,
+}
+
+impl Connection {
+    pub fn new(endpoints: &[String], credentials: &Credentials) -> Result<Self> {
+        Ok(Self(Arc::new(Shared {
+            endpoints: endpoints.to_vec(),
+            pems: credentials.cluster_tls.as_deref().map(Pems::follow).transpose()?,
+            credentials: credentials.clone(),
+            keeps_writes: OnceCell::new(),
+            turn: watch::Sender::new(rand::random_range(0..endpoints.len())),
+            client: Mutex::default(),
+            spread: watch::Sender::default(),
+            renewals: Mutex::default(),
+        })))
+    }
+
+    pub fn spread(&self) -> Duration {
+        *self.0.spread.borrow()
+    }
+
+    pub fn set_spread(&self, spread: Duration) {
+        self.0.spread.send_replace(spread);
+    }
+
+    pub fn admin_token(&self) -> Option<&str> {
+        self.0.credentials.admin_token.as_deref()
+    }
+
+    /// Fails if a write that is confirmed to a user could be lost.
+    pub async fn ensure_writes_last(&self) -> Result<()> {
+        if !self.0.credentials.confirms_nothing {
+            self.0.keeps_writes.get_or_try_init(|| self.check_that_writes_last()).await?;
+        }
+        Ok(())
+    }
+
+    /// The outer error is etcd's. The inner one is our refusal to use it.
+    async fn client(&self, turn: usize) -> Result<Result<Client>, Error> {
+        let mut cached = self.0.client.lock().await;
+        if let Some((_, client)) = cached.as_ref().filter(|(made_in, _)| *made_in >= turn) {
+            return Ok(Ok(client.clone()));
+        }
+        let endpoint = &self.0.endpoints[turn % self.0.endpoints.len()];
+        let client = self.connect(endpoint).await?;
+        if self.0.pems.is_some() {
+            let release = self.release_of(endpoint, client.clone()).await?;
+            if let Err(refusal) = self.check(endpoint, &release, false) {
+                return Ok(Err(refusal));
+            }
+        }
+        Ok(Ok(cached.insert((turn, client)).1.clone()))
+    }
+
+    async fn connect(&self, endpoint: &str) -> Result<Client, Error> {
+        let mut options = ConnectOptions::new()
+            .with_connect_timeout(CALL_TIMEOUT)
+            .with_keep_alive(Duration::from_secs(15), CALL_TIMEOUT + 3 * self.spread())
+            // Otherwise a member cut off from its peers keeps a watch open and never feeds it.
+            .with_require_leader(true);
+        if let Some(pems) = self.0.pems.as_ref().map(Reloading::get) {
+            let tls = TlsOptions::new().ca_certificate(Certificate::from_pem(&pems.authority));
+            options =
+                options.with_tls(tls.identity(Identity::from_pem(&pems.certificate, &pems.key)));
+        }
+        if let Some(token) = &self.0.credentials.admin_token {
+            options = options.with_user(ADMIN_USER, token).with_auto_token_refresh(true);
+        }
+        Client::connect([endpoint], Some(options)).await
+    }
+
+    async fn release_of(&self, endpoint: &str, mut client: Client) -> Result<String, Error> {
+        if let Some(pems) = self.0.pems.as_ref().map(Reloading::get)
+            && let Ok(release) = etcd_release::ask(endpoint, &pems).await
+        {
+            return Ok(release);
+        }
+        match client.status().await {
+            Err(Error::GRpcStatus(status)) if is_forbidden(&status) => {
+                Ok(etcd_release::UNKNOWN.to_owned())
+            }
+            status => Ok(status?.version().to_owned()),
+        }
+    }
+
+    fn check(&self, endpoint: &str, release: &str, lasting_writes: bool) -> Result<()> {
+        let needs = Needs { lasting_writes, roles: self.0.pems.is_some() };
+        etcd_release::check(endpoint, release, needs, &self.0.credentials.allow_etcd)
+    }
+
+    /// Where the members say that they are. The address may name only some, or a balancer.
+    async fn members(&self) -> Vec<String> {
+        let reply = self.call(|mut client| async move { client.member_list().await }).await;
+        let members = reply.iter().flat_map(|reply| reply.members());
+        let urls = members.filter_map(|member| member.client_urls().first()?.split_once("://"));
+        urls.map(|(_, endpoint)| endpoint.to_owned()).collect()
+    }
+
+    /// Asks every member, since nodes may follow any. One that is down is passed over.
+    async fn check_that_writes_last(&self) -> Result<()> {
+        let ask = async |endpoint: &String| {
+            let release = async { self.release_of(endpoint, self.connect(endpoint).await?).await };
+            let release = timeout(CALL_TIMEOUT, release).await.ok()?.ok()?;
+            Some(self.check(endpoint, &release, true))
+        };
+        let others = async {
+            let mut others = self.members().await;
+            others.retain(|it| !self.0.endpoints.contains(it));
+            join_all(others.iter().map(ask)).await
+        };
+        let (mut verdicts, others) =
+            tokio::join!(join_all(self.0.endpoints.iter().map(ask)), others);
+        if verdicts.iter().all(Option::is_none) {
+            // The usual way says best what is wrong.
+            let ask = |client| self.release_of(self.endpoint_in_use(), client);
+            return self.check(self.endpoint_in_use(), &self.call(ask).await?, true);
+        }
+        verdicts.extend(others);
+        verdicts.into_iter().flatten().collect()
+    }
+
+    fn endpoint_in_use(&self) -> &str {
+        &self.0.endpoints[*self.0.turn.borrow() % self.0.endpoints.len()]
+    }
+
+    /// Moves on to the next member, unless another failed call already has.
+    fn give_up_on(&self, failed: usize) {
+        self.0.turn.send_if_modified(|turn| {
+            let current = *turn == failed;
+            *turn += usize::from(current);
+            current
+        });
+    }
+
+    /// Tries each member once.
+    pub async fn call<T, F>(&self, request: impl Fn(Client) -> F + Sync) -> Result<T>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let (mut problem, mut refusal) = (String::new(), None);
+        for _ in &self.0.endpoints {
+            let turn = *self.0.turn.borrow();
+            // Connecting is a call too, when it logs in.
+            let attempt = async {
+                match self.client(turn).await? {
+                    Ok(client) => request(client).await.map(Ok),
+                    Err(refusal) => Ok(Err(refusal)),
+                }
+            };
+            problem = match timeout(CALL_TIMEOUT + 3 * self.spread(), attempt).await {
+                Ok(Ok(Ok(reply))) => return Ok(reply),
+                // While etcd is being upgraded, another member may do.
+                Ok(Ok(Err(error))) => refusal.insert(error).to_string(),
+                // Every member would say the same.
+                Ok(Err(Error::GRpcStatus(status))) if is_forbidden(&status) => bail!(
+                    "etcd refused: {}\n\
+                     hint: changing a model takes TAILCUT_ADMIN_TOKEN, and a node needs a \
+                     certificate that names its etcd user; see docs/security.md",
+                    status.message()
+                ),
+                // As for a lease that has ended. To move would cost etcd a fresh reading of everything.
+                Ok(Err(Error::GRpcStatus(status))) if status.code() == Code::NotFound => {
+                    bail!("etcd refused: {}", status.message())
+                }
+                Ok(Err(Error::GRpcStatus(status))) => status.message().to_owned(),
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => "no answer in time".to_owned(),
+            };
+            self.give_up_on(turn);
+        }
+        refusal.map_or(Ok(()), Err)?;
+        Err(anyhow!(
+            "cannot use etcd at {}: {problem}\n\
+             hint: check `--store` and `--cluster-tls`, and that most of etcd's members are up",
+            self.0.endpoints.join(",")
+        ))
+    }
+
+    /// Renews a lease on a stream that stays open, which costs etcd less than a new one each time.
+    pub async fn renew(&self, lease: i64) -> Result<bool> {
+        self.call(|mut client| async move {
+            // Taken, so that a stream whose reply may still come is never used again.
+            let kept = self.0.renewals.lock().await.take();
+            let turn = *self.0.turn.borrow();
+            let stream = match kept.filter(|it| it.0 == turn && it.1.id() == lease) {
+                Some((_, mut requests, mut replies)) => {
+                    requests.keep_alive().await?;
+                    let ended = || Error::WatchError("etcd ended the renewals".into());
+                    let is_held = replies.message().await?.ok_or_else(ended)?.ttl() > 0;
+                    is_held.then_some((requests, replies))
+                }
+                None => match client.lease_keep_alive(lease).await {
+                    Err(Error::LeaseKeepAliveError(_)) => None,
+                    opened => Some(opened?),
+                },
+            };
+            let Some((requests, replies)) = stream else { return Ok(false) };
+            *self.0.renewals.lock().await = Some((turn, requests, replies));
+            Ok(true)
+        })
+        .await
+    }
+
+    /// Watches the keys with these prefixes, until the connection fails or moves to another member. What
+    /// changes before this returns may be missed.
+    pub async fn watch(&self, prefixes: &[String]) -> Result<Watch> {
+        let mut turns = self.0.turn.subscribe();
+        let options = || Some(WatchOptions::new().with_prefix());
+        let open = |client: Client| async move {
+            let mut watches = client.watch_client().max_decoding_message_size(LARGEST_REPLY);
+            let mut stream = watches.watch(&*prefixes[0], options()).await?;
+            for prefix in &prefixes[1..] {
+                stream.watch(&**prefix, options()).await?;
+            }
+            let mut created = 0;
+            while created < prefixes.len() {
+                let Some(reply) = stream.message().await?.filter(|it| !it.canceled()) else {
+                    return Ok(None);
+                };
+                created += usize::from(reply.created());
+            }
+            Ok(Some(stream))
+        };
+        let stream = self.call(open).await?.context("etcd refused the watch")?;
+        turns.mark_unchanged();
+        Ok(Watch { stream, turns })
+    }
+}
+
+pub struct Watch {
+    stream: WatchStream,
+    turns: watch::Receiver<usize>,
+}
+
+impl Watch {
+    pub async fn next(&mut self) -> Result<WatchResponse> {
+        tokio::select! {
+            reply = self.stream.message() => reply?.filter(|it| !it.canceled()).context("etcd ended the watch"),
+            _ = self.turns.changed() => bail!("moving to another member"),
+        }
+    }
+}
+
+fn is_forbidden(status: &tonic::Status) -> bool {
+    status.code() == Code::PermissionDenied || status.message().contains("authentication failed")
+}
