@@ -2,13 +2,14 @@
 
 import socket
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from threading import Thread
 
 import pytest
 from opentelemetry.proto.collector.trace.v1.trace_service_pb2 import ExportTraceServiceRequest
 
-from clients import TRANSPORTS, Triton, good_traffic
-from fleets import wait_until
+from clients import INFER, TRANSPORTS, Triton, good_traffic, json_request, request
+from fleets import DEMO_BUNDLE, wait_until
 from monitoring import log_lines
 from test_stalls import SLOW_MODEL, first_disturbed
 
@@ -26,6 +27,7 @@ def collector(monkeypatch):
             assert self.headers["Api-Key"] == "secret"
             body = self.rfile.read(int(self.headers["Content-Length"]))
             [resource] = ExportTraceServiceRequest.FromString(body).resource_spans
+            server.resource = attributes(resource.resource)
             server.spans += resource.scope_spans[0].spans
             self.send_response(200)
             self.end_headers()
@@ -84,3 +86,46 @@ def test_a_collector_that_hangs_costs_only_traces(start_fleet, images, oracle, m
         fleet = start_fleet(trace_share=1, log_format="json")
         with good_traffic(fleet, images, oracle):
             wait_until(lambda: "dropping traces" in str(log_lines(fleet)), "a warning")
+
+
+@pytest.mark.parametrize(
+    "variables",
+    [
+        {"OTEL_EXPORTER_OTLP_ENDPOINT": ""},
+        {"OTEL_EXPORTER_OTLP_ENDPOINT": "127.0.0.1:1"},
+        {"OTEL_EXPORTER_OTLP_PROTOCOL": "grpc"},
+        {"OTEL_SDK_DISABLED": "TRUE"},
+        {"OTEL_TRACES_EXPORTER": "none"},
+    ],
+    ids=str,
+)
+def test_variables_can_turn_traces_off_but_not_stop_a_frontend(nodes, collector, variables):
+    def threads(**more) -> set[str]:
+        endpoint = {"OTEL_EXPORTER_OTLP_ENDPOINT": f"http://127.0.0.1:{collector.server_port}"}
+        node = nodes.start(
+            "frontend", "--http=127.0.0.1:0", "--grpc=127.0.0.1:0", **endpoint | more
+        )
+        node.ready()
+        return {it.read_text() for it in Path(f"/proc/{node.process.pid}").glob("task/*/comm")}
+
+    assert "traces\n" in threads() - threads(**variables)
+
+
+def test_the_usual_variables_name_the_collector_the_service_and_the_share(nodes, collector, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    nodes.environment |= {
+        "OTEL_EXPORTER_OTLP_ENDPOINT": "",
+        "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT": f"http://127.0.0.1:{collector.server_port}/v1/traces",
+        "OTEL_EXPORTER_OTLP_HEADERS": "api-key=secret",
+        "OTEL_SERVICE_NAME": "tagging",
+        "OTEL_RESOURCE_ATTRIBUTES": "team=photos",
+        "OTEL_TRACES_SAMPLER": "parentbased_always_on",
+    }
+    assert request(nodes.frontend(), INFER, json_request(images[:1]))[0] == 200
+    wait_until(lambda: collector.spans, "a trace")
+    assert {"service.name": "tagging", "team": "photos"}.items() <= collector.resource.items()
+    wrong = nodes.run(
+        "frontend", "--http=127.0.0.1:0", "--grpc=127.0.0.1:0", "--otlp-endpoint=x:1", check=False
+    )
+    assert "write it as http://HOST:4318" in wrong.stderr

@@ -23,6 +23,10 @@ const MOST_WAITING: usize = 512;
 const SEND_EVERY: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(5);
 
+const ENDPOINT: &str = "OTEL_EXPORTER_OTLP_ENDPOINT";
+const SAMPLER: &str = "OTEL_TRACES_SAMPLER";
+const USUAL_SHARE: f64 = 0.001;
+
 static TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 
 #[derive(Clone, Debug, clap::Args)]
@@ -30,12 +34,67 @@ pub struct TraceArgs {
     /// Send traces to this OpenTelemetry collector's OTLP/HTTP port, as in http://localhost:4318.
     // Shows what became of a query's whole group. Off, as it needs a collector, and takes about 2%
     // of a frontend's CPU. Turn it on to learn why queries miss (journal 051).
-    #[arg(long, env = "OTEL_EXPORTER_OTLP_ENDPOINT", value_name = "URL")]
-    otlp_endpoint: Option<Url>,
+    #[arg(long, env = ENDPOINT, value_name = "URL")]
+    otlp_endpoint: Option<String>,
     /// The share of exact answers to trace. Reconstructions, refusals and requests with a sampled
-    /// `traceparent` are traced too, up to 50 queries a second in all.
-    #[arg(long, env = "TAILCUT_TRACE_SHARE", value_name = "SHARE", default_value_t = 0.001)]
-    trace_share: f64,
+    /// `traceparent` are traced too, up to 50 queries a second in all [default: 0.001, or what
+    /// OTEL_TRACES_SAMPLER and its argument say].
+    #[arg(long, env = "TAILCUT_TRACE_SHARE", value_name = "SHARE")]
+    trace_share: Option<f64>,
+}
+
+/// As OpenTelemetry's specification asks, an empty variable is not set.
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+impl TraceArgs {
+    /// Where spans are posted. A platform may set the variables for every pod, so those that we cannot
+    /// follow turn traces off, and only our own flag is an error.
+    fn url(&self) -> Result<Option<Url>> {
+        let is = |name, value| variable(name).is_some_and(|it| it.eq_ignore_ascii_case(value));
+        let has_other_exporter =
+            variable("OTEL_TRACES_EXPORTER").is_some_and(|it| !it.contains("otlp"));
+        if is("OTEL_SDK_DISABLED", "true")
+            || has_other_exporter
+            || variable(SAMPLER).is_some_and(|it| it == "always_off")
+        {
+            return Ok(None);
+        }
+        let base = self.otlp_endpoint.as_ref().filter(|it| !it.is_empty());
+        let of_base = |base: &String| format!("{}/v1/traces", base.trim_end_matches('/'));
+        let parse =
+            |url: &str| Url::parse(url).ok().filter(|it| ["http", "https"].contains(&it.scheme()));
+        if let Some(flag) = base.filter(|it| variable(ENDPOINT).as_ref() != Some(it)) {
+            let advice = || format!("`--otlp-endpoint` is `{flag}`; write it as http://HOST:4318");
+            return parse(&of_base(flag)).with_context(advice).map(Some);
+        }
+        let Some(url) = variable("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT").or(base.map(of_base)) else {
+            return Ok(None);
+        };
+        let protocol = variable("OTEL_EXPORTER_OTLP_TRACES_PROTOCOL")
+            .or(variable("OTEL_EXPORTER_OTLP_PROTOCOL"));
+        let url = parse(&url).filter(|_| protocol.is_none_or(|it| it != "grpc"));
+        if url.is_none() {
+            tracing::warn!(
+                "sending no traces, as the OTEL_EXPORTER_OTLP_* variables name no collector for OTLP over \
+                 HTTP; pass `--otlp-endpoint http://HOST:4318`"
+            );
+        }
+        Ok(url)
+    }
+
+    fn share(&self) -> f64 {
+        let ratio = || {
+            variable("OTEL_TRACES_SAMPLER_ARG")?.parse().ok().filter(|it| (0.0..=1.0).contains(it))
+        };
+        self.trace_share.unwrap_or_else(|| match variable(SAMPLER) {
+            Some(sampler) if sampler.ends_with("always_on") => 1.0,
+            Some(sampler) if sampler.ends_with("always_off") => 0.0,
+            Some(sampler) if sampler.ends_with("traceidratio") => ratio().unwrap_or(1.0),
+            _ => USUAL_SHARE,
+        })
+    }
 }
 
 /// The caller's span, from a W3C `traceparent` header.
@@ -85,25 +144,28 @@ pub struct Exporter {
 impl Exporter {
     /// `None` unless traces were asked for.
     pub fn start(args: &TraceArgs, node: &str) -> Result<Option<Self>> {
-        let TraceArgs { otlp_endpoint: Some(base), trace_share: share } = args else {
-            return Ok(None);
-        };
-        ensure!((0.0..=1.0).contains(share), "`--trace-share` is {share}; pass 0 to 1");
-        let client = match base.scheme() {
+        let (Some(url), share) = (args.url()?, args.share()) else { return Ok(None) };
+        ensure!((0.0..=1.0).contains(&share), "`--trace-share` is {share}; pass 0 to 1");
+        let client = match url.scheme() {
             "http" => crate::web::client(TIMEOUT),
-            "https" => (reqwest::Client::builder().timeout(TIMEOUT).build())
+            _ => (reqwest::Client::builder().timeout(TIMEOUT).build())
                 .context("cannot load the system's certificates, which `--otlp-endpoint` needs")?,
-            _ => anyhow::bail!("`--otlp-endpoint` is `{base}`; write it as http://HOST:4318"),
         };
         let mut collector = SpanExporter::builder()
             .with_http()
             .with_http_client(client)
             .with_protocol(Protocol::HttpBinary)
-            .with_endpoint(format!("{}/v1/traces", base.as_str().trim_end_matches('/')))
+            .with_endpoint(url)
             .build()
             .context("cannot send traces; check the OTEL_EXPORTER_OTLP_* variables")?;
         let instance = KeyValue::new("service.instance.id", node.to_owned());
-        let resource = Resource::builder().with_service_name("tailcut").with_attribute(instance);
+        let mut resource = Resource::builder().with_attribute(instance);
+        let is_named =
+            variable("OTEL_RESOURCE_ATTRIBUTES").is_some_and(|it| it.contains("service.name="));
+        if let Some(name) = variable("OTEL_SERVICE_NAME").or((!is_named).then(|| "tailcut".into()))
+        {
+            resource = resource.with_service_name(name);
+        }
         collector.set_resource(&resource.build());
         let (traces, waiting) = mpsc::channel(MOST_WAITING);
         let sending = send(collector, waiting);
@@ -111,7 +173,7 @@ impl Exporter {
         std::thread::Builder::new()
             .name("traces".into())
             .spawn(move || runtime.block_on(sending))?;
-        Ok(Some(Self { traces, share: *share }))
+        Ok(Some(Self { traces, share }))
     }
 
     /// Never waits.

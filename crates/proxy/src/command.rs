@@ -52,6 +52,12 @@ pub struct Args {
     // callers' machine. Turn it on if it does not. Its cost was not measured (journal 306).
     #[arg(long, value_name = "DIR")]
     tls: Option<PathBuf>,
+    /// Also serve `/metrics` here in plain HTTP, to anyone who reaches it, and `/ready`, which says
+    /// whether a frontend is.
+    // Lets Prometheus and a probe reach a sidecar whose callers' port is on loopback. Off, as that port
+    // has `/metrics` too. Nothing was measured (journal 1522).
+    #[arg(long, value_name = "ADDR")]
+    metrics_address: Option<std::net::SocketAddr>,
     #[command(flatten)]
     exposure: Exposure,
     #[command(flatten)]
@@ -112,6 +118,10 @@ async fn serve(args: Args) -> Result<()> {
         "`--frontends-ca` is for TLS; write the frontends as `https://HOST:PORT`"
     );
     let tls = is_encrypted.then(|| CallerTls::new(args.frontends_ca.as_deref())).transpose()?;
+    let metrics = match args.metrics_address {
+        Some(address) => Some(tailcut_observe::metrics::MetricsPort::bind(address).await?),
+        None => None,
+    };
     let signalled = runtime::shutdown_signal()?;
 
     let config = Config { patience: (patience > 0.0).then_some(patience), seed: rand::random() };
@@ -149,6 +159,12 @@ async fn serve(args: Args) -> Result<()> {
     let memory = Memory::of_process(&limits);
     let (tokens, refusals) = (Tokens::new(client.clone()), Arc::default());
     let proxy = Arc::new(Proxy { limits, memory, gate: gate.clone(), client, tokens, refusals });
-    Acceptor::serve(ports, proxy, gate, limits, shutdown).await;
+    let serve_metrics = async {
+        Some(metrics?.serve_text(|| proxy.metrics(), || proxy.client.status().ready > 0).await)
+    };
+    tokio::select! {
+        () = Acceptor::serve(ports, proxy.clone(), gate, limits, shutdown) => {}
+        Some(never) = serve_metrics => match never {},
+    }
     Ok(())
 }

@@ -264,7 +264,7 @@ impl Proxy {
         origin.connection.as_ref().inspect(|connection| self.introduce(connection, &head.headers));
     }
 
-    fn metrics(&self) -> String {
+    pub fn metrics(&self) -> String {
         let status = self.client.status();
         let Stats { calls, pings, silences, collected, resent, cross_zone } = status.stats;
         let refusals = self.refusals.0.lock().unwrap().clone();

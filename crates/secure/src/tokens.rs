@@ -27,7 +27,11 @@ impl Tokens {
     /// The tenant of this name, if it has a token.
     pub fn named(&self, name: &str) -> Option<Tenant> {
         let tenant = tenant_of(name);
-        self.0.get().0.values().any(|&known| known == tenant).then_some(tenant)
+        self.name_of(tenant).and(Some(tenant))
+    }
+
+    pub fn name_of(&self, tenant: Tenant) -> Option<String> {
+        self.0.get().1.get(&tenant).cloned()
     }
 
     /// The tenant that an `Authorization` header speaks for.
@@ -38,12 +42,12 @@ impl Tokens {
 
 /// Holds only digests. The lookup's timing depends on a digest, which says nothing of how close a
 /// guess was.
-struct Table(HashMap<[u8; 32], Tenant>);
+struct Table(HashMap<[u8; 32], Tenant>, HashMap<Tenant, String>);
 
 impl Table {
     /// No error quotes a line, since errors end up in logs.
     fn parse(text: &str) -> Result<Self> {
-        let mut table = HashMap::new();
+        let (mut table, mut names) = (HashMap::new(), HashMap::new());
         for (line, number) in text.lines().map(str::trim).zip(1..) {
             if line.is_empty() || line.starts_with('#') {
                 continue;
@@ -60,8 +64,9 @@ impl Table {
                 table.insert(Sha256::digest(token).into(), tenant_of(tenant)).is_none(),
                 "the token on line {number} is on an earlier line too; give each line its own"
             );
+            names.insert(tenant_of(tenant), tenant.to_owned());
         }
-        Ok(Self(table))
+        Ok(Self(table, names))
     }
 
     fn tenant(&self, header: &[u8]) -> Option<Tenant> {

@@ -10,12 +10,13 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
-use tailcut_core::frontend::Cause;
-use tailcut_observe::metrics::{Histogram, Outcomes};
+use tailcut_core::frontend::{Cause, Tenant};
+use tailcut_observe::metrics::{Histogram, Outcomes, ServiceTime, Usage};
 use tailcut_transport::error::Error;
 use tailcut_transport::grpc::proto::{InferStatistics, ModelStatistics, StatisticDuration};
 
 use super::demand::Demand;
+use super::usage::{Tally, Tenants};
 use super::{Miss, Prediction};
 
 /// Each series is there from the start, since Prometheus sees no rise in one that begins at 1.
@@ -53,7 +54,7 @@ pub struct Meter {
 pub struct Entry {
     meter: Arc<Meter>,
     arrived: Instant,
-    rows: OnceLock<(Arc<Version>, usize)>,
+    rows: OnceLock<(Arc<Version>, usize, Arc<Tally>)>,
     is_open: AtomicBool,
 }
 
@@ -63,6 +64,7 @@ struct Version {
     model: String,
     name: String,
     counts: Counts,
+    tenants: Tenants,
 }
 
 #[derive(Default)]
@@ -84,8 +86,18 @@ impl Entry {
         Arc::new(Self { meter, arrived, rows: OnceLock::new(), is_open })
     }
 
-    pub fn is_for(&self, bundle: &Arc<Bundle>, rows: usize) {
-        self.rows.get_or_init(|| (self.meter.version(bundle), rows));
+    pub fn is_for(
+        &self,
+        bundle: &Arc<Bundle>,
+        rows: usize,
+        tenant: Tenant,
+        name: impl FnOnce() -> String,
+    ) {
+        self.rows.get_or_init(|| {
+            let version = self.meter.version(bundle);
+            let tally = version.tenants.tally(tenant, name);
+            (version, rows, tally)
+        });
     }
 
     /// Its rows have their outcomes, which `took` this long.
@@ -103,6 +115,7 @@ impl Entry {
         counts.latency[Histogram::bucket(took_us)].fetch_add(answers as u64, Relaxed);
         counts.latency_sum_us.fetch_add(answers as u64 * took_us, Relaxed);
         counts.count_request(answers < rows.len(), took);
+        self.rows.get().inspect(|(.., tally)| tally.add(answers, rows.len() - answers));
     }
 
     pub fn fail(&self, error: &Error) {
@@ -115,11 +128,12 @@ impl Entry {
         let Some((counts, rows)) = self.close() else { return };
         counts.refused[cause as usize].fetch_add(rows as u64, Relaxed);
         counts.count_request(true, self.arrived.elapsed());
+        self.rows.get().inspect(|(.., tally)| tally.add(0, rows));
     }
 
     /// Where to count its rows and how many they are, unless that has been done.
     fn close(&self) -> Option<(&Counts, usize)> {
-        let known = self.rows.get().map(|(version, rows)| (&version.counts, *rows));
+        let known = self.rows.get().map(|(version, rows, _)| (&version.counts, *rows));
         self.is_open.swap(false, Relaxed).then(|| known.unwrap_or((&self.meter.unparsed, 1)))
     }
 }
@@ -207,6 +221,7 @@ impl Meter {
             model: bundle.manifest().model.clone(),
             name: bundle.manifest().version.clone(),
             counts: Counts::default(),
+            tenants: Tenants::default(),
         });
         self.versions.rcu(|known| {
             let stays = |old: &&Arc<Version>| {
@@ -224,6 +239,14 @@ impl Meter {
     pub fn errors(&self) -> BTreeMap<String, u64> {
         let counts = self.errors.iter().map(|count| count.load(Relaxed));
         ERRORS.map(String::from).into_iter().zip(counts).collect()
+    }
+
+    pub fn usage(&self, times: &[ServiceTime]) -> Vec<Usage> {
+        self.versions
+            .load()
+            .iter()
+            .flat_map(|it| it.tenants.usage(&it.model, &it.name, times))
+            .collect()
     }
 
     pub fn outcomes(&self) -> Vec<Outcomes> {

@@ -15,6 +15,7 @@ mod placement;
 mod report;
 mod shift;
 mod tracer;
+mod usage;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
@@ -194,6 +195,7 @@ impl Dispatcher {
         let rest = self.ask(Driver::snapshot).await?;
         Some(FrontendSnapshot {
             outcomes: self.meter.outcomes(),
+            usage: self.meter.usage(&rest.service_times),
             errors: self.meter.errors(),
             demand_s: self.meter.demand.lock().unwrap().seconds(),
             ..rest

@@ -107,6 +107,11 @@ impl Access {
         let tenant = headers.get(AUTHORIZATION).and_then(|value| tokens.tenant(value.as_bytes()));
         tenant.ok_or_else(Error::unauthenticated)
     }
+
+    /// Empty where there are no tokens.
+    pub(super) fn name_of(&self, tenant: Tenant) -> String {
+        self.tokens.as_ref().and_then(|tokens| tokens.name_of(tenant)).unwrap_or_default()
+    }
 }
 
 fn parse_share(text: &str) -> Result<(String, f32), &'static str> {

@@ -65,7 +65,8 @@ impl Edge {
         caller.due.set(deadline);
         let is_hopeless = deadline <= Instant::now() + TIMER_SLACK;
         request.ballot.iter_mut().for_each(|ballot| ballot.is_hopeless = is_hopeless);
-        caller.entry.is_for(&request.bundle, request.rows.len());
+        let name = || self.access.name_of(caller.tenant);
+        caller.entry.is_for(&request.bundle, request.rows.len(), caller.tenant, name);
         request.hold(self.memory_of(caller.tenant), body)?;
         request.leave_room(self.memory_of(caller.tenant))?;
         self.draw_for_mirror(&mut request);

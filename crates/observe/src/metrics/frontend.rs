@@ -14,6 +14,7 @@ pub struct FrontendSnapshot {
     /// For requests that set none.
     pub deadline_ms: f64,
     pub outcomes: Vec<Outcomes>,
+    pub usage: Vec<Usage>,
     /// Requests that got an error response, by its reason.
     pub errors: BTreeMap<String, u64>,
     pub agreement: Vec<Agreement>,
@@ -57,6 +58,24 @@ pub struct Outcomes {
     pub latency: Histogram,
 }
 
+/// One tenant's queries for one version. The tenant is empty where there are no tokens.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub model: String,
+    pub version: String,
+    pub tenant: String,
+    pub answered: u64,
+    pub missed: u64,
+    /// Each answer counts as the version's median time on a lane.
+    pub server_s: f64,
+}
+
+impl Usage {
+    pub fn labels(&self) -> [(&str, &str); 3] {
+        [("model", &self.model), ("version", &self.version), ("tenant", &self.tenant)]
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Agreement {
     pub model: String,
@@ -87,6 +106,7 @@ fn word(health: Health) -> &'static str {
 impl Snapshot for FrontendSnapshot {
     fn write(&self, text: &mut Text) {
         self.write_outcomes(text);
+        self.write_usage(text);
         self.write_groups(text);
         self.write_agreement(text);
         self.write_servers(text);
@@ -124,6 +144,20 @@ impl FrontendSnapshot {
             "Time at work, or waiting for CPU. Its summed rate is the frontends that traffic fills.",
         )
         .value(self.demand_s);
+    }
+
+    fn write_usage(&self, text: &mut Text) {
+        let each = |mut family: super::text::Family, value: fn(&Usage) -> f64| {
+            self.usage.iter().for_each(|it| _ = family.with(&it.labels(), value(it)));
+        };
+        let help = "Queries, by model and tenant.";
+        each(text.counter("tailcut_usage_queries_total", help), |it| {
+            (it.answered + it.missed) as f64
+        });
+        let help = "Those of them that were refused.";
+        each(text.counter("tailcut_usage_missed_total", help), |it| it.missed as f64);
+        let help = "The lane time of those that were answered, each at its version's median.";
+        each(text.counter("tailcut_usage_server_seconds_total", help), |it| it.server_s);
     }
 
     fn write_groups(&self, text: &mut Text) {

@@ -12,9 +12,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Context;
+use bytes::Bytes;
 use clap::builder::BoolishValueParser;
-pub use frontend::{Agreement, FrontendSnapshot, Outcomes, ServerHealth, ServiceTime};
+pub use frontend::{Agreement, FrontendSnapshot, Outcomes, ServerHealth, ServiceTime, Usage};
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 pub use histogram::Histogram;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -60,22 +62,32 @@ pub struct Minute<S> {
 /// The nodes that answered, by name.
 pub type Minutes<S> = BTreeMap<String, Minute<S>>;
 
-/// Asks all the nodes at once.
+/// A request's time runs from when it is made, so more at once would wait for our own thread. With fewer,
+/// a zone that is dark would hold the rest up for long.
+const ASKED_AT_ONCE: usize = 500;
+
+/// Asks every node. The replies are parsed on other threads, which keeps this one free to read them.
 pub async fn ask(
     client: &web::Client,
     members: &[Member],
 ) -> (Minutes<FrontendSnapshot>, Minutes<ServerSnapshot>) {
-    tokio::join!(ask_kind(client, members, Kind::Frontend), ask_kind(client, members, Kind::Server))
-}
-
-async fn ask_kind<S: Snapshot>(client: &web::Client, members: &[Member], kind: Kind) -> Minutes<S> {
     let ask = async |member: &Member| {
         let url = format!("http://{}/snapshot", member.metrics.as_ref()?);
         let body = client.get(url).send().await.ok()?.bytes().await.ok()?;
-        Some((member.name.clone(), serde_json::from_slice(&body).ok()?))
+        Some((member.kind, (member.name.clone(), body)))
     };
-    let asked = members.iter().filter(|member| member.kind == kind).map(ask);
-    join_all(asked).await.into_iter().flatten().collect()
+    let replies = stream::iter(members).map(ask).buffer_unordered(ASKED_AT_ONCE);
+    let replies: Vec<_> = replies.filter_map(std::future::ready).collect().await;
+    tokio::join!(parse(&replies, Kind::Frontend), parse(&replies, Kind::Server))
+}
+
+async fn parse<S: Snapshot>(replies: &[(Kind, (String, Bytes))], kind: Kind) -> Minutes<S> {
+    let own = Vec::from_iter(replies.iter().filter(|it| it.0 == kind).map(|it| it.1.clone()));
+    let parts = own.chunks(ASKED_AT_ONCE / 2).map(<[_]>::to_vec).map(|some| {
+        let parse = |(name, body): (_, Bytes)| Some((name, serde_json::from_slice(&body).ok()?));
+        tokio::task::spawn_blocking(move || Vec::from_iter(some.into_iter().filter_map(parse)))
+    });
+    join_all(parts).await.into_iter().flatten().flatten().collect()
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -85,7 +97,7 @@ pub struct MetricsArgs {
     #[arg(long, env = "TAILCUT_METRICS", value_name = "ADDR", default_value = "127.0.0.1:0")]
     metrics: SocketAddr,
     /// Let `--metrics` listen beyond loopback. Anyone who reaches it can read counts and the names
-    /// of servers and versions, but no query, and can change nothing.
+    /// of servers, versions and tenants, but no query, and can change nothing.
     // Lets Prometheus scrape from another machine, at 46-57 us of CPU a scrape. Off, as the port
     // has no TLS and no tokens. Turn it on within a private network (journals 051 and 296).
     #[arg(long, env = "TAILCUT_PUBLIC_METRICS", value_parser = BoolishValueParser::new())]
@@ -101,6 +113,10 @@ impl MetricsPort {
     pub async fn open(args: &MetricsArgs, exposure: &Exposure) -> anyhow::Result<Self> {
         let MetricsArgs { metrics, public_metrics } = *args;
         exposure.check(metrics, &[("--public-metrics", public_metrics)])?;
+        Self::bind(metrics).await
+    }
+
+    pub async fn bind(metrics: SocketAddr) -> anyhow::Result<Self> {
         let listener = TcpListener::bind(metrics).await.with_context(|| {
             format!("cannot listen on {metrics}; pass another address to `--metrics`")
         })?;
@@ -116,6 +132,20 @@ impl MetricsPort {
             Some((host, _)) if !is_nowhere => format!("{host}:{port}"),
             _ => format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy()),
         }
+    }
+
+    /// For a process that keeps no snapshots.
+    pub async fn serve_text(
+        self,
+        text: impl Fn() -> String,
+        is_ready: impl Fn() -> bool,
+    ) -> Infallible {
+        let respond = async |request: Request| match request.uri().path() {
+            "/metrics" => web::ok(CONTENT_TYPE, text()),
+            "/ready" => readiness(Some(is_ready())),
+            _ => web::error(StatusCode::NOT_FOUND, "nothing is here; GET /metrics"),
+        };
+        web::serve(self.listener, respond).await
     }
 
     /// `snapshot` gives `None` once the node has stopped.

@@ -114,11 +114,15 @@ impl Traffic {
             ),
             Cause::NoRoom | Cause::ServerQueue if self.servers.busy < BUSY => format!(
                 "Add servers, or have clients spread their bursts: {unmet} of queries found no \
-                 room, though on average the servers are only {:.0}% busy.",
-                100.0 * self.servers.busy
+                 room, though on average the servers are only {:.0}% busy.{}",
+                100.0 * self.servers.busy,
+                self.costliest_model()
             ),
             Cause::NoRoom | Cause::ServerQueue => {
-                format!("Add servers: they had no room for {unmet} of queries.")
+                format!(
+                    "Add servers: they had no room for {unmet} of queries.{}",
+                    self.costliest_model()
+                )
             }
             Cause::SlowModel => format!(
                 "Allow a longer deadline, or make the model quicker: for {share} of queries it \

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use serde_json::Value;
 use tailcut_fleet::store::StoreArgs;
 use tailcut_fleet::{Kind, Member, Report, Status};
 
@@ -28,16 +29,24 @@ pub struct Args {
     // upgrade or find a node. Nothing was measured, and it has no journal entry.
     #[arg(long, conflicts_with = "json")]
     nodes: bool,
+    /// Fail unless every model is loaded on a server, every node has joined, and the frontends answer
+    /// and reach their servers
+    // Lets a script, such as `helm test`, tell a fleet that serves. Off, as a look at a fleet in trouble
+    // has not failed. Nothing was measured (journal 1522).
+    #[arg(long, conflicts_with = "nodes")]
+    check: bool,
 }
 
+/// The nodes are kept apart, as a large fleet's would take seconds to pass through a `Value`.
 #[derive(serde::Serialize)]
 struct Output {
     #[serde(flatten)]
-    status: Status,
+    status: Value,
     #[serde(flatten)]
     zones: Zones,
     traffic: Traffic,
     advice: String,
+    nodes: Vec<Report>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -47,7 +56,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn show(args: Args) -> Result<()> {
-    let status = Status::read(&*args.store.address().open_existing()?).await?;
+    let mut status = Status::read(&*args.store.address().open_existing()?).await?;
     if args.nodes {
         for Report { member, release, .. } in &status.nodes {
             let Member { kind, name, address, rack, zone, .. } = member;
@@ -68,10 +77,28 @@ async fn show(args: Args) -> Result<()> {
     let advice = traffic.advice(&status.warnings);
     let models = Vec::from_iter(status.models.iter().map(|it| &*it.model.name));
     let zones = Zones::new(&status.nodes, &models, [traffic.servers.busy, traffic.frontends.busy]);
+    let fault = args.check.then(|| fault(&status, &traffic)).flatten();
     if args.json {
-        println!("{}", serde_json::to_string(&Output { status, zones, traffic, advice })?);
+        let nodes = std::mem::take(&mut status.nodes);
+        let mut status = serde_json::to_value(&status)?;
+        status.as_object_mut().and_then(|fields| fields.remove("nodes"));
+        println!("{}", serde_json::to_string(&Output { status, zones, traffic, advice, nodes })?);
     } else {
         println!("{status}{zones}{traffic}\n{advice}");
     }
-    Ok(())
+    fault.map_or(Ok(()), |fault| bail!("the check failed: {fault}"))
+}
+
+fn fault(status: &Status, traffic: &Traffic) -> Option<String> {
+    let mut unloaded = status.models.iter().filter(|it| it.loaded_on.values().all(|on| *on == 0));
+    let unready = status.nodes.iter().find(|it| it.joining || it.unreached);
+    let faults = [
+        status.models.is_empty().then(|| "no model is deployed".into()),
+        unloaded.next().map(|it| format!("no server has loaded `{}`", it.model.name)),
+        (status.frontends == 0).then(|| "no frontend is running".into()),
+        unready.map(|it| format!("{} is not ready", it.member.name)),
+        traffic.unheard_frontends.first().map(|name| format!("{name} does not answer")),
+        traffic.lost_servers.first().map(|name| format!("frontends cannot reach {name}")),
+    ];
+    faults.into_iter().flatten().next()
 }

@@ -7,6 +7,7 @@ mod advice;
 pub mod command;
 mod rates;
 mod timings;
+mod usage;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use tailcut_fleet::{Kind, Member};
 
 pub use self::rates::Rates;
 use self::timings::VersionTiming;
+use self::usage::{Share, shares};
 use crate::metrics::{FrontendSnapshot, Minute, Minutes, ServerSnapshot};
 
 /// How many nodes a line names. `--json` has them all.
@@ -28,6 +30,9 @@ pub struct Traffic {
     /// Less than a minute while the frontends are new.
     span_s: f64,
     per_second: Rates,
+    by_model: Vec<Share>,
+    /// Empty where there are no tokens.
+    by_tenant: Vec<Share>,
     servers: Load,
     frontends: Load,
     /// Those that most of their frontends have given up on.
@@ -98,6 +103,8 @@ impl Traffic {
         Self {
             span_s,
             per_second,
+            by_model: shares(frontends, |it| &it.model),
+            by_tenant: shares(frontends, |it| &it.tenant),
             servers: Load::of(servers, |it| (it.demand_s, it.uptime_s)),
             frontends: Load::of(frontends, |it| (it.demand_s, it.uptime_s)),
             lost_servers: lost.map(|&((_, name), _)| name.clone()).collect(),
@@ -121,6 +128,16 @@ impl Traffic {
         self.missed_by(Cause::NoRoom)
             + self.missed_by(Cause::ServerQueue)
             + self.share(self.per_second.rebuilt_for_room)
+    }
+
+    /// A sentence on the model that takes most of the servers' time, if there are several.
+    fn costliest_model(&self) -> String {
+        match &self.by_model[..] {
+            [Share { name, of_server_time, .. }, _, ..] if *of_server_time > 0.0 => {
+                format!(" `{name}` takes {} of their time.", percent(*of_server_time))
+            }
+            _ => String::new(),
+        }
     }
 
     fn lost(&self) -> String {
@@ -180,6 +197,16 @@ impl fmt::Display for Traffic {
                 write!(f, " on average, but {name} is {:.0}%", 100.0 * most)?;
             }
             writeln!(f)?;
+        }
+        for (kind, all) in [("model", &self.by_model), ("tenant", &self.by_tenant)] {
+            for it in all.iter().take(EXAMPLES).filter(|_| all.len() > 1) {
+                let (time, missed) = (percent(it.of_server_time), percent(it.missed / it.queries));
+                writeln!(
+                    f,
+                    "  {kind:9}  {} takes {time} of the servers' time, with {:.1} queries a second and {missed} missed",
+                    it.name, it.queries
+                )?;
+            }
         }
         for timing in &self.timings {
             writeln!(f, "  model      {timing}")?;

@@ -188,6 +188,20 @@ function drawModel(model, state) {
   return element("div", "model", ...parts);
 }
 
+function drawUsage(kind, shares) {
+  const row = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
+  const rows = shares.map(({ name, queries, missed, lanes, of_server_time }) =>
+    row("td", [
+      name,
+      queries.toFixed(1),
+      percent(missed / queries, 2),
+      meter("p50", of_server_time, `${percent(of_server_time)}, ${lanes.toFixed(1)} lanes`),
+    ]),
+  );
+  const heads = row("th", [kind, "queries a second", "missed", "server time"]);
+  return rows.length > 0 ? element("div", "model", element("table", "", heads, ...rows)) : "";
+}
+
 async function refresh() {
   const asking = fetch("state", { signal: AbortSignal.timeout(10 * REFRESH_MS) });
   const state = await asking.then((response) => response.json()).catch(() => null);
@@ -198,6 +212,8 @@ async function refresh() {
   drawHeader(state);
   drawRacks(state.servers);
   byId("models").replaceChildren(...state.models.map((model) => drawModel(model, state)));
+  const { by_model, by_tenant } = state.traffic;
+  byId("usage").replaceChildren(drawUsage("model", by_model), drawUsage("tenant", by_tenant));
   drawFigures(state);
   if (state.history.length > 0) drawCharts(state);
 }
