@@ -25,12 +25,12 @@ export WITHOUT
 # PyPI's etcd 3.5.1 can lose a write when it is killed, so the tests that kill it use Debian's if they can.
 SOUND_ETCD = $(if $(filter debian,$(WITHOUT)),true,PYTHONPATH=harness $(BIN)/python -c 'import debian; print(debian.etcd())')
 
-.PHONY: help demo demo-photos live build previous train-deps peer-deps test audit lint deny format wheel production image lock clean
+.PHONY: help demo demo-photos live build previous train-deps peer-deps test test-kubernetes audit lint deny format wheel production image lock clean
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
 help: ## List these targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-12s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-16s %s\n", $$1, $$2 }' Makefile
 
 demo: build ## Run a small fleet under stalls: plain, re-sending and with parity
 	$(BIN)/tailcut demo
@@ -53,6 +53,11 @@ test: lint build $(if $(filter previous,$(WITHOUT)),,previous) $(if $(filter bac
 	etcd=$$($(SOUND_ETCD)); [ -z "$$etcd" ] || export TAILCUT_ETCD="$$etcd"; cargo test --workspace --locked
 	cargo test --workspace --locked --no-default-features --test nodes
 	$(BIN)/pytest -ra --numprocesses $(TEST_JOBS)
+
+test-kubernetes: .venv/demo.installed ## Test the chart on a real cluster of one node, as root
+	tests/kubernetes/run --check
+	$(MAKE) production
+	tests/kubernetes/run .venv/production/bin/tailcut $(BIN)/python
 
 audit: build previous .venv/test.installed ## Check the promises from outside: 10 million queries, 500 faults
 	$(BIN)/python -m audit.drills

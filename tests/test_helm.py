@@ -1,4 +1,7 @@
-"""The chart, rendered by Helm's own engine and held to Kubernetes' schemas. No cluster runs it."""
+"""The chart, rendered by Helm's own engine and held to Kubernetes' schemas.
+
+`make test-kubernetes` runs it on a cluster.
+"""
 
 import json
 import os
@@ -12,8 +15,9 @@ import pytest
 import yaml
 
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, ROOT, Fleet, copy_of
-from monitoring import get
+from etcd import own_host
+from fleets import DEMO_BUNDLE, ROOT, Fleet, copy_of, wait_until
+from monitoring import get, is_ready
 
 CHART = ROOT / "deploy/helm/tailcut"
 REQUIRED = {"image": {"repository": "example.com/tailcut"}, "store": "etcd://etcd:2379"}
@@ -37,7 +41,8 @@ POD_EXTRAS = {
 }
 EVERYTHING = REQUIRED | {
     "security": SECRETS,
-    "rack": {"nodeLabel": "topology.kubernetes.io/zone"},
+    "rack": {"nodeLabel": "example.com/rack"},
+    "zone": {"nodeLabel": "topology.kubernetes.io/zone"},
     "bundleClaim": "bundles",
     "env": {"AWS_REGION": "eu-west-1", "AWS_ALLOW_HTTP": True},
     "envFrom": [{"secretRef": {"name": "s3"}}],
@@ -45,6 +50,7 @@ EVERYTHING = REQUIRED | {
     "server": TRITON["server"] | {"autoscaling": {"enabled": True}},
     "frontend": {"flags": {"max-connections": 1_000_000}, "maxUnavailable": 0} | POD_EXTRAS,
 }
+OWN_ETCD = {"store": "", "etcd": {"enabled": True, "secret": "etcd"}}
 
 
 def render(values: dict) -> list[dict]:
@@ -75,7 +81,11 @@ def variables(values: dict, role: str) -> dict:
 
 
 @pytest.mark.parametrize("kubernetes", ["1.29", "1.37"])
-@pytest.mark.parametrize("values", [INSECURE, EVERYTHING], ids=["least", "most"])
+@pytest.mark.parametrize(
+    "values",
+    [INSECURE, EVERYTHING, INSECURE | OWN_ETCD, EVERYTHING | OWN_ETCD],
+    ids=["least", "most", "etcd", "secure-etcd"],
+)
 def test_every_resource_fits_its_schema(values, kubernetes):
     findings = helm.lint(CHART, values, strict=True, kube_version=f"{kubernetes}.0")
     assert not findings["errors"], findings
@@ -132,8 +142,12 @@ def test_every_pod_meets_the_restricted_pod_security_standard():
     allowed_volumes = {"configMap", "csi", "downwardAPI", "emptyDir", "ephemeral"}
     allowed_volumes |= {"persistentVolumeClaim", "projected", "secret"}
     names = set()
-    for owner in [r for r in render(EVERYTHING) if r["kind"] in ["Deployment", "Job"]]:
-        spec = owner["spec"]["template"]["spec"]
+    for owner in [
+        r
+        for r in render(EVERYTHING | OWN_ETCD)
+        if r["kind"] in ["Deployment", "Job", "StatefulSet", "Pod"]
+    ]:
+        spec = owner["spec"].get("template", owner)["spec"]
         assert not {"hostNetwork", "hostPID", "hostIPC"} & spec.keys()
         assert all(volume.keys() - allowed_volumes == {"name"} for volume in spec["volumes"])
         for container in spec["containers"] + spec.get("initContainers", []):
@@ -145,7 +159,16 @@ def test_every_pod_meets_the_restricted_pod_security_standard():
             assert context["capabilities"] == {"drop": ["ALL"]}
             assert not {"privileged", "procMount", "seLinuxOptions", "sysctls"} & context.keys()
             assert not any("hostPort" in port for port in container.get("ports", []))
-    assert names >= {"server", "frontend", "backend", "rack", "deploy", "rollout"}
+    assert names >= {
+        "server",
+        "frontend",
+        "backend",
+        "node-labels",
+        "deploy",
+        "rollout",
+        "etcd",
+        "test",
+    }
 
 
 def test_the_autoscaler_keeps_the_spare_and_alone_sets_the_number_of_servers():
@@ -239,6 +262,8 @@ def test_a_frontend_has_time_to_drain():
     [
         (REQUIRED, "security.insecure"),
         (INSECURE | {"store": ""}, "set store"),
+        (INSECURE | {"etcd": {"enabled": True}}, "not both"),
+        (EVERYTHING | {"store": "", "etcd": {"enabled": True}}, "etcd.secret"),
         (INSECURE | {"server": {"resources": {"limits": {"cpu": 2}}}}, "CPU limit"),
         (INSECURE | {"sever": {"replicas": 30}}, "sever"),
         (INSECURE | {"frontend": {"deadlineMS": 40}}, "deadlineMS"),
@@ -272,8 +297,10 @@ def test_the_pods_settings_start_real_nodes_that_pass_their_probes(nodes, images
     oracle.check_exact(images[:1], answer["outputs"][0]["data"])
 
 
-def test_the_rack_comes_from_the_nodes_label(tmp_path):
-    [container] = [c for c in pod(EVERYTHING, "server")["initContainers"] if c["name"] == "rack"]
+def test_the_rack_and_the_zone_come_from_the_nodes_labels(tmp_path):
+    [container] = [
+        c for c in pod(EVERYTHING, "server")["initContainers"] if c["name"] == "node-labels"
+    ]
     kubectl = tmp_path / "kubectl"
     kubectl.write_text('#!/bin/sh\nprintf "%s " "$@" > asked; printf "$ZONE"')
     kubectl.chmod(0o755)
@@ -285,7 +312,9 @@ def test_the_rack_comes_from_the_nodes_label(tmp_path):
 
     assert run("") != 0
     assert run("eu-west-1a") == 0
-    assert tomllib.loads((tmp_path / "rack.toml").read_text()) == {"rack": "eu-west-1a"}
+    assert tomllib.loads((tmp_path / "node.toml").read_text()) == dict.fromkeys(
+        ["rack", "zone"], "eu-west-1a"
+    )
     path = r"jsonpath={.metadata.labels.topology\.kubernetes\.io/zone}"
     assert (tmp_path / "asked").read_text().split() == ["get", "node", "node-7", "--output", path]
 
@@ -300,7 +329,7 @@ def test_a_caller_gets_a_proxy_as_its_sidecar(nodes):
         for resource in render(values):
             kubernetes_validate.validate(resource, "1.29", strict=True)
         spec = pod(values, "caller")
-        [proxy] = spec["initContainers"]
+        proxy = spec["initContainers"][-1]
         assert (spec["containers"], proxy["restartPolicy"]) == ([app], "Always")
         assert f"--frontends={scheme}photos-tailcut-each.serving.svc:8000" in proxy["args"]
         assert [it["name"] for it in proxy["volumeMounts"]] == [
@@ -314,3 +343,56 @@ def test_a_caller_gets_a_proxy_as_its_sidecar(nodes):
 def test_triton_does_not_round_to_tf32():
     triton = pod(EVERYTHING, "server")["initContainers"][-1]
     assert {"name": "NVIDIA_TF32_OVERRIDE", "value": "0"} in triton["env"]
+
+
+@pytest.mark.parametrize("role", ["server", "frontend"])
+def test_the_zone_is_the_one_that_kubernetes_gives_the_pod(role):
+    label = "metadata.labels['topology.kubernetes.io/zone']"
+    assert variables(INSECURE, role)["TAILCUT_ZONE"] == label
+    assert not pod(INSECURE, role)["automountServiceAccountToken"]
+    for values in [EVERYTHING, INSECURE | {"zone": {"enabled": False}}]:
+        assert "TAILCUT_ZONE" not in variables(values, role)
+
+
+def test_the_job_goes_back_to_a_version_with_no_canary(nodes):
+    run_job(nodes, 1)
+    nodes.server().ready()
+    run_job(nodes, 2)
+    run_job(nodes, 1, rolloutFlags={"hold-s": 3000})
+    assert "rolled back 2 -> 1" in nodes.run("status").stdout
+    # The version that was left gets its canary again.
+    nodes.run("rollout", "start", "2", "--back-at-once", "--manual")
+    assert "canary at 10%" in nodes.run("status").stdout
+
+
+def test_helm_test_passes_only_on_a_fleet_that_serves(nodes):
+    [container] = only(INSECURE, "Pod")["spec"]["containers"]
+
+    def fault() -> str:
+        return nodes.run(*container["args"], check=False).stderr
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    assert "no server has loaded `fashion`" in fault()
+    nodes.server().ready()
+    assert "no frontend is running" in fault()
+    nodes.frontend()
+    wait_until(lambda: not fault(), "the check to pass")
+
+
+def test_only_the_frontends_ports_are_open_to_every_pod():
+    policies = [r["spec"] for r in render(INSECURE | OWN_ETCD) if r["kind"] == "NetworkPolicy"]
+    rules = [rule for policy in policies for rule in policy["ingress"]]
+    ports = [(port["port"], bool(rule.get("from"))) for rule in rules for port in rule["ports"]]
+    assert set(ports) == {(8000, False), (8001, False), (7000, True), (9100, True), (2379, True)}
+
+
+def test_a_proxy_is_ready_for_its_probe_once_it_reaches_a_frontend(nodes):
+    frontend, probes = (f"{own_host()}:{port}" for port in (18000, 19101))
+    flags = [f"--frontends={frontend}", "--http=127.0.0.1:0"]
+    nodes.start("proxy", *flags, TAILCUT_METRICS_ADDRESS=probes).ready()
+    assert "tailcut_proxy_frontends_ready" in get(probes, "/metrics")
+    assert not is_ready(probes, "/ready")
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    nodes.frontend(http=frontend)
+    wait_until(lambda: is_ready(probes, "/ready"), "the proxy")

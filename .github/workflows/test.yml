@@ -32,6 +32,29 @@ jobs:
       # Ubuntu's Chromium is a snap, which cannot be unpacked as Debian's can.
       - run: make test WITHOUT=debian
 
+  kubernetes:
+    runs-on: ${{ vars.KUBERNETES_RUNNER || 'ubuntu-24.04' }}
+    timeout-minutes: 60
+    steps:
+      - uses: actions/checkout@v4
+      - uses: mamba-org/setup-micromamba@v2
+      - run: sudo apt-get update && sudo apt-get install --yes busybox-static containernetworking-plugins
+      - id: machine
+        run: |
+          if why=$(sudo env "PATH=$PATH" tests/kubernetes/run --check 2>&1); then
+            echo "fits=true" >> "$GITHUB_OUTPUT"
+          else
+            echo "::warning title=The chart was not tested on Kubernetes::$why"
+          fi
+      - if: steps.machine.outputs.fits
+        uses: actions/setup-python@v5
+        with:
+          python-version: "3.11"
+      - if: steps.machine.outputs.fits
+        run: |
+          rustup toolchain install 1.95 --profile minimal && rustup default 1.95
+          sudo --preserve-env env "PATH=$PATH" make test-kubernetes
+
   deny:
     runs-on: ubuntu-24.04
     steps:

@@ -6,9 +6,24 @@ image:
   pullPolicy: IfNotPresent
   pullSecrets: []
 
-# Required: your etcd, as etcd://HOST:PORT,HOST:PORT[/CLUSTER].
+# Required, unless `etcd.enabled`: your etcd, as etcd://HOST:PORT,HOST:PORT[/CLUSTER].
 # With certificates it must be 3.4.44, 3.5.30, 3.6.11 or a later release of its series.
 store: ""
+
+# An etcd of one member. The fleet serves on while it is down, but no pod can start, so run three
+# members of your own for production.
+etcd:
+  # Makes a first install one command. Off, as one member has no spare. Turn it on for a trial.
+  # Nothing was measured (journal 1522).
+  enabled: false
+  image: quay.io/coreos/etcd:v3.6.11
+  secret: "" # with `security`'s secrets: ca.crt, tls.crt and tls.key
+  storage: 8Gi
+  storageClassName: ""
+  resources:
+    requests: { cpu: 200m, memory: 256Mi }
+  nodeSelector: {}
+  tolerations: []
 
 # For every node. Put the bundle store's AWS_* variables here, or use the service account.
 env: {}
@@ -30,10 +45,28 @@ security:
 
 # What fails together. A group's queries go to k+1 different racks, so have at least that many.
 rack:
-  # A label of the node, such as topology.kubernetes.io/zone. If empty, each node is a rack.
+  # A label of the node. If empty, each node is a rack.
   nodeLabel: ""
-  # Reads that label, which a pod cannot see by itself. It needs `sh` and `kubectl`.
+  # Reads that label and `zone.nodeLabel`. It needs `sh` and `kubectl`.
   image: alpine/kubectl:1.34.1
+
+# Proxies prefer their zone's frontends, and frontends their zone's servers.
+zone:
+  enabled: true
+  # If empty, the zone is the one that Kubernetes 1.35 and later give each pod. Before that release,
+  # set it to topology.kubernetes.io/zone. The pods then get the right to read nodes.
+  nodeLabel: ""
+
+# Who may connect, beside the release's own pods. Each is a list of a NetworkPolicy's peers.
+networkPolicy:
+  enabled: true
+  # To the frontends. If empty, anyone may.
+  clientsFrom: []
+  # To the metrics, which name your models and tenants.
+  metricsFrom:
+    - namespaceSelector: { matchLabels: { kubernetes.io/metadata.name: monitoring } }
+  # To the metrics, the servers and the chart's etcd, as commands that run elsewhere need.
+  operatorsFrom: []
 
 server:
   # Those that the traffic needs, plus `frontend.spare`.
@@ -122,6 +155,8 @@ caller:
     grpcPort: 8001
     # A secret whose ca.crt signed `security.edgeSecret`.
     caSecret: ""
+    # The app starts only once the proxy has reached a frontend.
+    waitForFrontends: true
     # Any other flags of `tailcut proxy`.
     flags: {}
     resources:
@@ -151,6 +186,9 @@ bundle:
   # The Job writes to the bundle store, which nodes need only read.
   serviceAccountAnnotations: {}
   envFrom: []
+  nodeSelector: {}
+  tolerations: []
+  podAnnotations: {}
 
 # For the Prometheus Operator. Pods carry prometheus.io/* annotations either way.
 podMonitor:

@@ -24,9 +24,11 @@ image: {{ required "set image.repository to where you pushed `make image`" .Valu
 imagePullPolicy: {{ .Values.image.pullPolicy }}
 {{- end }}
 
-{{/* What every pod's spec has. */}}
+{{/* What every pod's spec has. Without a role it has no account of its own. */}}
 {{- define "tailcut.pod" -}}
-serviceAccountName: {{ include "tailcut.name" .top }}-{{ .role }}
+{{- with .role -}}
+serviceAccountName: {{ include "tailcut.name" $.top }}-{{ . }}
+{{ end -}}
 # A Service named tailcut-something would otherwise set TAILCUT_* variables.
 enableServiceLinks: false
 securityContext:
@@ -49,16 +51,103 @@ imagePullSecrets: {{ toJson .top.Values.image.pullSecrets }}
 {{- end }}
 {{- end }}
 
+{{/* Empty if the number is left to an autoscaler. Kubernetes cuts a Deployment to one pod when the field
+is dropped, so a running one keeps its live count until that is safe: once the autoscaler has set it, and
+Helm either applies on the server or did not set it last time. */}}
+{{- define "tailcut.replicas" -}}
+{{- $values := get .top.Values .role }}
+{{- if not ($values.autoscaling).enabled }}
+{{- $values.replicas | int }}
+{{- else }}
+{{- with lookup "apps/v1" "Deployment" .top.Release.Namespace (printf "%s-%s" (include "tailcut.name" .top) .role) }}
+{{- $wasScaled := false }}
+{{- $mayDrop := ne (dig "annotations" "tailcut/sets-replicas" "" .metadata) "true" }}
+{{- range .metadata.managedFields }}
+{{- $wasScaled = or $wasScaled (eq (.subresource | default "") "scale") }}
+{{- $mayDrop = or $mayDrop (and (eq .manager "helm") (eq .operation "Apply")) }}
+{{- end }}
+{{- if not (and $wasScaled $mayDrop) }}{{ .spec.replicas | int }}{{ end }}
+{{- end }}
+{{- end }}
+{{- end }}
+
+{{- define "tailcut.store" -}}
+{{- if (.Values.etcd).enabled }}
+{{- if .Values.store }}{{ fail "set store or etcd.enabled, and not both" }}{{ end -}}
+etcd://{{ include "tailcut.name" . }}-etcd.{{ .Release.Namespace }}.svc:2379
+{{- else }}
+{{- required "set store to etcd://HOST:PORT,HOST:PORT, or etcd.enabled=true for one of the chart's own" .Values.store }}
+{{- end }}
+{{- end }}
+
+{{/* Where a pod may run. It takes the role's values. */}}
+{{- define "tailcut.scheduling" -}}
+{{- range $key := list "nodeSelector" "tolerations" "affinity" "priorityClassName" "runtimeClassName" }}
+{{- with get $ $key }}
+{{ $key }}: {{ toJson . }}
+{{- end }}
+{{- end }}
+{{- end }}
+
+{{/* The flags that this role takes from its node's labels, as YAML. */}}
+{{- define "tailcut.nodeLabels" -}}
+{{- if and (eq .role "server") .top.Values.rack.nodeLabel }}
+rack: {{ .top.Values.rack.nodeLabel | quote }}
+{{- end }}
+{{- if and (.top.Values.zone).enabled .top.Values.zone.nodeLabel }}
+zone: {{ .top.Values.zone.nodeLabel | quote }}
+{{- end }}
+{{- end }}
+
+{{/* An init container that writes those flags to a config file, since a pod cannot see its node's labels. */}}
+{{- define "tailcut.labelReader" -}}
+name: node-labels
+image: {{ .top.Values.rack.image }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 65532
+  seccompProfile: { type: RuntimeDefault }
+  {{- include "tailcut.unprivileged" . | nindent 2 }}
+resources: { requests: { cpu: 10m, memory: 64Mi } }
+env:
+  - { name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+workingDir: /etc/tailcut/node
+command:
+  - sh
+  - -ec
+  - |
+    : > node.toml
+    {{- range $flag, $label := include "tailcut.nodeLabels" . | fromYaml }}
+    value=`kubectl get node "$NODE" --output 'jsonpath={.metadata.labels.{{ $label | replace "." "\\." }}}'`
+    [ -n "$value" ] || { echo "$NODE has no label {{ $label }}; add it, or change {{ $flag }}.nodeLabel" >&2; exit 1; }
+    echo "{{ $flag }} = '$value'" >> node.toml
+    {{- end }}
+volumeMounts:
+  - { name: node, mountPath: /etc/tailcut/node }
+{{- end }}
+
+{{/* Since 1.35, Kubernetes copies the zone's label from the node to its pods. */}}
+{{- define "tailcut.nodeEnv" -}}
+{{- if include "tailcut.nodeLabels" . }}
+- { name: TAILCUT_CONFIG, value: /etc/tailcut/node/node.toml }
+{{- end }}
+{{- if and (.top.Values.zone).enabled (not .top.Values.zone.nodeLabel) }}
+- { name: TAILCUT_ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
+{{- end }}
+{{- end }}
+
 {{/* A Deployment, as far as its pod's containers. */}}
 {{- define "tailcut.deployment" -}}
 {{- $values := get .top.Values .role -}}
+{{- $replicas := include "tailcut.replicas" . -}}
 apiVersion: apps/v1
 kind: Deployment
 metadata:
   {{- include "tailcut.metadata" . | nindent 2 }}
+  annotations: { tailcut/sets-replicas: {{ not (empty $replicas) | quote }} }
 spec:
-  {{- if not ($values.autoscaling).enabled }}
-  replicas: {{ $values.replicas }}
+  {{- with $replicas }}
+  replicas: {{ . }}
   {{- end }}
   # Time for frontends to connect to a new pod before the next old one goes.
   minReadySeconds: 5
@@ -75,18 +164,18 @@ spec:
       annotations: {{ merge (dict) $values.podAnnotations (dict "prometheus.io/scrape" "true" "prometheus.io/port" "9100") | toJson }}
     spec:
       {{- include "tailcut.pod" . | nindent 6 }}
-      {{- range $key := list "nodeSelector" "tolerations" "affinity" "priorityClassName" "runtimeClassName" }}
-      {{- with get $values $key }}
-      {{ $key }}: {{ toJson . }}
-      {{- end }}
-      {{- end }}
+      {{- include "tailcut.scheduling" $values | indent 6 }}
+      automountServiceAccountToken: {{ not (empty (include "tailcut.nodeLabels" .)) }}
+      {{- $zone := (.top.Values.zone).nodeLabel | default "topology.kubernetes.io/zone" }}
       topologySpreadConstraints:
-        - topologyKey: {{ .top.Values.rack.nodeLabel | default "kubernetes.io/hostname" }}
+        {{- range list (.top.Values.rack.nodeLabel | default "kubernetes.io/hostname") $zone | uniq }}
+        - topologyKey: {{ . }}
           maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels:
-              {{- include "tailcut.selector" . | nindent 14 }}
+              {{- include "tailcut.selector" $ | nindent 14 }}
+        {{- end }}
 {{- end }}
 
 {{- define "tailcut.unprivileged" -}}
@@ -118,7 +207,8 @@ envFrom: {{ toJson $all.envFrom }}
 env:
   - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
   - { name: TAILCUT_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
-  - { name: TAILCUT_STORE, value: {{ required "set store to etcd://HOST:PORT,HOST:PORT" $all.store | quote }} }
+  - { name: TAILCUT_STORE, value: {{ include "tailcut.store" .top | quote }} }
+  {{- include "tailcut.nodeEnv" . | indent 2 }}
   - { name: TAILCUT_METRICS, value: "$(POD_IP):9100" }
   - { name: TAILCUT_PUBLIC_METRICS, value: "true" }
   - { name: TAILCUT_LOG_FORMAT, value: json }
@@ -147,6 +237,9 @@ env:
 - { name: {{ $flag }}, mountPath: /etc/tailcut/{{ $flag }}, readOnly: true }
 {{- end }}
 {{- end }}
+{{- if include "tailcut.nodeLabels" . }}
+- { name: node, mountPath: /etc/tailcut/node, readOnly: true }
+{{- end }}
 {{- range (get .top.Values .role).volumeMounts }}
 - {{ toJson . }}
 {{- end }}
@@ -161,6 +254,9 @@ env:
 {{- if $secret }}
 - { name: {{ $flag }}, secret: { secretName: {{ $secret }} } }
 {{- end }}
+{{- end }}
+{{- if include "tailcut.nodeLabels" . }}
+- { name: node, emptyDir: {} }
 {{- end }}
 {{- range (get .top.Values .role).volumes }}
 - {{ toJson . }}
@@ -178,10 +274,10 @@ env:
 {{ ternary . (toJson .) (kindIs "string" .) | quote }}
 {{- end }}
 
-{{/* A sidecar for a caller's `initContainers`, so it starts before the app and stops after it. It
-listens on the pod's loopback, where no probe reaches. */}}
+{{/* A sidecar for a caller's `initContainers`, so it starts before the app and stops after it. */}}
 {{- define "tailcut.proxy" -}}
 {{- $proxy := .Values.caller.proxy -}}
+{{- $caller := dict "top" . "role" "caller" -}}
 name: tailcut-proxy
 {{ include "tailcut.image" . }}
 restartPolicy: Always
@@ -197,7 +293,18 @@ args:
   {{- end }}
   {{- include "tailcut.flags" $proxy.flags | indent 2 }}
 env:
+  - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+  - { name: TAILCUT_METRICS_ADDRESS, value: "$(POD_IP):9101" }
   - { name: TAILCUT_LOG_FORMAT, value: json }
+  {{- include "tailcut.nodeEnv" $caller | indent 2 }}
+ports: [{ name: proxy-metrics, containerPort: 9101 }]
+{{- if $proxy.waitForFrontends }}
+# DNS may have cached an empty answer, and the app's first queries would then be refused.
+startupProbe:
+  httpGet: { path: /ready, port: proxy-metrics }
+  periodSeconds: 1
+  failureThreshold: 600
+{{- end }}
 securityContext:
   runAsNonRoot: true
   runAsUser: 65532
@@ -205,14 +312,7 @@ securityContext:
   {{- include "tailcut.unprivileged" . | nindent 2 }}
 {{- include "tailcut.noCpuLimit" $proxy }}
 resources: {{ toJson $proxy.resources }}
-volumeMounts: [{{ if $proxy.caSecret }}{ name: tailcut-ca, mountPath: /etc/tailcut/frontends-ca, readOnly: true }{{ end }}]
-{{- end }}
-
-{{/* Only the one file, in case the secret also holds a key. */}}
-{{- define "tailcut.proxyVolumes" -}}
-{{- with .Values.caller.proxy.caSecret -}}
-- { name: tailcut-ca, secret: { secretName: {{ . }}, items: [{ key: ca.crt, path: ca.crt }] } }
-{{- else -}}
-[]
-{{- end }}
+volumeMounts: [
+  {{- if $proxy.caSecret }}{ name: tailcut-ca, mountPath: /etc/tailcut/frontends-ca, readOnly: true },{{ end }}
+  {{- if include "tailcut.nodeLabels" $caller }}{ name: node, mountPath: /etc/tailcut/node, readOnly: true }{{ end }}]
 {{- end }}

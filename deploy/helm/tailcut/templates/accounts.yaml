@@ -1,12 +1,17 @@
-{{- range $role := list "server" "frontend" }}
+{{- $readers := list }}
+{{- range $role := list "server" "frontend" "caller" }}
+{{- $isReader := include "tailcut.nodeLabels" (dict "top" $ "role" $role) }}
+{{- if or (ne $role "caller") (and $isReader $.Values.caller.containers) }}
+{{- if $isReader }}{{ $readers = append $readers $role }}{{ end }}
 ---
 apiVersion: v1
 kind: ServiceAccount
 metadata:
   {{- include "tailcut.metadata" (dict "top" $ "role" $role) | nindent 2 }}
-  annotations: {{ toJson $.Values.serviceAccountAnnotations }}
+  annotations: {{ ternary (dict) $.Values.serviceAccountAnnotations (eq $role "caller") | toJson }}
 {{- end }}
-{{- if .Values.rack.nodeLabel }}
+{{- end }}
+{{- if $readers }}
 {{- $name := printf "%s-%s-rack" .Release.Namespace (include "tailcut.name" .) }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
@@ -22,7 +27,9 @@ metadata:
   name: {{ $name }}
 roleRef: { apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: {{ $name }} }
 subjects:
+  {{- range $readers }}
   - kind: ServiceAccount
-    name: {{ include "tailcut.name" . }}-server
-    namespace: {{ .Release.Namespace | quote }}
+    name: {{ include "tailcut.name" $ }}-{{ . }}
+    namespace: {{ $.Release.Namespace | quote }}
+  {{- end }}
 {{- end }}

@@ -6,7 +6,7 @@ securityContext:
 resources: {{ toJson $all.bundle.resources }}
 envFrom: {{ concat $all.envFrom $all.bundle.envFrom | toJson }}
 env:
-  - { name: TAILCUT_STORE, value: {{ $all.store | quote }} }
+  - { name: TAILCUT_STORE, value: {{ include "tailcut.store" . | quote }} }
   {{- range $name, $value := $all.env }}
   - { name: {{ $name }}, value: {{ include "tailcut.text" $value }} }
   {{- end }}
@@ -29,6 +29,7 @@ volumeMounts:
 {{- $bundle := .Values.bundle }}
 {{- $store := $bundle.store | default (ternary "" "/var/lib/tailcut/bundles" (empty .Values.bundleClaim)) -}}
 {{ include "tailcut.pod" (dict "top" . "role" "bundle") }}
+{{- include "tailcut.scheduling" $bundle }}
 automountServiceAccountToken: false
 restartPolicy: Never
 initContainers:
@@ -54,6 +55,8 @@ containers:
       - {{ required "set bundle.model to the one in its manifest" $bundle.model | printf "--model=%s" | quote }}
       # A new version in the values has the last word, also over a rollout that an earlier Job began.
       - --replace
+      # `helm rollback` must not leave a bad version most of the traffic for a canary's time.
+      - --back-at-once
       # Any change to this pod makes a new Job, which must not bring back what was rolled back.
       - --once
       - {{ $bundle.attempt | default 1 | include "tailcut.text" }}
@@ -76,6 +79,16 @@ volumes:
 {{- end }}
 {{- $job := dict "top" $ "role" "bundle" }}
 {{- $pod := include "tailcut.bundle.pod" . }}
+{{- $annotations := .Values.bundle.podAnnotations | default dict | toJson }}
+{{- $hash := printf "%.5s" (sha256sum (print $pod $annotations)) }}
+{{- $suffix := printf "bundle-%s" $hash }}
+{{- $prefix := printf "%s-" (include "tailcut.name" .) }}
+{{- range (lookup "batch/v1" "Job" .Release.Namespace "").items }}
+{{- if regexMatch (printf "^%s(bundle|r[0-9]+)-%s$" $prefix $hash) .metadata.name }}
+{{- $hasFailed := and (.status).failed (not .status.succeeded) }}
+{{- $suffix = ternary (printf "r%d-%s" $.Release.Revision $hash) (trimPrefix $prefix .metadata.name) (not (empty $hasFailed)) }}
+{{- end }}
+{{- end }}
 apiVersion: v1
 kind: ServiceAccount
 metadata:
@@ -83,14 +96,14 @@ metadata:
   annotations: {{ toJson .Values.bundle.serviceAccountAnnotations }}
 ---
 # Not a hook: `helm install --wait` runs those once the pods are ready, and they wait for a model.
-# A Job cannot be changed, so it is named after what it does.
+# A Job cannot be changed, so it is named after what it does. One that has failed gives way to a new one.
 apiVersion: batch/v1
 kind: Job
 metadata:
-  {{- include "tailcut.metadata" (merge (dict "suffix" (printf "bundle-%.5s" (sha256sum $pod))) $job) | nindent 2 }}
+  {{- include "tailcut.metadata" (merge (dict "suffix" $suffix) $job) | nindent 2 }}
 spec:
   # etcd may be starting too, but a version that was rolled back must not be tried again.
-  backoffLimit: 6
+  backoffLimit: 20
   podFailurePolicy:
     rules:
       - action: FailJob
@@ -99,6 +112,7 @@ spec:
     metadata:
       labels:
         {{- include "tailcut.selector" $job | nindent 8 }}
+      annotations: {{ $annotations }}
     spec:
       {{- $pod | nindent 6 }}
 {{- end }}

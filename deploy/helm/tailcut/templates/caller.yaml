@@ -14,12 +14,22 @@ spec:
     metadata:
       labels:
         {{- include "tailcut.selector" $caller | nindent 8 }}
+      annotations: { prometheus.io/scrape: "true", prometheus.io/port: "9101" }
     spec:
+      {{- $labels := include "tailcut.nodeLabels" $caller }}
+      {{- if $labels }}
+      serviceAccountName: {{ include "tailcut.name" $ }}-caller
+      {{- end }}
       enableServiceLinks: false
       imagePullSecrets: {{ toJson $.Values.image.pullSecrets }}
       initContainers:
+        {{- if $labels }}
+        - {{ include "tailcut.labelReader" $caller | indent 10 | trim }}
+        {{- end }}
         - {{ include "tailcut.proxy" $ | indent 10 | trim }}
       containers: {{ toJson . }}
-      volumes:
-        {{- include "tailcut.proxyVolumes" $ | nindent 8 }}
+      # Of the secret only the one file, in case it also holds a key.
+      volumes: [
+        {{- with $.Values.caller.proxy.caSecret }}{ name: tailcut-ca, secret: { secretName: {{ . }}, items: [{ key: ca.crt, path: ca.crt }] } },{{ end }}
+        {{- if $labels }}{ name: node, emptyDir: {} }{{ end }}]
 {{- end }}

@@ -3,9 +3,12 @@
 {{- $node := dict "top" $ "role" "frontend" "secrets" $secrets }}
 {{- $values := .Values.frontend }}
 {{- include "tailcut.deployment" $node }}
-      automountServiceAccountToken: false
       # The drain, then the longest deadline that a client may ask for.
       terminationGracePeriodSeconds: {{ add $values.drainSeconds 65 }}
+      {{- if include "tailcut.nodeLabels" $node }}
+      initContainers:
+        - {{ include "tailcut.labelReader" $node | indent 10 | trim }}
+      {{- end }}
       containers:
         - {{ include "tailcut.container" $node | indent 10 | trim }}
             - { name: TAILCUT_HTTP, value: "0.0.0.0:8000" }

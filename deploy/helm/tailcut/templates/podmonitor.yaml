@@ -13,4 +13,5 @@ spec:
       app.kubernetes.io/instance: {{ .Release.Name | quote }}
   podMetricsEndpoints:
     - port: metrics
+    - port: proxy-metrics
 {{- end }}

@@ -1,0 +1,30 @@
+{{- $test := dict "top" $ "role" "test" }}
+{{- $secret := .Values.security.frontendSecret }}
+apiVersion: v1
+kind: Pod
+metadata:
+  {{- include "tailcut.metadata" $test | nindent 2 }}
+  annotations: { helm.sh/hook: test }
+spec:
+  {{- include "tailcut.pod" (dict "top" $) | nindent 2 }}
+  {{- include "tailcut.scheduling" .Values.frontend | indent 2 }}
+  automountServiceAccountToken: false
+  restartPolicy: Never
+  containers:
+    - name: test
+      {{- include "tailcut.image" . | nindent 6 }}
+      args: [status, --check]
+      securityContext:
+        {{- include "tailcut.unprivileged" . | nindent 8 }}
+      resources: { requests: { cpu: 100m, memory: 64Mi } }
+      envFrom: {{ toJson .Values.envFrom }}
+      env:
+        - { name: TAILCUT_STORE, value: {{ include "tailcut.store" . | quote }} }
+        {{- range $name, $value := .Values.env }}
+        - { name: {{ $name }}, value: {{ include "tailcut.text" $value }} }
+        {{- end }}
+        {{- if $secret }}
+        - { name: TAILCUT_CLUSTER_TLS, value: /etc/tailcut/cluster-tls }
+      volumeMounts: [{ name: cluster-tls, mountPath: /etc/tailcut/cluster-tls, readOnly: true }]
+  volumes: [{ name: cluster-tls, secret: { secretName: {{ $secret }} } }]
+        {{- end }}
