@@ -127,6 +127,32 @@ pub struct Keep {
     pub owner: u64,
 }
 
+/// A query with a lower one goes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Priority(pub u8);
+
+impl Priority {
+    /// The default, which nothing goes before.
+    pub const LIVE: Self = Self(0);
+    /// It takes only lanes that no other query needs.
+    pub const BACKGROUND: Self = Self(u8::MAX);
+
+    /// Triton's levels count from 1, and its 0 asks for the default.
+    pub fn of_triton(level: u64) -> Self {
+        Self(level.saturating_sub(1).min(u64::from(Self::BACKGROUND.0) - 1) as u8)
+    }
+}
+
+/// Asks for the next lane that comes free. It stands until it is [granted](Update::Granted) or replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reservation {
+    pub priority: Priority,
+    /// About how much longer the frontend's most urgent query can wait. The least goes first.
+    pub slack: Duration,
+    /// How long to keep the lane for a frontend that does not reply.
+    pub hold: Duration,
+}
+
 /// One inference for a server to run. Its times are on the frontend's clock.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Job<I> {
@@ -141,6 +167,7 @@ pub struct Job<I> {
     pub patience: Duration,
     /// Redundant work: a parity query or a second copy. It counts against the spare capacity.
     pub extra: bool,
+    pub priority: Priority,
     /// While it holds this job, the server stays silent for no longer than this.
     pub heartbeat: Option<Duration>,
     /// Once it has spoken, though, it need not again until it has held the job for this long.
@@ -159,6 +186,7 @@ impl<I> Job<I> {
             start_by,
             patience,
             extra,
+            priority,
             heartbeat,
             quiet,
             keep,
@@ -172,6 +200,7 @@ impl<I> Job<I> {
             start_by,
             patience,
             extra,
+            priority,
             heartbeat,
             quiet,
             keep,
@@ -184,6 +213,9 @@ pub enum ToServer<I> {
     Run(Job<I>),
     /// Drops the job if it is still queued. A redundant one that has not run for long is stopped too.
     Cancel(JobId),
+    Reserve(Reservation),
+    /// Gives back a lane that was granted.
+    Release,
     /// Asks for the output of another frontend's job. The answer is [`Update::Collected`], or a
     /// heartbeat now and that when the job ends.
     Collect(Tag),
@@ -280,7 +312,8 @@ pub struct ToFrontend<O> {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
-    /// Jobs running or queued for other frontends. Each frontend knows its own better.
+    /// Jobs running or queued for other frontends, and lanes granted to them. Each frontend knows its
+    /// own better. Background jobs that would be stopped for a query do not count.
     pub others: u16,
     /// The recent share of lane time spent on any job, in percent.
     pub busy_percent: u8,
@@ -292,6 +325,8 @@ pub struct Load {
     pub opening: Option<Opening>,
     /// `None` if a device, a backend or an injected delay sets the time of its jobs.
     pub cores: Option<Cores>,
+    /// Version 4 servers do not.
+    pub takes_reservations: bool,
 }
 
 /// What a server adds if it computes on its machine's own cores. Their idle time is not free, since
@@ -300,8 +335,8 @@ pub struct Load {
 pub struct Cores {
     /// Whether it will report the next change in other frontends' jobs.
     pub reports_changes: bool,
-    /// How much of the opening's wait is for queued queries, which a smaller job passes. At most 100.
-    pub passed_percent: u8,
+    /// If no lane is idle, the age of the background job that a query would stop.
+    pub would_stop: Option<Duration>,
 }
 
 /// The next chance for a job to start.
@@ -356,6 +391,8 @@ pub enum Update<O> {
     Appeals(Digest, Arc<[u8]>),
     /// The newest [list](ToServer::Epochs) that the server has.
     Epochs(Arc<[u8]>),
+    /// A lane is kept for the frontend, which is to send one job or [`ToServer::Release`].
+    Granted,
     /// Nothing has finished, but the server is alive.
     Heartbeat,
 }

@@ -31,6 +31,7 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
             | Update::Rechecking(_)
             | Update::FailedRecheck(..)
             | Update::Epochs(_)
+            | Update::Granted
             | Update::Heartbeat => {}
         },
     }

@@ -178,6 +178,7 @@ fn job(id: u64, bundle: &Bundle, role: Role) -> Job<Bytes> {
         patience: Duration::from_secs(3600),
         heartbeat: None,
         quiet: Duration::ZERO,
+        priority: Default::default(),
         keep: None,
     }
 }

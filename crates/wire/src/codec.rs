@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    Class, Cores, Dispute, DropReason, Evidence, Job, JobId, Keep, Load, Opening, Recall, Recheck,
-    RecheckId, Tag, ToFrontend, ToServer, Update, Version,
+    Class, Cores, Dispute, DropReason, Evidence, Job, JobId, Keep, Load, Opening, Priority, Recall,
+    Recheck, RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
 
@@ -59,6 +59,9 @@ const FAILED_RECHECK: u8 = 53;
 const FENCE: u8 = 54;
 const LIFT: u8 = 55;
 const EPOCHS: u8 = 60;
+const RESERVE: u8 = 70;
+const RELEASE: u8 = 71;
+const GRANTED: u8 = 72;
 const PING: u8 = 80;
 /// A reserved byte.
 const UNUSED: u8 = 0;
@@ -67,7 +70,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
     fn since(&self) -> Version {
         match self {
             Self::Recheck(_) | Self::Fence(..) | Self::Lift(_) | Self::Epochs(_) => Version::V5,
-            Self::Ping => Version::V5,
+            Self::Reserve(_) | Self::Release | Self::Ping => Version::V5,
             _ => Version::V4,
         }
     }
@@ -93,7 +96,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 if version >= Version::V5 {
                     put_duration(out, job.quiet);
                 }
-                out.put_u8(UNUSED);
+                out.put_u8(if version >= Version::V5 { job.priority.0 } else { UNUSED });
                 out.put_u8(job.keep.is_some().into());
                 if let Some(Keep { tag, until, owner }) = job.keep {
                     out.put_slice(&tag.0);
@@ -102,6 +105,13 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 }
                 out.put_slice(job.input.as_ref());
             }
+            Self::Reserve(Reservation { priority, slack, hold }) => {
+                out.put_u8(RESERVE);
+                out.put_u8(priority.0);
+                put_duration(out, *slack);
+                put_duration(out, *hold);
+            }
+            Self::Release => out.put_u8(RELEASE),
             Self::Collect(tag) => {
                 out.put_u8(COLLECT);
                 out.put_slice(&tag.0);
@@ -181,7 +191,8 @@ impl Decode for ToServer<Bytes> {
                 extra: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
                 quiet: if version >= Version::V5 { get_duration(rest)? } else { Duration::ZERO },
-                keep: if skip_unused(rest).and_then(|()| get_flag(rest))? {
+                priority: Priority(get_unless_unused(rest, version)?),
+                keep: if get_flag(rest)? {
                     Some(Keep {
                         tag: get_tag(rest)?,
                         until: Time::from_nanos(rest.try_get_u64_le()?),
@@ -193,6 +204,12 @@ impl Decode for ToServer<Bytes> {
                 input: Bytes::copy_from_slice(std::mem::take(rest)),
             }),
             PING => Self::Ping,
+            RESERVE => Self::Reserve(Reservation {
+                priority: Priority(rest.try_get_u8()?),
+                slack: get_duration(rest)?,
+                hold: get_duration(rest)?,
+            }),
+            RELEASE => Self::Release,
             COLLECT => Self::Collect(get_tag(rest)?),
             RECHECK => Self::Recheck(Recheck {
                 id: RecheckId(rest.try_get_u64_le()?),
@@ -236,6 +253,7 @@ impl Encode for ToFrontend<Output> {
             Update::Class(_)
             | Update::Rechecking(_)
             | Update::FailedRecheck(..)
+            | Update::Granted
             | Update::Epochs(_) => Version::V5,
             _ => Version::V4,
         }
@@ -310,6 +328,7 @@ impl Encode for ToFrontend<Output> {
                 out.put_u8(EPOCHS);
                 out.put_slice(list);
             }
+            Update::Granted => out.put_u8(GRANTED),
             Update::Heartbeat => out.put_u8(HEARTBEAT),
         }
     }
@@ -365,6 +384,7 @@ impl Decode for ToFrontend<Output> {
                 Update::FailedRecheck(get_digest(rest)?, RecheckId(rest.try_get_u64_le()?))
             }
             EPOCHS => Update::Epochs(std::mem::take(rest).into()),
+            GRANTED => Update::Granted,
             HEARTBEAT => Update::Heartbeat,
             _ => return Err(LinkError::Malformed),
         };
@@ -401,8 +421,15 @@ fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
     out.put_u16_le(load.others);
     out.put_u8(load.busy_percent);
     out.put_u8(load.extra_percent);
-    let cores = load.cores.filter(|_| version >= Version::V5);
-    out.put_u8(cores.map_or(UNUSED, |it| 1 + 2 * it.passed_percent + u8::from(it.reports_changes)));
+    if version >= Version::V5 {
+        let Cores { reports_changes, would_stop } = load.cores.unwrap_or_default();
+        let flags =
+            [load.takes_reservations, load.cores.is_some(), reports_changes, would_stop.is_some()];
+        out.put_u8(flags.iter().rfold(0, |bits, &flag| bits << 1 | u8::from(flag)));
+        would_stop.into_iter().for_each(|age| put_duration(out, age));
+    } else {
+        out.put_u8(UNUSED);
+    }
     out.put_i8(load.crowding_percent);
     out.put_u8(load.opening.is_some().into());
     if let Some(Opening { wait, room, is_batch }) = load.opening {
@@ -415,20 +442,29 @@ fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
 fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
     let others = rest.try_get_u16_le()?;
     let (busy_percent, extra_percent) = (rest.try_get_u8()?, rest.try_get_u8()?);
-    let cores = match rest.try_get_u8()?.checked_sub(1) {
-        None => None,
-        Some(bits) if version >= Version::V5 && bits / 2 <= 100 => {
-            Some(Cores { reports_changes: bits % 2 == 1, passed_percent: bits / 2 })
-        }
-        Some(_) => return Err(LinkError::Malformed),
-    };
+    let bits = get_unless_unused(rest, version)?;
+    let [takes_reservations, is_on_cores, reports_changes, stops] =
+        [1, 2, 4, 8].map(|bit| bits & bit != 0);
+    if bits >= if is_on_cores { 16 } else { 2 } {
+        return Err(LinkError::Malformed);
+    }
+    let would_stop = stops.then(|| get_duration(rest)).transpose()?;
+    let cores = is_on_cores.then_some(Cores { reports_changes, would_stop });
     let crowding_percent = rest.try_get_i8()?;
     let mut opening = None;
     if get_flag(rest)? {
         let (wait, room) = (get_duration(rest)?, rest.try_get_u16_le()?);
         opening = Some(Opening { wait, room, is_batch: get_flag(rest)? });
     }
-    Ok(Load { others, busy_percent, extra_percent, crowding_percent, opening, cores })
+    Ok(Load {
+        others,
+        busy_percent,
+        extra_percent,
+        crowding_percent,
+        opening,
+        cores,
+        takes_reservations,
+    })
 }
 
 fn put_duration(out: &mut Vec<u8>, duration: Duration) {
@@ -439,8 +475,10 @@ fn get_duration(rest: &mut &[u8]) -> Result<Duration, LinkError> {
     Ok(Duration::from_nanos(rest.try_get_u64_le()?))
 }
 
-fn skip_unused(rest: &mut &[u8]) -> Result<(), LinkError> {
-    (rest.try_get_u8()? == UNUSED).then_some(()).ok_or(LinkError::Malformed)
+/// A byte that version 4 leaves unused.
+fn get_unless_unused(rest: &mut &[u8], version: Version) -> Result<u8, LinkError> {
+    let byte = rest.try_get_u8()?;
+    (version >= Version::V5 || byte == UNUSED).then_some(byte).ok_or(LinkError::Malformed)
 }
 
 fn get_flag(rest: &mut &[u8]) -> Result<bool, LinkError> {

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tailcut_core::protocol::{
-    Cores, DropReason, Job, JobId, Keep, Load, Opening, Recheck, RecheckId, Tag, ToFrontend,
-    ToServer, Update, Version,
+    Cores, DropReason, Job, JobId, Keep, Load, Opening, Priority, Recheck, RecheckId, Reservation,
+    Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -89,6 +89,7 @@ fn request() -> impl Strategy<Value = Request> {
             sent_at: Time::from_nanos(sent_at),
             start_by: Time::from_nanos(start_by),
             extra,
+            priority: Priority(id as u8),
             patience: heartbeat.unwrap_or_default(),
             heartbeat,
             quiet: heartbeat.unwrap_or_default() / 2,
@@ -101,6 +102,14 @@ fn request() -> impl Strategy<Value = Request> {
     });
     prop_oneof![
         run,
+        (any::<u8>(), duration(), duration()).prop_map(
+            |(priority, slack, hold)| ToServer::Reserve(Reservation {
+                priority: Priority(priority),
+                slack,
+                hold
+            })
+        ),
+        Just(ToServer::Release),
         tag().prop_map(ToServer::Collect),
         any::<u64>().prop_map(|id| ToServer::Cancel(JobId(id)))
     ]
@@ -121,17 +130,26 @@ fn reply() -> impl Strategy<Value = Reply> {
         (tag(), prop::option::of((digest(), output())))
             .prop_map(|(tag, found)| Update::Collected { tag, found }),
         Just(Update::Heartbeat),
+        Just(Update::Granted),
     ];
     let opening = (duration(), any::<(u16, bool)>()).prop_map(|(wait, (room, is_batch))| Opening {
         wait,
         room,
         is_batch,
     });
-    let cores = (any::<bool>(), 0..=100u8)
-        .prop_map(|(reports_changes, passed_percent)| Cores { reports_changes, passed_percent });
+    let cores = (any::<bool>(), prop::option::of(duration()))
+        .prop_map(|(reports_changes, would_stop)| Cores { reports_changes, would_stop });
     let load = (any::<(u16, u8, u8, i8)>(), prop::option::of(opening), prop::option::of(cores))
         .prop_map(|((others, busy_percent, extra_percent, crowding_percent), opening, cores)| {
-            Load { others, busy_percent, extra_percent, crowding_percent, opening, cores }
+            Load {
+                others,
+                busy_percent,
+                extra_percent,
+                crowding_percent,
+                opening,
+                cores,
+                takes_reservations: others % 2 == 0,
+            }
         });
     (load, update).prop_map(|(load, update)| ToFrontend { load, update })
 }

@@ -6,28 +6,12 @@ use super::servers::{Disconnect, Ring, ServerInfo};
 use super::status::VersionStatus;
 use super::trust::{FailedRecheck, Suspect};
 use crate::collector::Claim;
-use crate::protocol::{LinkId, ToFrontend, ToServer};
+use crate::protocol::{LinkId, Priority, ToFrontend, ToServer};
 use crate::{Code, SizeId, Time};
 
 /// Clients that trust each other. Where nobody is told apart, all are the default one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Tenant(pub u64);
-
-/// A query with a lower one goes first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Priority(pub u8);
-
-impl Priority {
-    /// The default, which nothing goes before.
-    pub const LIVE: Self = Self(0);
-    /// It takes only lanes that no other query needs.
-    pub const BACKGROUND: Self = Self(u8::MAX);
-
-    /// Triton's levels count from 1, and its 0 asks for the default.
-    pub fn of_triton(level: u64) -> Self {
-        Self(level.saturating_sub(1).min(u64::from(Self::BACKGROUND.0) - 1) as u8)
-    }
-}
 
 /// A query that has passed validation.
 ///

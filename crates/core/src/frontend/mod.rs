@@ -25,7 +25,7 @@ use std::time::Duration;
 
 pub use admission::{Admitted, Lag, Shares};
 pub use api::{
-    Action, Answer, Cause, Event, Finding, Miss, Priority, Query, Reconstruction, Refusal, Tenant,
+    Action, Answer, Cause, Event, Finding, Miss, Query, Reconstruction, Refusal, Tenant,
 };
 pub use config::Config;
 pub use plan::{Policy, UnknownPolicy};
@@ -38,8 +38,8 @@ use trust::{Culprit, Witness};
 pub use crate::collector::Claim;
 use crate::collector::{self, Collector};
 pub use crate::point::ServerId;
-pub use crate::protocol::LinkId;
 use crate::protocol::{JobId, ToServer, Update};
+pub use crate::protocol::{LinkId, Priority};
 use crate::{Code, Digest, Fingerprint, Role, Time};
 
 /// One frontend. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and
@@ -94,6 +94,7 @@ impl<C: Code, T> Frontend<C, T> {
             }
         }
         self.act_for_collector(now);
+        self.tasks.dispatch_backlog(now);
         self.tasks.skip_stale_timers();
     }
 

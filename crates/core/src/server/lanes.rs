@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use super::api::PeerId;
 use super::times::{Kind, RunTimes};
-use crate::protocol::{JobId, Keep, Load, Opening};
+use crate::protocol::{JobId, Keep, Load, Opening, Priority};
 use crate::{Role, Time};
 
 /// About how far back the usage figures look.
 const USAGE_WINDOW: Duration = Duration::from_millis(100);
+/// A lane may stand idle for this share of a job while the next is fetched. Beyond that it is granted
+/// before it is free, at the risk that its job runs long.
+const IDLE_BORNE: f32 = 0.04;
 
 /// The inferences that are running, and what they say about when a lane will come free.
 pub struct Lanes {
@@ -16,6 +19,8 @@ pub struct Lanes {
     /// Whether they are the rows of one batch, so that none starts while another runs.
     pub batches: bool,
     times: RunTimes,
+    in_use: usize,
+    /// Without background jobs.
     busy: Usage,
     extra: Usage,
     /// Spent on jobs that were not redundant.
@@ -28,6 +33,7 @@ pub struct Held {
     pub id: JobId,
     pub received: Time,
     pub extra: bool,
+    pub priority: Priority,
     pub heartbeat: Option<Duration>,
     pub quiet: Duration,
     /// On our own clock.
@@ -39,6 +45,10 @@ impl Held {
     pub fn silence(&self, now: Time) -> Option<Duration> {
         Some(self.heartbeat?.max((self.received + self.quiet) - now))
     }
+
+    pub fn is_background(&self) -> bool {
+        self.priority == Priority::BACKGROUND
+    }
 }
 
 pub struct Running {
@@ -48,6 +58,7 @@ pub struct Running {
     kind: Kind,
     /// The lanes in use as it started, its own included.
     crowd: usize,
+    is_preempted: bool,
 }
 
 impl Lanes {
@@ -56,6 +67,7 @@ impl Lanes {
             slots: (0..count).map(|_| None).collect(),
             batches,
             times: RunTimes::default(),
+            in_use: 0,
             busy: Usage::default(),
             extra: Usage::default(),
             demand: Duration::ZERO,
@@ -67,7 +79,7 @@ impl Lanes {
     }
 
     pub fn in_use(&self) -> usize {
-        self.busy.lanes
+        self.in_use
     }
 
     pub fn jobs(&self) -> impl Iterator<Item = &Held> {
@@ -87,6 +99,36 @@ impl Lanes {
         })
     }
 
+    /// The background job that has done least, with its lane.
+    fn youngest_background(&self) -> Option<(usize, &Running)> {
+        let running = self.slots.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref()?)));
+        let background = running.filter(|(_, it)| it.job.is_background() && !it.is_preempted);
+        background.max_by_key(|(_, it)| it.started)
+    }
+
+    /// Chooses a background job to stop, if there is no other lane for one of so many queries.
+    pub fn preempt(&mut self, queries: usize) -> Option<usize> {
+        let opening = self.slots.iter().filter(|it| it.as_ref().is_none_or(|it| it.is_preempted));
+        let (lane, _) = self.youngest_background().filter(|_| queries > opening.count())?;
+        self.slots[lane].as_mut()?.is_preempted = true;
+        Some(lane)
+    }
+
+    /// See [`Cores::would_stop`](crate::protocol::Cores::would_stop).
+    pub fn would_stop(&self, now: Time) -> Option<Duration> {
+        let (_, running) = self.youngest_background().filter(|_| self.in_use == self.count())?;
+        Some(now - running.started)
+    }
+
+    /// For each query that runs, when to grant its lane so that a row that takes `lead` to fetch is
+    /// there as it ends.
+    pub fn ends(&self, lead: Duration) -> impl Iterator<Item = Time> {
+        let is_worth_it = move |it: &&Running| {
+            !it.job.is_background() && lead > (it.expected_end - it.started).mul_f32(IDLE_BORNE)
+        };
+        self.slots.iter().flatten().filter(is_worth_it).map(move |it| it.expected_end - lead)
+    }
+
     /// How many jobs may start together now.
     pub fn room(&self) -> usize {
         match (self.batches, self.in_use()) {
@@ -101,11 +143,13 @@ impl Lanes {
     }
 
     pub fn start(&mut self, lane: usize, job: Held, kind: Kind, now: Time) {
-        self.busy.change(1, now);
+        self.in_use += 1;
+        self.busy.change((!job.is_background()).into(), now);
         self.extra.change(job.extra.into(), now);
         let crowd = self.in_use();
         let expected_end = now + self.times.expected(kind, crowd);
-        self.slots[lane] = Some(Running { job, started: now, expected_end, kind, crowd });
+        self.slots[lane] =
+            Some(Running { job, started: now, expected_end, kind, crowd, is_preempted: false });
         if self.batches {
             for row in self.slots.iter_mut().flatten() {
                 (row.expected_end, row.crowd) = (expected_end, crowd);
@@ -115,10 +159,11 @@ impl Lanes {
 
     pub fn finish(&mut self, lane: usize, now: Time) -> Option<Running> {
         let running = self.slots.get_mut(lane)?.take()?;
-        self.busy.change(-1, now);
+        self.in_use -= 1;
+        self.busy.change(-isize::from(!running.job.is_background()), now);
         self.extra.change(-isize::from(running.job.extra), now);
         self.demand += match running.kind {
-            _ if running.job.extra => Duration::ZERO,
+            _ if running.job.extra || running.job.is_background() => Duration::ZERO,
             (_, Role::Model) => now - running.started,
             // It ran in place of a query that there was no room for.
             (bundle, Role::Parity(_)) => self.times.usual((bundle, Role::Model)),
@@ -139,21 +184,23 @@ impl Lanes {
     }
 
     /// When a job can expect a lane, behind those that are queued. With no `kind` it is taken to be
-    /// a query like the last.
+    /// a query like the last. If it `stops` background jobs, their lanes are as good as free.
     pub fn opening(
         &self,
         kind: Option<Kind>,
-        queue: impl ExactSizeIterator<Item = Kind>,
+        queue: impl Iterator<Item = Kind> + Clone,
+        stops: bool,
         now: Time,
     ) -> Opening {
         if self.batches {
             return self.next_batch(kind, queue, now);
         }
-        let room = self.count().saturating_sub(self.in_use() + queue.len()) as u16;
+        let in_use = if stops { self.busy.lanes } else { self.in_use };
+        let room = self.count().saturating_sub(in_use + queue.clone().count()) as u16;
         if room > 0 {
             return Opening { wait: Duration::ZERO, room, is_batch: false };
         }
-        let mut lanes: BinaryHeap<_> = self.free_times(now).map(Reverse).collect();
+        let mut lanes: BinaryHeap<_> = self.free_times(stops, now).map(Reverse).collect();
         for ahead in queue {
             let mut first = lanes.peek_mut().expect("there is a lane");
             first.0 = first.0 + self.times.usual(ahead);
@@ -184,16 +231,18 @@ impl Lanes {
         let (ahead, own) = batches.split_at(place_for(&batches, kind).unwrap_or(batches.len()));
         let ahead: Duration =
             ahead.iter().map(|&(kind, rows)| self.times.expected(kind, rows)).sum();
-        let running = self.free_times(now).max().unwrap_or(now) - now;
+        let running = self.free_times(false, now).max().unwrap_or(now) - now;
         let room = self.count() - own.first().map_or(0, |&(_, rows)| rows);
         Opening { wait: running + ahead, room: room as u16, is_batch: true }
     }
 
-    fn free_times(&self, now: Time) -> impl Iterator<Item = Time> {
+    fn free_times(&self, stops: bool, now: Time) -> impl Iterator<Item = Time> {
         // One that has taken twice its time is not about to end, and must not look as if it were.
         let free_at = move |running: &Running| {
             let expected = running.expected_end - running.started;
-            if now > running.expected_end + expected {
+            if stops && running.job.is_background() {
+                now
+            } else if now > running.expected_end + expected {
                 now + expected
             } else {
                 running.expected_end
@@ -206,7 +255,8 @@ impl Lanes {
     pub fn load(
         &self,
         others: usize,
-        queue: impl ExactSizeIterator<Item = Kind>,
+        queue: impl Iterator<Item = Kind> + Clone,
+        stops: bool,
         now: Time,
     ) -> Load {
         let percent = |usage: &Usage| (100.0 * usage.average / self.count() as f32).round() as u8;
@@ -215,8 +265,9 @@ impl Lanes {
             busy_percent: percent(&self.busy),
             extra_percent: percent(&self.extra),
             crowding_percent: (100.0 * self.times.crowding()).round() as i8,
-            opening: Some(self.opening(None, queue, now)),
+            opening: Some(self.opening(None, queue, stops, now)),
             cores: None,
+            takes_reservations: true,
         }
     }
 }

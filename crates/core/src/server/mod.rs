@@ -2,6 +2,7 @@
 
 mod api;
 mod lanes;
+mod reservations;
 mod retained;
 #[cfg(test)]
 mod tests;
@@ -12,12 +13,13 @@ use std::time::Duration;
 
 pub use api::{Action, Event, PeerId, Rechecks};
 use lanes::{Held, Lanes, is_same_model};
+use reservations::Reservations;
 use retained::Retained;
 use times::Kind;
 
 use crate::protocol::{
-    Class, Cores, DropReason, Job, JobId, Keep, Load, QUEUED_PER_LANE, Tag, ToFrontend, ToServer,
-    Update,
+    Class, Cores, DropReason, Job, JobId, Keep, Load, Priority, QUEUED_PER_LANE, Tag, ToFrontend,
+    ToServer, Update,
 };
 use crate::{Digest, PeerClock, Role, SMALLER, Time};
 
@@ -43,7 +45,9 @@ pub struct Server<I, O> {
     tolerance: Option<f32>,
     is_on_cores: bool,
     lanes: Lanes,
+    reservations: Reservations,
     retained: Retained<O>,
+    last_tick: Time,
     outbox: VecDeque<Action<I, O>>,
 }
 
@@ -116,7 +120,9 @@ impl<I, O: Clone> Server<I, O> {
             tolerance: None,
             is_on_cores: false,
             lanes,
+            reservations: Reservations::default(),
             retained: Retained::new(),
+            last_tick: Time::ZERO,
             outbox: VecDeque::new(),
         }
     }
@@ -169,6 +175,7 @@ impl<I, O: Clone> Server<I, O> {
             Event::Disconnected(id) => {
                 self.peers.retain(|peer| peer.id != id);
                 self.retained.forget(id);
+                self.reservations.forget(id);
                 // If it has died, another frontend is about to ask for what can be collected.
                 self.queue.retain(|queued| queued.job.peer != id || queued.job.keep.is_some());
                 self.note_change(id);
@@ -180,6 +187,16 @@ impl<I, O: Clone> Server<I, O> {
                 let lane = self.lane_of(peer, id).filter(|_| self.is_on_cores);
                 let lane = lane.filter(|&it| self.lanes.is_worth_stopping(it, now));
                 self.outbox.extend(lane.map(|lane| Action::Stop { lane }));
+            }
+            Event::Message { peer, message: ToServer::Reserve(reservation) } => {
+                if self.peers.iter().any(|it| it.id == peer) {
+                    self.reservations.add(peer, reservation);
+                }
+            }
+            Event::Message { peer, message: ToServer::Release } => {
+                if self.reservations.end_grant(peer, now) {
+                    self.note_change(peer);
+                }
             }
             Event::Message { peer, message: ToServer::Collect(tag) } => {
                 self.collect(peer, tag, now)
@@ -216,6 +233,9 @@ impl<I, O: Clone> Server<I, O> {
             self.drop_expired(now);
             self.start_oldest(now);
         }
+        if self.outbox.is_empty() {
+            self.grant_lanes(now);
+        }
         if self.is_on_cores
             && self.outbox.is_empty()
             && let Some(peer) = self.peers.iter().find(|peer| peer.news == News::Due)
@@ -228,7 +248,9 @@ impl<I, O: Clone> Server<I, O> {
     pub fn next_tick(&self) -> Option<Time> {
         let heartbeats = self.peers.iter().filter_map(|peer| Some(peer.heartbeat?.latest));
         let expiries = self.queue.iter().map(|queued| queued.start_by + Duration::from_nanos(1));
-        heartbeats.chain(expiries).chain(self.retained.next_sweep()).min()
+        let lanes =
+            [self.reservations.next_expiry(), self.next_early_grant()].into_iter().flatten();
+        heartbeats.chain(expiries).chain(lanes).chain(self.retained.next_sweep()).min()
     }
 
     /// Whether it holds no job and has nothing left to say.
@@ -253,13 +275,18 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     fn accept(&mut self, from: PeerId, job: Job<I>, now: Time) {
+        let stops = self.stops_for(job.priority);
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
         peer.bundle = Some(job.bundle);
         let arrival = peer.clock.prompt_arrival(job.sent_at, now);
         let on_our_clock = |time: Time| arrival + (time - job.sent_at);
         let keep = job.keep.map(|keep| Keep { until: on_our_clock(keep.until), ..keep });
         let last_start = on_our_clock(job.start_by);
-        let start_by = last_start.min(now + job.patience.max(LEAST_PATIENCE));
+        let usual = self.lanes.usual((job.bundle, job.role));
+        // Its lane may have been granted a little before it comes free.
+        let is_granted = self.reservations.end_grant(from, now);
+        let least = if is_granted { usual / 4 } else { Duration::ZERO };
+        let start_by = last_start.min(now + job.patience.max(least).max(LEAST_PATIENCE));
         if !self.bundles.contains(&job.bundle) {
             return self.tell(
                 from,
@@ -269,50 +296,83 @@ impl<I, O: Clone> Server<I, O> {
         }
         // A smaller job is for a query that is late already, and it holds the others up very little.
         // In a batch of its own it would cost them a whole turn.
-        let usual = self.lanes.usual((job.bundle, job.role));
         let is_larger = |it: &Queued<I>| {
             it.kind() == (job.bundle, Role::Model)
                 && usual < self.lanes.usual(it.kind()).mul_f32(SMALLER)
+                && !self.lanes.batches
         };
-        let place = self.queue.iter().position(is_larger).filter(|_| !self.lanes.batches);
-        let place = place.unwrap_or(self.queue.len());
+        let passes = |it: &Queued<I>| {
+            job.priority < it.job.priority || job.priority == it.job.priority && is_larger(it)
+        };
+        let place = self.queue.iter().position(passes).unwrap_or(self.queue.len());
+        let kind = (job.bundle, job.role);
+        let ahead = self.queue.iter().take(place).map(Queued::kind);
+        let granted = self.reservations.grants(job.priority).map(|_| (job.bundle, Role::Model));
+        let wait = self.lanes.opening(Some(kind), ahead.chain(granted), stops, now).wait;
         let (room, bytes_of) = self.room;
         let waiting = self.queue.iter().skip(self.lanes.count() - self.lanes.in_use());
         let queued_bytes: usize = waiting.map(|queued| bytes_of(&queued.input)).sum();
         // Saying no at once leaves the frontend time to ask elsewhere.
         if self.queue.len() >= QUEUED_PER_LANE * self.lanes.count()
             || queued_bytes >= room
-            || now
-                + self
-                    .lanes
-                    .opening(
-                        Some((job.bundle, job.role)),
-                        self.queue.iter().take(place).map(Queued::kind),
-                        now,
-                    )
-                    .wait
-                > start_by
+            || now + wait > start_by
         {
             return self.tell(from, Update::Dropped { job: job.id, why: DropReason::Busy }, now);
         }
         let heartbeat = job.heartbeat.map(|heartbeat| heartbeat.max(SHORTEST_HEARTBEAT));
         peer.heartbeat =
             peer.heartbeat.into_iter().chain(heartbeat.map(|it| Heartbeat::within(it, now))).min();
-        let held = Held {
-            peer: from,
-            id: job.id,
-            received: now,
-            extra: job.extra,
-            heartbeat,
-            quiet: job.quiet,
-            keep,
-        };
+        let Job { id, extra, priority, quiet, .. } = job;
+        let held = Held { peer: from, id, received: now, extra, priority, heartbeat, quiet, keep };
         // If our estimate was short, the lane is about to open, and elsewhere it would wait afresh.
         let overrun = if job.extra { Duration::ZERO } else { usual / 2 };
         let start_by = last_start.min(start_by + overrun);
         let Job { bundle, role, input, .. } = job;
         self.queue.insert(place, Queued { job: held, bundle, role, input, start_by });
         self.note_change(from);
+        if stops {
+            let waiting = self.queue.iter().filter(|it| !it.job.is_background()).count();
+            self.outbox.extend(self.lanes.preempt(waiting).map(|lane| Action::Stop { lane }));
+        }
+    }
+
+    /// Whether background jobs are stopped for a job of this priority.
+    fn stops_for(&self, priority: Priority) -> bool {
+        self.is_on_cores && priority != Priority::BACKGROUND
+    }
+
+    /// The jobs that one of this priority cannot displace.
+    fn rivals(&self, priority: Priority) -> impl Iterator<Item = &Held> {
+        let held = self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
+        let stops = self.stops_for(priority);
+        held.filter(move |job| !(stops && job.is_background()))
+    }
+
+    /// Gives each lane that nobody has a claim on to the most urgent reservation.
+    fn grant_lanes(&mut self, now: Time) {
+        while let Some(priority) = self.reservations.first() {
+            let taken = self.rivals(priority).count() + self.reservations.grants(priority).count();
+            let lanes = match self.lanes.count() {
+                // Some are left for queries, if a background job could not be stopped for them.
+                all if priority == Priority::BACKGROUND && !self.is_on_cores => all - all / 4,
+                all if priority == Priority::BACKGROUND => all,
+                all => {
+                    all + self.lanes.ends(self.reservations.lead()).filter(|&at| at <= now).count()
+                }
+            };
+            if taken >= lanes {
+                return;
+            }
+            let peer = self.reservations.grant(now);
+            self.note_change(peer);
+            self.tell(peer, Update::Granted, now);
+        }
+    }
+
+    /// When a job is next so near its end that its lane's next row should set out.
+    fn next_early_grant(&self) -> Option<Time> {
+        self.reservations.first()?;
+        self.lanes.ends(self.reservations.lead()).filter(|&at| at > self.last_tick).min()
     }
 
     /// Starts the oldest job, and in a batch those behind it that are for the same model.
@@ -339,6 +399,8 @@ impl<I, O: Clone> Server<I, O> {
         if result.is_ok() {
             self.lanes.learn(&running, now);
         }
+        // First, or the report on its output would show its frontend a free lane.
+        self.grant_lanes(now);
         self.pass_on(&running.job, result.as_ref().ok(), now);
         let job = running.job.id;
         let update = match result {
@@ -376,7 +438,11 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     fn tick(&mut self, now: Time) {
+        self.last_tick = now;
         self.retained.sweep(now);
+        while let Some(peer) = self.reservations.expire(now) {
+            self.note_change(peer);
+        }
         self.drop_expired(now);
         for index in 0..self.peers.len() {
             if self.peers[index].heartbeat.is_some_and(|heartbeat| heartbeat.earliest <= now) {
@@ -432,13 +498,12 @@ impl<I, O: Clone> Server<I, O> {
         let silence = held().filter(|job| job.peer == to).filter_map(|job| job.silence(now)).min();
         peer.heartbeat = silence.map(|silence| Heartbeat::within(silence, now));
 
-        let others = held().filter(|job| job.peer != to).count();
-        let load = self.lanes.load(others, self.queue.iter().map(Queued::kind), now);
-        let cores = load.opening.filter(|_| self.is_on_cores).map(|opening| Cores {
-            reports_changes,
-            passed_percent: self.passed_percent(opening.wait, now),
-        });
-        let load = Load { cores, ..load };
+        let rivals = self.rivals(Priority::LIVE).map(|job| job.peer);
+        let others = rivals.chain(self.reservations.grants(Priority::LIVE)).filter(|&it| it != to);
+        let queue = self.queue.iter().map(Queued::kind);
+        let load = self.lanes.load(others.count(), queue, self.is_on_cores, now);
+        let cores = Cores { reports_changes, would_stop: self.lanes.would_stop(now) };
+        let load = Load { cores: self.is_on_cores.then_some(cores), ..load };
         self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, update } });
     }
 
@@ -448,15 +513,5 @@ impl<I, O: Clone> Server<I, O> {
         bundle.is_some_and(|it| {
             self.lanes.usual((it, Role::Model)) >= INFERENCE_PER_REPORT * frontends
         })
-    }
-
-    fn passed_percent(&self, wait: Duration, now: Time) -> u8 {
-        let ahead = self.queue.iter().take_while(|it| it.role.is_parity()).count();
-        if ahead == self.queue.len() {
-            return 0;
-        }
-        let ahead = self.queue.iter().take(ahead).map(Queued::kind);
-        let passed = wait.saturating_sub(self.lanes.opening(None, ahead, now).wait);
-        (100.0 * passed.div_duration_f32(wait)) as u8
     }
 }

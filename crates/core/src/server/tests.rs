@@ -1,3 +1,5 @@
+mod reservations;
+
 use super::*;
 use crate::protocol::RecheckId;
 
@@ -32,6 +34,7 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         start_by: at(SKEW_MS + start_by_ms),
         patience: Duration::MAX,
         extra: false,
+        priority: Priority::LIVE,
         heartbeat: Some(Duration::from_millis(50)),
         quiet: Duration::ZERO,
         keep: None,

@@ -1,23 +1,13 @@
 //! Servers that compute on their machine's own cores.
 
-use std::time::Duration;
-
 use tailcut_core::frontend::Policy;
-use tailcut_core::protocol::{Cores, Load, Opening, Update};
+use tailcut_core::protocol::{Cores, Load};
 
-use crate::harness::{Harness, LANES, Outcome};
-use crate::planning::{ACCELERATOR, CPU, Stream, half_busy};
+use crate::harness::Harness;
+use crate::planning::{ACCELERATOR, Stream, half_busy};
 
-fn on_cores() -> Load {
-    Load { cores: Some(Cores { reports_changes: true, passed_percent: 0 }), ..half_busy() }
-}
-
-/// Other frontends' jobs fill the server.
-fn report(h: &mut Harness, server: usize, wait_ms: u64, passed_percent: u8) {
-    let opening = Some(Opening { wait: Duration::from_millis(wait_ms), room: 1, is_batch: false });
-    let cores = Some(Cores { reports_changes: true, passed_percent });
-    h.load = Load { others: 2 * LANES, opening, cores, ..h.load };
-    h.tell(h.link_to(server), Update::Heartbeat);
+pub fn on_cores() -> Load {
+    Load { cores: Some(Cores { reports_changes: true, would_stop: None }), ..half_busy() }
 }
 
 #[test]
@@ -41,25 +31,4 @@ fn a_policy_that_covers_every_query_is_not_held_to_that() {
             assert!(round < 990 || sent.len() >= jobs, "{policy}");
         }
     }
-}
-
-#[test]
-fn a_query_that_is_short_of_time_gets_only_a_smaller_job_and_raises_no_alarm_about_room() {
-    let h = &mut Stream::new(32.0, CPU, on_cores()).settled();
-    h.query_with(5, |query| query.deadline = query.deadline - Duration::from_millis(30));
-    let [only] = &std::mem::take(&mut h.sent)[..] else { panic!("expected one job") };
-    h.complete(only);
-    assert_eq!(h.outcome(5), Some(&Outcome::Rebuilt(5)));
-    assert_eq!(h.frontend.status().stats.rebuilt_for_room, 0);
-}
-
-#[test]
-fn a_smaller_job_goes_to_the_next_lane_that_it_can_catch_and_not_to_the_shortest_queue() {
-    let h = &mut Stream::new(32.0, CPU, on_cores()).settled();
-    (0..16).for_each(|server| report(h, server, 30, 0));
-    report(h, 3, 50, 100);
-    report(h, 7, 50, 90);
-    h.query(5);
-    let [only] = &h.sent[..] else { panic!("expected one job") };
-    assert_eq!((only.job.role.is_parity(), only.server), (true, 7));
 }

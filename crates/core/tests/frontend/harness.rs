@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tailcut_core::frontend::*;
 use tailcut_core::protocol::{
-    Class, DropReason, Job, JobId, Load, RecheckId, ToFrontend, ToServer, Update,
+    Class, DropReason, Job, JobId, Load, RecheckId, Reservation, ToFrontend, ToServer, Update,
 };
 use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId, Time};
 
@@ -122,6 +122,8 @@ pub struct Harness {
     pub servers: BTreeMap<LinkId, usize>,
     pub sent: Vec<Sent>,
     pub cancelled: Vec<JobId>,
+    pub reserved: Vec<(LinkId, Reservation)>,
+    pub released: Vec<LinkId>,
     pub asked_to_collect: Vec<LinkId>,
     /// What every server reports of itself.
     pub load: Load,
@@ -177,6 +179,8 @@ impl Harness {
             servers: BTreeMap::new(),
             sent: Vec::new(),
             cancelled: Vec::new(),
+            reserved: Vec::new(),
+            released: Vec::new(),
             asked_to_collect: Vec::new(),
             load: Load::default(),
             round_trip: Duration::ZERO,
@@ -399,6 +403,10 @@ impl Harness {
                     }
                 }
                 Action::Send { message: ToServer::Cancel(job), .. } => self.cancelled.push(job),
+                Action::Send { link, message: ToServer::Reserve(it) } => {
+                    self.reserved.push((link, it))
+                }
+                Action::Send { link, message: ToServer::Release } => self.released.push(link),
                 Action::Send { link, message: ToServer::Collect(_) } => {
                     self.asked_to_collect.push(link)
                 }

@@ -10,6 +10,7 @@ mod cores;
 mod evidence;
 mod gray;
 mod harness;
+mod late_binding;
 mod network;
 mod planning;
 mod racks;

@@ -37,8 +37,10 @@ pub struct Room {
     pub strain: f32,
     /// By what share every job slows for each share of work added.
     pub crowding: f32,
-    /// Whether servers compute on their own cores, and so stop a second job once it has lost.
+    /// Whether servers compute on their own cores, which heartbeats then take time from.
     pub is_on_cores: bool,
+    /// Whether jobs wait for a lane at the frontend. A backup is then chosen as its query's job starts.
+    pub binds_late: bool,
 }
 
 impl Budget {
@@ -97,7 +99,7 @@ impl Budget {
 
     /// Our own timers have lately been late by this share of a query's slack, and there have been so
     /// many `false_alarms` for each stall.
-    pub fn room(&self, lateness: f32, false_alarms: f32) -> Room {
+    pub fn room(&self, lateness: f32, false_alarms: f32, binds_late: bool) -> Room {
         // Slower jobs hold their lanes for longer, which slows them again.
         let crowding = self.usage.crowding.clamp(0.0, 0.8);
         Room {
@@ -109,6 +111,7 @@ impl Budget {
             strain: 1.0 + (lateness / LATENESS_BORNE).powi(STRAIN_POWER),
             crowding: crowding / (1.0 - crowding),
             is_on_cores: self.usage.is_on_cores,
+            binds_late,
         }
     }
 
@@ -118,6 +121,17 @@ impl Budget {
 
     pub fn is_on_cores(&self) -> bool {
         self.usage.is_on_cores
+    }
+
+    pub fn takes_reservations(&self) -> bool {
+        self.usage.takes_reservations
+    }
+
+    /// The chance of a miss that a backup must take away. It rises as the savings run out, so that
+    /// they go to the queries with the worst odds.
+    pub fn price_of_backup(&self) -> f32 {
+        let (least, most) = (BACKUP_PRICES.0, BACKUP_PRICES.1);
+        most * (least / most).powf(self.saved.max(0.0) / MOST_SAVED)
     }
 
     /// Whether a few servers fewer would be missed.
@@ -163,10 +177,6 @@ impl Budget {
 
     pub fn spend(&mut self, inferences: f32) {
         self.saved = (self.saved - inferences).max(-MOST_SAVED);
-    }
-
-    pub fn refund(&mut self, inferences: f32) {
-        self.saved = (self.saved + inferences).min(MOST_SAVED);
     }
 
     /// A probe can wait, so it leaves half of the re-sends for the queries that cannot.

@@ -6,6 +6,7 @@
 //! there is time to ask twice, stragglers get an exact copy.
 
 mod budget;
+mod late;
 mod latency;
 mod overflow;
 mod planner;
@@ -17,7 +18,8 @@ mod tuning;
 use std::time::Duration;
 
 pub use budget::Budget;
-pub use latency::{Latency, Sample, Schedule};
+pub use late::LateChoice;
+pub use latency::{Latency, Sample, Schedule, Timing};
 pub use planner::{Arrivals, Planner};
 pub use policy::{Policy, Rules, UnknownPolicy, Use};
 pub use rebuilt::Rebuilt;

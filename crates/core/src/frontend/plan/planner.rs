@@ -10,7 +10,6 @@ use super::policy::{Rules, Use};
 use super::tools::{Tool, Tools};
 use super::tuning::*;
 use super::{Plan, Seat};
-use crate::SMALLER;
 
 /// How the queries that may share a group come.
 #[derive(Clone, Copy)]
@@ -139,6 +138,9 @@ impl<'a> Planner<'a> {
 
     /// Larger groups come first and so win a tie: if their members do come, they cost less.
     fn covers(&self) -> Vec<Cover> {
+        if self.room.binds_late {
+            return vec![Cover::Bare];
+        }
         let mut groupings = self.groupings();
         groupings.sort_by_key(|grouping| std::cmp::Reverse(grouping.members));
         let groups = groupings.into_iter().map(Cover::Group);
@@ -185,10 +187,6 @@ impl<'a> Planner<'a> {
     fn groupings(&self) -> Vec<Grouping> {
         let (rate, always) = (self.arrivals.rate, self.rules.parity == Use::Always);
         let largest = self.tools.sizes().iter().map(|tool| tool.members).max().unwrap_or(0);
-        // What cores can spare would seat few queries, and a seat rules out a smaller job.
-        if self.room.is_on_cores && !always && self.tools.backups().any(|it| it.cost < SMALLER) {
-            return Vec::new();
-        }
         let is_allowed = |tool: &&Tool| tool.members >= if always { largest } else { 2 };
         let mut groupings = Vec::new();
         for tool in self.tools.sizes().iter().filter(is_allowed) {
@@ -239,12 +237,6 @@ impl<'a> Planner<'a> {
         };
         match cover {
             Cover::Bare => 0.0,
-            Cover::Backup(age) if self.room.is_on_cores => {
-                // Each quarter of it runs only if its query still waits as that begins.
-                let cost = cost(1, age);
-                let runs = |share| self.waiting(age + share * cost * self.tools.query.median);
-                cost * [0.0, 0.25, 0.5, 0.75].map(runs).iter().sum::<f32>() / 4.0
-            }
             Cover::Backup(age) => self.waiting(age) * cost(1, age),
             Cover::Group(group) => {
                 self.waiting(group.join)
@@ -344,6 +336,7 @@ mod tests {
         strain: 1.0,
         crowding: 0.0,
         is_on_cores: false,
+        binds_late: false,
     };
     const STEADY: Arrivals = Arrivals { rate: 600.0, companions: 0.0 };
 

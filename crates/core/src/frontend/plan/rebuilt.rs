@@ -6,8 +6,11 @@ use std::collections::VecDeque;
 const REVIEWS: usize = 50;
 /// A little of it is kept back, as no two stretches have quite as many answers.
 const ALLOWED: f32 = 0.9;
+/// An answer that a silent server owed counts as this many. At the default share that allows two
+/// smaller jobs, which free about as much time as it would have taken.
+const FOR_LOST: f32 = 40.0;
 
-/// How many more of a version's answers may be rebuilt though no server has failed. All that a stretch
+/// How many more of a tenant's answers may be rebuilt though no server has failed. All that a stretch
 /// allows may go in one burst, which is when it is needed.
 #[derive(Default)]
 pub struct Rebuilt {
@@ -21,6 +24,8 @@ pub struct Rebuilt {
 struct Tally {
     answers: u64,
     smaller_jobs: u64,
+    /// The answers that silent servers would have given meanwhile.
+    lost: f64,
 }
 
 impl Rebuilt {
@@ -32,7 +37,10 @@ impl Rebuilt {
     pub fn used(&self, stays_saturated: bool) -> f32 {
         let over = |reviews| {
             let (now, then) = (self.tally, self.past.get(reviews).copied().unwrap_or_default());
-            let allowed = ALLOWED * self.most * (now.answers - then.answers) as f32;
+            // In lasting overload they would be too few with no failure at all.
+            let lost = if stays_saturated { 0.0 } else { (now.lost - then.lost) as f32 };
+            let allowed =
+                self.most * (ALLOWED * (now.answers - then.answers) as f32 + FOR_LOST * lost);
             (now.smaller_jobs - then.smaller_jobs + 1) as f32 / allowed
         };
         // Lasting overload would spend each stretch's worth in its first moment.
@@ -51,7 +59,9 @@ impl Rebuilt {
         is_allowed
     }
 
-    pub fn answered(&mut self) {
+    /// This share of the servers is silent, and smaller jobs can make up for them.
+    pub fn answered(&mut self, silent_share: f32) {
+        self.tally.lost += f64::from(silent_share);
         self.tally.answers += 1;
     }
 

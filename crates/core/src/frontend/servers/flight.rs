@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::frontend::api::Tenant;
 use crate::frontend::trust::Held;
-use crate::protocol::{Job, JobId, LinkId};
+use crate::protocol::{Job, JobId, LinkId, Priority};
 use crate::{Digest, Fingerprint, Role, Time};
 
 /// A job that a server has not yet ended. It can outlive its task.
@@ -23,8 +23,7 @@ pub struct Flight {
     pub may_end_quarantine: bool,
     /// Whether it is redundant work.
     pub extra: bool,
-    /// What it took from the budget, in inferences.
-    pub paid: f32,
+    pub priority: Priority,
     pub sent_at: Time,
     /// When its output stops being of use.
     pub expires: Time,
@@ -57,7 +56,7 @@ impl Flight {
             bundle: job.bundle,
             role: job.role,
             extra: job.extra,
-            paid: 0.0,
+            priority: job.priority,
             sent_at: job.sent_at,
             expires,
             watch: None,

@@ -31,6 +31,8 @@ pub struct Usage {
     pub crowding: f32,
     pub runs_batches: bool,
     pub is_on_cores: bool,
+    /// Whether every one of them does.
+    pub takes_reservations: bool,
 }
 
 impl Servers {
@@ -43,6 +45,11 @@ impl Servers {
     pub fn holding_nearby(&self, bundle: Digest) -> usize {
         let near = self.links.iter().filter(|it| it.serves(bundle) && it.remote.is_none()).count();
         if near > 1 { near } else { self.holding(bundle) }
+    }
+
+    /// Whether our zone has healthy servers for the bundle, and is no fuller than the others.
+    pub fn suffice_nearby(&self, bundle: Digest) -> bool {
+        !self.spill.contains_key(&bundle) && self.healthy(bundle).any(|it| it.remote.is_none())
     }
 
     /// The same servers' places on the circle.
@@ -86,6 +93,13 @@ impl Servers {
         self.link(id).is_some_and(|link| link.remote.is_some())
     }
 
+    /// The share of the bundle's servers that have fallen silent.
+    pub fn silent_share(&self, bundle: Digest) -> f32 {
+        let links = || self.links.iter().filter(|link| link.serves(bundle));
+        links().filter(|link| link.state == State::Silent).count() as f32
+            / links().count().max(1) as f32
+    }
+
     pub fn is_silent(&self, id: LinkId) -> bool {
         self.link(id).is_some_and(|link| link.state == State::Silent)
     }
@@ -120,6 +134,7 @@ impl Servers {
             extra: mean(|load| load.extra_percent.into()),
             runs_batches: healthy().any(Link::runs_batches),
             is_on_cores: self.links.iter().any(|link| link.serves(bundle) && link.is_on_cores()),
+            takes_reservations: self.take_reservations(bundle),
             crowding: mean(|load| load.crowding_percent.into()),
         }
     }
@@ -129,7 +144,7 @@ impl Servers {
         for link in self.sample(bundle, now) {
             let others = link.recent_load(now).map_or(0, |load| load.others);
             lanes += f32::from(link.lanes);
-            jobs += f32::from(others) + link.flights().len() as f32;
+            jobs += f32::from(others) + link.own_jobs() as f32;
         }
         // Our servers are a sample of the fleet's.
         let ours = self.ring.servers_per_frontend() / self.links.len() as f32;

@@ -10,12 +10,13 @@ use super::exclusion::Notices;
 use super::flight::{Flight, Watch};
 use super::lag::Lag;
 use super::queue::{Pace, Queue};
+use super::reserving::Reserved;
 use super::ring::ServerInfo;
 use super::zones::Remote;
 use crate::frontend::trust::{Culprit, Held};
 use crate::numerics::Numerics;
 use crate::point::ServerId;
-use crate::protocol::{JobId, LinkId, Load, QUEUED_PER_LANE};
+use crate::protocol::{JobId, LinkId, Load, Priority, QUEUED_PER_LANE};
 use crate::{Digest, Time};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
@@ -35,8 +36,6 @@ const TURNS_TO_FADE: u32 = 8;
 const BATCH_TOLL: f32 = 1.5;
 /// What is left of a job that another frontend has sent meanwhile, as a share of a turn.
 const UNSEEN_WAIT: f32 = 0.4;
-/// To be encoded and to catch a lane that opens early, a smaller job needs this share of a turn.
-const LEAD: f32 = 0.125;
 /// Our own jobs would count this many times more if reports were a whole turn old.
 const OWN_WEIGHT: f32 = 32.0;
 /// A server that we have not heard from for a turn is ranked as this much fuller. It may have frozen.
@@ -70,6 +69,7 @@ pub struct Link {
     pub lag: Lag,
     /// `None` if it is in our zone.
     pub remote: Option<Remote>,
+    pub reserved: Reserved,
     flights: Vec<Flight>,
     load: Load,
     /// The recent share of its reports in which other frontends had jobs there.
@@ -164,6 +164,7 @@ impl Link {
             notices: Notices::default(),
             lag: Lag::default(),
             remote: None,
+            reserved: Reserved::default(),
             flights: Vec::new(),
             load: Load::default(),
             shared: 0.0,
@@ -284,6 +285,7 @@ impl Link {
     /// A job on a server that is under suspicion is never counted on.
     pub fn launch(&mut self, flight: Flight, pace: Option<Pace>) {
         self.pace = pace.unwrap_or(self.pace);
+        self.reserved.use_grant();
         let turn = self.pace.turn;
         if self.runs_batches() {
             self.queue.add_to_batch(self.lanes, turn, flight.sent_at);
@@ -308,7 +310,7 @@ impl Link {
     }
 
     pub fn lose_flights(&mut self) -> Vec<Flight> {
-        self.alarm = None;
+        (self.alarm, self.reserved) = Default::default();
         std::mem::take(&mut self.flights)
     }
 
@@ -341,6 +343,11 @@ impl Link {
         round_trip.unwrap_or_default().saturating_sub(self.pace.round_trip)
     }
 
+    /// How much longer than usual a job takes there, for its being gray or far away.
+    pub fn lag_for(&self, turn: Duration) -> Duration {
+        self.lag.delay(turn) + self.detour()
+    }
+
     pub fn recent_load(&self, now: Time) -> Option<Load> {
         (now - self.last_heard < REPORT_LIFE).then_some(self.load)
     }
@@ -351,6 +358,21 @@ impl Link {
 
     pub fn is_on_cores(&self) -> bool {
         self.load.cores.is_some()
+    }
+
+    pub fn takes_reservations(&self) -> bool {
+        self.load.takes_reservations
+    }
+
+    /// How many of our jobs a query would have to wait for.
+    pub fn own_jobs(&self) -> usize {
+        let yields = |it: &&Flight| self.is_on_cores() && it.priority == Priority::BACKGROUND;
+        self.flights.len() - self.flights.iter().filter(yields).count()
+    }
+
+    /// Whether its last report, and what we have sent since, leave a lane for a query.
+    pub fn has_free_lane(&self) -> bool {
+        usize::from(self.load.others) + self.own_jobs() < self.lanes.into()
     }
 
     /// Whether its load may have changed without our hearing of it.
@@ -432,7 +454,7 @@ impl Link {
             others *=
                 (1.0 - (now - self.last_heard).div_duration_f32(TURNS_TO_FADE * turn)).max(0.0);
         }
-        (others + self.flights.len() as f32) / f32::from(self.lanes)
+        (others + self.own_jobs() as f32) / f32::from(self.lanes)
     }
 
     /// How much fuller it ranks than it is. Frontends that act on old reports all choose the same
@@ -441,7 +463,7 @@ impl Link {
         let weight = OWN_WEIGHT * self.pace.round_trip.div_duration_f32(turn);
         let (lanes, spare) = (f32::from(self.lanes), SPARE_JOBS * f32::from(self.is_spare));
         let unheard = (now - self.last_heard).div_duration_f32(turn).min(1.0);
-        weight * self.flights.len() as f32 / lanes
+        weight * self.own_jobs() as f32 / lanes
             + (1.0 + weight) * (spare / lanes + LAG_WEIGHT * self.lag.evident())
             + UNHEARD * unheard
             - SPEAKS_SOON * f32::from(self.speaks_soon(turn, now))
@@ -462,26 +484,15 @@ impl Link {
             let booked = f32::from(self.queue.at(self.lanes, turn, now).booked());
             let rows = f32::from(self.load.busy_percent) / 100.0 * lanes;
             turn.mul_f32(BATCH_TOLL * booked * crowding / rows.max(1.0))
+        } else if let Some(age) = self.load.cores.and_then(|it| it.would_stop) {
+            // It is the background job's loss, so it counts for less than a wait.
+            (age + (now - self.last_heard)).min(turn) / 16
         } else if self.is_out_of_touch() && fullness * lanes >= lanes - 1.0 {
             // It tells us nothing while it has no job of ours, and others may have taken its last lane.
             (now - self.queue.opens()).min(turn).mul_f32(UNSEEN_WAIT * self.shared / lanes)
         } else {
             Duration::ZERO
         }
-    }
-
-    /// How long a smaller job would queue, where a query would `wait` so long.
-    pub fn wait_if_first(&self, wait: Duration, turn: Duration, now: Time) -> Duration {
-        let between_lanes = turn / self.lanes.into();
-        let Some((cores, opening)) = self.load.cores.zip(self.load.opening) else {
-            return wait.min(between_lanes);
-        };
-        let opens = self.last_heard + opening.wait / 100 * u32::from(100 - cores.passed_percent);
-        let unseen = self.flights.iter().filter(|it| it.sent_at >= self.last_heard);
-        let ahead = unseen.filter(|it| it.role.is_parity() || opening.wait.is_zero()).count();
-        // A lane that opens before the job gets there goes to a queued query.
-        let arrives = if cores.passed_percent > 0 { now + turn.mul_f32(LEAD) } else { now };
-        wait.min((opens.max(arrives) - now) + 2 * (arrives - opens) + between_lanes * ahead as u32)
     }
 
     /// How long one more job would queue, or `None` if we have lost track of its batches.

@@ -7,6 +7,7 @@ mod known;
 mod lag;
 mod link;
 mod queue;
+mod reserving;
 mod ring;
 mod routing;
 mod zones;
@@ -22,7 +23,7 @@ pub use queue::Pace;
 use rand::Rng;
 use ring::Deck;
 pub use ring::{Ring, ServerInfo};
-pub use routing::{Needs, Route};
+pub use routing::{LaneNeeds, Needs, Route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::trust::{Culprit, Held};

@@ -6,7 +6,7 @@ use rand::Rng;
 
 use super::link::{Link, Place};
 use crate::frontend::trust::Fence;
-use crate::protocol::LinkId;
+use crate::protocol::{LinkId, Priority};
 use crate::{Digest, Time};
 
 /// Where we have lost track of a server's batches, it is ranked as if this share of one were left.
@@ -31,12 +31,35 @@ pub struct Needs<'a> {
     pub apart_from: &'a [Place],
     /// Servers that have had this job already.
     pub tried: &'a [LinkId],
-    /// Whether it is a smaller job, which goes ahead of the queries.
-    pub goes_first: bool,
+    /// If set, only a healthy server that has a lane for it will do.
+    pub lane: Option<LaneNeeds>,
     /// Whether to ignore the servers' load.
     pub blind: bool,
     /// What keeps its tenant from some servers.
     pub fence: Option<Fence>,
+}
+
+/// What a job that can wait for a lane needs besides.
+#[derive(Clone, Copy)]
+pub struct LaneNeeds {
+    pub priority: Priority,
+    /// The most that it can lose to a server that is slow or far away.
+    pub most_lag: Duration,
+    pub may_leave_zone: bool,
+}
+
+impl Needs<'_> {
+    pub(super) fn allow(&self, link: &Link) -> bool {
+        link.serves(self.bundle)
+            && !link.is_full()
+            && !self.tried.contains(&link.id)
+            && !self.apart_from.iter().any(|place| place.server == link.server_id)
+            && self.fence.is_none_or(|fence| fence.admits(link.point()))
+            && self.lane.is_none_or(|it| {
+                link.lag_for(self.turn) <= it.most_lag
+                    && (it.may_leave_zone || link.remote.is_none())
+            })
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -48,6 +71,9 @@ pub struct Route {
     pub wait_if_first: Duration,
     /// Whether that is for the next batch, and so no sign that the server is full.
     pub is_batch: bool,
+    pub is_suspect: bool,
+    /// How much longer than usual the job will take there.
+    pub lag: Duration,
 }
 
 /// Lower is better, and each field outranks those below it.
@@ -88,12 +114,11 @@ pub fn route(
     let mut cost = |link: &Link| {
         let fullness = if blind { 0.0 } else { link.fullness(turn, now) };
         let toll = if blind { Duration::ZERO } else { link.toll(fullness, turn, now) };
-        let wait = if blind { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
+        let is_ready = blind || needs.lane.is_some();
+        let wait = if is_ready { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
         let handicap = if blind { 0.0 } else { link.handicap(turn, now) };
-        let wait_if_first = link.wait_if_first(wait.unwrap_or_default(), turn, now);
-        let its_wait = if needs.goes_first { Some(wait_if_first) } else { wait };
-        let lag = if blind { Duration::ZERO } else { link.lag.delay(turn) + link.detour() };
-        let too_full = its_wait.unwrap_or_default() + lag > needs.safe_wait;
+        let lag = if blind { Duration::ZERO } else { link.lag_for(turn) };
+        let too_full = wait.unwrap_or_default() + lag > needs.safe_wait;
         let cost = Cost {
             suspect: link.is_suspect(),
             leaving: !link.wanted,
@@ -103,7 +128,7 @@ pub fn route(
                 .iter()
                 .filter(|it| it.rack == link.rack && !too_full)
                 .count(),
-            delay: its_wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll) + lag,
+            delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll) + lag,
             load: fullness + handicap + rng.random::<f32>() * link.noise(),
         };
         (
@@ -111,20 +136,18 @@ pub fn route(
             Route {
                 place: link.place(),
                 wait: wait.unwrap_or_default(),
-                wait_if_first,
+                wait_if_first: wait.unwrap_or_default().min(turn / link.lanes.into()),
+                is_suspect: link.is_suspect(),
+                lag,
                 is_batch: link.runs_batches(),
             },
         )
     };
-    let taken = |link: &Link| {
-        needs.tried.contains(&link.id)
-            || needs.apart_from.iter().any(|place| place.server == link.server_id)
-    };
     let mut best_of = |is_remote: bool| {
         let mut rated = (links.clone())
             .filter(|link| link.remote.is_some() == is_remote)
-            .filter(|link| link.serves(needs.bundle) && !link.is_full() && !taken(link))
-            .filter(|link| needs.fence.is_none_or(|fence| fence.admits(link.point())))
+            .filter(|link| needs.lane.is_none_or(|it| link.has_lane_for(it.priority)))
+            .filter(|link| needs.allow(link))
             .map(&mut cost);
         let mut best = rated.next()?;
         for (compared, next) in (2..).zip(rated) {

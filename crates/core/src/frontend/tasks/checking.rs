@@ -12,7 +12,7 @@ use super::task::Task;
 use crate::frontend::api::{Action, Answer, Miss, Tenant};
 use crate::frontend::servers::{Flight, Needs};
 use crate::frontend::trust::Leave;
-use crate::protocol::{Job, JobId};
+use crate::protocol::{Job, JobId, Priority};
 use crate::{Code, Role, Time};
 
 /// A reconstruction that waits for a job to give the exact output.
@@ -74,7 +74,7 @@ impl<C: Code, T> Tasks<C, T> {
             safe_wait: CHECK_TIME,
             apart_from: &[],
             tried: &[],
-            goes_first: false,
+            lane: None,
             blind: false,
             fence,
         };
@@ -88,6 +88,7 @@ impl<C: Code, T> Tasks<C, T> {
             start_by: now + CHECK_TIME,
             patience: CHECK_TIME,
             extra: true,
+            priority: Priority::LIVE,
             heartbeat: Some(SLOWEST_HEARTBEAT),
             quiet: Duration::ZERO,
             keep: None,

@@ -10,7 +10,7 @@ use super::task::Task;
 use crate::frontend::api::{Action, Finding, Query};
 use crate::frontend::servers::Flight;
 use crate::frontend::trust::{Case, Culprit, Witness};
-use crate::protocol::{Dispute, Job, JobId, LinkId, RecheckId, ToServer};
+use crate::protocol::{Dispute, Job, JobId, LinkId, Priority, RecheckId, ToServer};
 use crate::{Code, Digest, Role, Time};
 
 impl<C: Code, T> Tasks<C, T> {
@@ -158,6 +158,7 @@ impl<C: Code, T> Tasks<C, T> {
             start_by: now + CHECK_TIME,
             patience: CHECK_TIME,
             extra: true,
+            priority: Priority::LIVE,
             heartbeat: None,
             quiet: Duration::ZERO,
             keep: None,

@@ -157,6 +157,7 @@ impl<C: Code, T> Tasks<C, T> {
             (group.code().clone(), Role::Parity(size), most_patient.schedule.expires);
         let plan = Plan { backup_after: None, seat: None, ..most_patient.plan };
         let (batch, fence) = (most_patient.batch, most_patient.fence);
+        let priority = members().map(|task| task.priority).min().unwrap_or_default();
         let version = self.versions.get_or_add(&code);
         let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);
         version.budget.spend(version.latency.cost(role));
@@ -165,6 +166,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = Task::new(code, role, group.encode(size), schedule, plan);
         let task = self.add(Task {
             cover: Cover::Group(id),
+            priority,
             fingerprints,
             owner,
             batch,

@@ -12,7 +12,7 @@ use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
 use crate::frontend::groups::Group;
 use crate::frontend::plan::Schedule;
 use crate::frontend::servers::Flight;
-use crate::protocol::JobId;
+use crate::protocol::{JobId, Priority};
 use crate::{Code, Role, Time};
 
 /// A query that is refused a re-send asks again this often, for as long as it has time.
@@ -62,7 +62,8 @@ impl<C: Code, T> Tasks<C, T> {
             Setback::Overdue | Setback::Stalled => had_time || own().next().is_none(),
         };
         let version = self.versions.get_or_add(&task.code);
-        is_free || version.rebuilt.spend_if_allowed(version.budget.stays_saturated())
+        let stays_saturated = version.budget.stays_saturated();
+        is_free || version.tenants.stream(task.owner).rebuilt.spend_if_allowed(stays_saturated)
     }
 
     /// What the query could be answered with now, that its client would take.
@@ -142,7 +143,10 @@ impl<C: Code, T> Tasks<C, T> {
         if task.waiting.is_some() && self.hold_until(id) > now {
             self.timers.set(self.hold_until(id), Timer::Release(id));
         }
-        if task.awaits_a_copy || self.flights_of(id).next().is_some() {
+        if task.awaits_a_copy
+            || task.awaits_a_lane.is_some()
+            || self.flights_of(id).next().is_some()
+        {
             return;
         }
         match task.group() {
@@ -196,22 +200,32 @@ impl<C: Code, T> Tasks<C, T> {
     /// Ends a task, and responds to its client.
     fn finish(&mut self, id: JobId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
         self.cancel(id);
+        self.leave_backlog(id);
         self.check_later(id, &outcome, now);
         let task = self.table.remove(&id).expect("only a task that we have can end");
         let version = self.versions.get_or_add(&task.code);
         match (&outcome, task.role) {
             (Ok(answer), Role::Model) => {
-                let lacked_time =
-                    version.budget.is_on_cores() && task.schedule.is_hurried(task.schedule.began);
+                let Schedule { timing, began, expires, .. } = task.schedule;
+                let binds_late = version.binds_late(self.rules);
+                let lacked_time = binds_late && began + timing.nearly_all > expires;
                 let for_want_of_room = answer.reconstruction.is_some()
                     && task.setback == Setback::CrowdedOut
                     && !lacked_time;
-                version.rebuilt.answered();
-                let timing = task.schedule.timing;
+                if task.priority != Priority::BACKGROUND {
+                    let silent = if binds_late {
+                        self.servers.silent_share(task.code.digest())
+                    } else {
+                        0.0
+                    };
+                    version.tenants.stream(task.owner).rebuilt.answered(silent);
+                }
                 self.pen.answered(task.owner, timing.measured.then_some(timing.median));
                 self.stats.rebuilt_for_room += u64::from(for_want_of_room);
             }
-            (Err(Miss { cause: Cause::NoRoom | Cause::ServerQueue, .. }), Role::Model) => {
+            (Err(Miss { cause: Cause::NoRoom | Cause::ServerQueue, .. }), Role::Model)
+                if task.priority != Priority::BACKGROUND =>
+            {
                 version.budget.crowded_out();
             }
             _ => {}

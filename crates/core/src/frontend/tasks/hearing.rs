@@ -55,6 +55,7 @@ impl<C: Code, T> Tasks<C, T> {
             update @ (Update::Class(_) | Update::Tolerates(_)) => {
                 self.servers.numerics(link).into_iter().for_each(|it| it.hear(&update))
             }
+            Update::Granted => self.take_grant(link, now),
             Update::Heartbeat
             | Update::Collected { .. }
             | Update::Appeals(..)
@@ -166,9 +167,6 @@ impl<C: Code, T> Tasks<C, T> {
             return self.review_rechecks(now);
         }
         self.pardon(link, flight, now);
-        if let Some(version) = self.versions.get_mut(flight.bundle) {
-            version.refund(flight.paid, now - flight.sent_at);
-        }
         if why == DropReason::Failed && flight.role == Role::Model {
             flight.inputs.iter().for_each(|&input| self.failures.add(input));
         }
@@ -202,6 +200,9 @@ impl<C: Code, T> Tasks<C, T> {
             _ => Refusal::Unavailable,
         };
         task.servers_left += 1;
+        if matches!(why, DropReason::Busy | DropReason::Cancelled) {
+            self.forgive_collision(id, link);
+        }
         // If it was written off, it was replaced then.
         let is_replaced = flight.written_off && self.counted_on(id) > 0;
         let goes_on = !self.rules.is_blind && !is_replaced && self.is_needed(id);

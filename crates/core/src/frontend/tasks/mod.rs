@@ -3,13 +3,15 @@
 //! 1. It is admitted here, becomes a [`task`], and gets its [plan](super::plan).
 //! 2. Each of its jobs is [sent](sending) by one rule: the most faithful job that can still be in
 //!    time, on the server where that can start soonest. If other jobs have all the servers that its
-//!    input may reach, it [waits](copies) for them.
+//!    input may reach, it [waits](copies) for them. On CPUs it also waits in the [backlog] until a
+//!    server has a lane for it.
 //! 3. If it is still unanswered at the time planned, it gets a second job, or a seat in a
 //!    [group](covering), whose parity query is a task too.
 //! 4. We [hear](hearing) of each job's end, or of its server's silence, and send another if need be.
 //! 5. It [ends](ending) with its exact output, with a reconstruction once that is overdue, or else
 //!    with a refusal. A reconstruction is [checked](checking) afterwards.
 
+mod backlog;
 mod checking;
 mod comparing;
 mod copies;
@@ -24,6 +26,7 @@ mod timers;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use backlog::Backlog;
 use checking::Unchecked;
 use copies::Copies;
 use rand::SeedableRng;
@@ -62,6 +65,7 @@ pub struct Tasks<C: Code, T> {
     last_id: u64,
     groups: Groups<C>,
     copies: Copies,
+    backlog: Backlog,
     /// The request whose rows are coming, and when the last is taken to have come.
     arriving: Option<(u64, Time)>,
     failures: Failures,
@@ -95,6 +99,7 @@ impl<C: Code, T> Tasks<C, T> {
             last_id: 0,
             groups: Groups::new(rules.parity == Use::Always),
             copies: Copies::default(),
+            backlog: Backlog::default(),
             arriving: None,
             failures: Failures::default(),
             pen: Pen::default(),
@@ -153,6 +158,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
         let id = self.add(Task {
             owner: tenant,
+            priority: query.priority,
             batch: query.batch,
             fence,
             fingerprints: [fingerprint].into_iter().collect(),
@@ -165,6 +171,7 @@ impl<C: Code, T> Tasks<C, T> {
         // Members never wait for their group: only the parity query does.
         match (self.next_job(id, Why::Begun, now), plan.cover_after()) {
             (Err(refusal), _) => self.refuse(id, refusal, now),
+            (Ok(()), _) if self.table[&id].awaits_a_lane.is_some() => {}
             (Ok(()), Some(Duration::ZERO)) => self.cover(id, now),
             (Ok(()), Some(age)) => self.timers.set(now + age, Timer::Cover(id)),
             (Ok(()), None) => {}
@@ -213,7 +220,8 @@ impl<C: Code, T> Tasks<C, T> {
         let is_settled = self.servers.are_settled()
             && self.strikes.is_settled()
             && self.rechecks.is_settled()
-            && self.copies.is_empty();
+            && self.copies.is_empty()
+            && self.backlog.is_empty();
         let upkeep = (!is_settled).then(|| self.servers.next_upkeep());
         [timer, self.servers.next_alarm(), upkeep].into_iter().flatten().min()
     }
@@ -279,6 +287,7 @@ impl<C: Code, T> Tasks<C, T> {
             self.strikes.strike(held, false, now);
         }
         self.wake_all_copies(now);
+        self.backlog.review();
         self.pen.review(now);
         self.strikes.review(now);
         self.review_rechecks(now);

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::Tasks;
 use super::task::{Cover, Setback, Task};
+use super::timers::Timer;
 use crate::frontend::api::{Action, Refusal, Tenant};
 use crate::frontend::plan::{Schedule, Use};
 use crate::frontend::servers::{Flight, Needs, Pace, Route, Watch};
@@ -38,29 +39,28 @@ pub enum Why {
 }
 
 /// One job, as far as it differs from its task.
-struct Attempt {
+pub(super) struct Attempt {
     role: Role,
     schedule: Schedule,
     /// The queue that it expects, and the longest that it may join.
     wait: Duration,
     longest_wait: Duration,
     start_by: Time,
+    /// Whether its server has a lane for it, as far as we know.
+    has_lane: bool,
 }
 
 impl<C: Code, T> Tasks<C, T> {
-    /// Sends one more job for the task, has it wait for a copy's, or says why there is none.
+    /// Sends one more job for the task, has it wait for a copy's or for a lane, or says why there is none.
     pub(super) fn next_job(&mut self, id: JobId, why: Why, now: Time) -> Result<(), Refusal> {
+        let why = match self.leave_backlog(id) {
+            Some(waited_for) if why == Why::Precaution => waited_for,
+            _ => why,
+        };
         if !self.may_leave(id, why, now)? {
             return Ok(());
         }
-        let mut route = self.route(id, why, false, now)?;
-        let is_on_cores = self.versions.get_or_add(&self.table[&id].code).budget.is_on_cores();
-        let mut attempt = self.most_faithful(id, &route, now);
-        if is_on_cores && attempt.role != self.table[&id].role && !route.wait.is_zero() {
-            // The next lane to open need not be at the server with the shortest queue.
-            route = self.route(id, why, true, now)?;
-            attempt = self.most_faithful(id, &route, now);
-        }
+        let Some((route, attempt)) = self.place(id, why, now)? else { return Ok(()) };
         if now >= attempt.start_by {
             return Err(Refusal::Deadline);
         }
@@ -70,8 +70,75 @@ impl<C: Code, T> Tasks<C, T> {
             return Err(Refusal::Overloaded);
         }
         self.pay_for(id, why, attempt.role)?;
-        self.send(id, why, route, attempt, now);
+        self.send(id, route, attempt, now);
         Ok(())
+    }
+
+    /// Which job goes where, or `None` if the task has joined the backlog.
+    fn place(
+        &mut self,
+        id: JobId,
+        why: Why,
+        now: Time,
+    ) -> Result<Option<(Route, Attempt)>, Refusal> {
+        let binds_late = self.binds_late(id);
+        if binds_late && let Ok(route) = self.route(id, why, true, now) {
+            return Ok(Some((route, self.on_a_lane(id, route.lag, now).0)));
+        }
+        let route = self.route(id, why, false, now)?;
+        // Only healthy servers get reservations, and suspects are better than none.
+        if binds_late && !route.is_suspect {
+            return self.join_backlog(id, why, now).map(|()| None);
+        }
+        Ok(Some((route, self.most_faithful(id, &route, now))))
+    }
+
+    /// The best job to start now on a server with this `lag`, and whether even that is too likely to
+    /// be late to be worth waiting for.
+    pub(super) fn on_a_lane(&self, id: JobId, lag: Duration, now: Time) -> (Attempt, bool) {
+        let task @ Task { schedule, .. } = &self.table[&id];
+        let version = self.versions.get(task.code.digest()).expect("`binds_late` has added it");
+        let (has_other, left) = (self.counted_on(id) > 0, schedule.expires - now);
+        let used = version.rebuilt_used(task.owner);
+        let is_paid = has_other || task.setback >= Setback::CrowdedOut;
+        let used = (self.may_shrink(task, version, has_other, used, now)).then_some(if is_paid {
+            0.0
+        } else {
+            used
+        });
+        let choice =
+            version.late_choice(left.saturating_sub(lag)).filter(|_| task.role == Role::Model);
+        let (role, is_hopeless) =
+            choice.map_or((task.role, now >= schedule.last_start), |it| it.job(used));
+        let schedule = if role == task.role {
+            *schedule
+        } else {
+            Schedule::new(version.latency.timing(role, left), now, schedule.expires)
+        };
+        let (wait, longest_wait) = (Duration::ZERO, schedule.timing.round_trip);
+        let attempt = Attempt {
+            role,
+            schedule,
+            wait,
+            longest_wait,
+            start_by: schedule.last_start,
+            has_lane: true,
+        };
+        (attempt, is_hopeless)
+    }
+
+    /// A query's own job has just been given a lane.
+    fn plan_backup(&mut self, id: JobId, now: Time) {
+        let task @ Task { schedule, .. } = &self.table[&id];
+        let version = self.versions.get(task.code.digest()).expect("its job has been sent");
+        let may_shrink = self.may_shrink(task, version, true, 0.0, now);
+        // Timers are late too, and a job must be encoded.
+        let margin = schedule.timing.grace.as_secs_f32() / 4.0;
+        let choice =
+            version.late_choice(schedule.expires - now).filter(|_| task.plan.seat.is_none());
+        if let Some(age) = choice.and_then(|it| it.backup_after(may_shrink, margin)) {
+            self.timers.set(now + age, Timer::Cover(id));
+        }
     }
 
     /// The most faithful job that can still be in time. For a query that may be a smaller one than its
@@ -92,23 +159,20 @@ impl<C: Code, T> Tasks<C, T> {
             wait: route.wait,
             longest_wait,
             start_by: schedule.last_start,
+            has_lane: false,
         };
         let has_other = self.counted_on(id) > 0;
-        // A deadline that is too short for the model is no want of room. The plan sees to that,
-        // except on cores, where it cannot afford two jobs for each such query.
-        let is_only_hurried = !version.budget.is_on_cores()
-            && schedule.slack.is_zero()
-            && route.wait.is_zero()
-            && task.tried.is_empty();
-        let used = version.rebuilt.used(version.budget.stays_saturated());
+        // A deadline that is too short for the model is no want of room. The plan sees to that.
+        let is_only_hurried =
+            schedule.slack.is_zero() && route.wait.is_zero() && task.tried.is_empty();
+        let used = version.rebuilt_used(task.owner);
         if is_only_hurried || !self.may_shrink(task, version, has_other, used, now) {
             return own;
         }
         let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
         let start_by = schedule.shrinks_at(used);
         let longest_wait = start_by - now;
-        let is_hurried = version.budget.is_on_cores() && schedule.is_hurried(now + route.wait);
-        if route.wait < longest_wait && !is_hurried && has_tries_to_spare && !has_other {
+        if route.wait < longest_wait && has_tries_to_spare && !has_other {
             // It gives up its place in a queue while there is still time for a smaller job.
             return Attempt { longest_wait, start_by, ..own };
         }
@@ -120,13 +184,14 @@ impl<C: Code, T> Tasks<C, T> {
         let timing = version.latency.timing(role, schedule.expires - now);
         let schedule = Schedule::new(timing, now, schedule.expires);
         let longest_wait = (schedule.expires - timing.median) - now;
-        Attempt { role, schedule, wait, longest_wait, start_by: schedule.last_start }
+        Attempt { role, schedule, wait, longest_wait, start_by: schedule.last_start, ..own }
     }
 
     /// Whether the model is too slow for the task, and no more answers may be rebuilt for that.
     fn is_past_rebuilding(&self, id: JobId) -> bool {
-        let Task { code, schedule: Schedule { began, timing, expires, .. }, .. } = &self.table[&id];
-        let is_spent = |it: &Version<C>| it.rebuilt.used(it.budget.stays_saturated()) > 1.0;
+        let Task { code, owner, schedule: Schedule { began, timing, expires, .. }, .. } =
+            &self.table[&id];
+        let is_spent = |it: &Version<C>| it.rebuilt_used(*owner) > 1.0;
         *began + timing.nearly_all > *expires
             && self.versions.get(code.digest()).is_some_and(is_spent)
     }
@@ -151,8 +216,8 @@ impl<C: Code, T> Tasks<C, T> {
             && self.strikes.leave(task.fingerprints[0].in_parity(), task.owner, now) == Leave::Go
     }
 
-    fn send(&mut self, id: JobId, why: Why, route: Route, attempt: Attempt, now: Time) {
-        let Attempt { role, schedule, wait, longest_wait, start_by } = attempt;
+    fn send(&mut self, id: JobId, route: Route, attempt: Attempt, now: Time) {
+        let Attempt { role, schedule, wait, longest_wait, start_by, has_lane } = attempt;
         let task = &self.table[&id];
         // A job that we have written off still takes up a lane, so its replacement is extra work.
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
@@ -163,12 +228,6 @@ impl<C: Code, T> Tasks<C, T> {
         } else {
             longest_wait
         };
-
-        let is_on_cores = self.versions.get_or_add(&task.code).budget.is_on_cores();
-        // A smaller job has been sent to the next lane to open, and would be no better off elsewhere.
-        let goes_first = is_on_cores && role != task.role;
-        let least = if goes_first { wait + schedule.timing.turn / 5 } else { Duration::ZERO };
-        let patience = patience.max(least.min(longest_wait));
 
         let overdue_at = now + schedule.overdue_after(patience);
         // With no idea of the queues, a query is as well off in this one as in any other.
@@ -186,7 +245,7 @@ impl<C: Code, T> Tasks<C, T> {
         if let (Role::Model, Role::Parity(size)) = (task.role, role) {
             input = task.code.encode(size, &[input]);
             if is_alone && task.setback < Setback::CrowdedOut {
-                self.versions.get_or_add(&task.code).rebuilt.spend();
+                self.versions.get_or_add(&task.code).tenants.stream(task.owner).rebuilt.spend();
                 task.suffer(Setback::CrowdedOut);
             }
             if let Cover::None = task.cover {
@@ -207,6 +266,7 @@ impl<C: Code, T> Tasks<C, T> {
             start_by,
             patience,
             extra,
+            priority: task.priority,
             heartbeat: Some(heartbeat.unwrap_or(Duration::MAX).min(SLOWEST_HEARTBEAT)),
             quiet,
             keep: task.keep(role),
@@ -226,9 +286,7 @@ impl<C: Code, T> Tasks<C, T> {
         // Until the model has been timed, nothing shows that a job is overdue but its deadline.
         let (takes, strike_at) =
             if timing.measured { (timing.overdue, overdue_at) } else { (UNTIMED_JOB, expires) };
-        let cost = self.versions.get_or_add(&task.code).latency.cost(role);
         let flight = Flight {
-            paid: if is_on_cores && why == Why::Precaution { cost } else { 0.0 },
             watch,
             inputs,
             strike_at: Some(strike_at.min(expires)),
@@ -243,6 +301,9 @@ impl<C: Code, T> Tasks<C, T> {
             flight,
             Some(Pace { turn: timing.turn, round_trip: timing.round_trip }),
         );
+        if has_lane && is_alone && role == Role::Model {
+            self.plan_backup(id, now);
+        }
     }
 
     /// A job counts against its inputs from the moment that it is sent.
@@ -267,7 +328,7 @@ impl<C: Code, T> Tasks<C, T> {
         &mut self,
         id: JobId,
         why: Why,
-        goes_first: bool,
+        needs_a_lane: bool,
         now: Time,
     ) -> Result<Route, Refusal> {
         let fence = self.fence(id, now);
@@ -290,7 +351,7 @@ impl<C: Code, T> Tasks<C, T> {
             safe_wait: schedule.safe_wait(),
             apart_from: &[],
             tried: &task.tried,
-            goes_first,
+            lane: needs_a_lane.then(|| self.lane_needs(id, now)),
             blind: self.rules.is_blind,
             fence,
         };

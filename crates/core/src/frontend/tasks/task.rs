@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::backlog::Ticket;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
 use crate::frontend::plan::{Plan, Schedule};
 use crate::frontend::trust::Fence;
-use crate::protocol::{Keep, LinkId, Tag};
+use crate::protocol::{Keep, LinkId, Priority, Tag};
 use crate::{Code, Fingerprint, Role, Time};
 
 /// A query's prediction, or a group's parity. Its jobs share its id, as no server holds two.
@@ -21,6 +22,7 @@ pub struct Task<C: Code, T> {
     pub fingerprints: SmallVec<[Fingerprint; 2]>,
     pub schedule: Schedule,
     pub plan: Plan,
+    pub priority: Priority,
     /// Whose input it is.
     pub owner: Tenant,
     /// See [`Query::batch`](crate::frontend::Query::batch).
@@ -36,6 +38,10 @@ pub struct Task<C: Code, T> {
     pub servers_left: usize,
     /// Whether it needs a job, and [waits](super::copies) for another of the same input to end.
     pub awaits_a_copy: bool,
+    /// Set while it needs a job, and is in the [backlog](super::backlog).
+    pub awaits_a_lane: Option<Ticket>,
+    /// How often a lane that it was sent to had just been taken.
+    pub collisions: usize,
     /// When it is next to ask for a job, having been refused one.
     pub retry_at: Time,
     /// Those whose model failed on it.
@@ -78,6 +84,7 @@ impl<C: Code, T> Task<C, T> {
             fingerprints: SmallVec::new(),
             schedule,
             plan,
+            priority: Priority::LIVE,
             owner: Tenant::default(),
             batch: None,
             fence: None,
@@ -86,6 +93,8 @@ impl<C: Code, T> Task<C, T> {
             tried: SmallVec::new(),
             servers_left: 1,
             awaits_a_copy: false,
+            awaits_a_lane: None,
+            collisions: 0,
             retry_at: Time::ZERO,
             failed_on: Vec::new(),
             setback: Setback::None,

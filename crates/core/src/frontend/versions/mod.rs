@@ -10,7 +10,9 @@ use tenants::Tenants;
 use super::api::{Answer, Cause, Miss, Tenant};
 use super::config::Config;
 use super::groups::{Agreement, Stance};
-use super::plan::{Budget, Latency, Plan, Planner, Policy, Rebuilt, Rules, Schedule, Tools, Use};
+use super::plan::{
+    Budget, LateChoice, Latency, Plan, Planner, Policy, Rules, Schedule, Timing, Tools, Use,
+};
 use super::servers::Usage;
 use super::status::{LeastTimes, VersionStatus};
 use crate::{Code, Digest, Role, SMALLER, SizeId, Time};
@@ -30,7 +32,6 @@ pub struct Version<C> {
     pub code: Arc<C>,
     pub latency: Latency,
     pub budget: Budget,
-    pub rebuilt: Rebuilt,
     pub tenants: Tenants,
     /// Sizes with less agreement than this are never used.
     least_agreement: f32,
@@ -94,6 +95,28 @@ impl<C: Code> Version<C> {
         )
     }
 
+    /// Whether its queries wait for a lane at the frontend, and not in a server's queue.
+    pub fn binds_late(&self, rules: Rules) -> bool {
+        let is_slow = |it: Timing| it.median >= LateChoice::QUICKEST_MODEL;
+        rules.is_budgeted()
+            && rules.parity != Use::Always
+            && self.budget.is_on_cores()
+            && self.budget.takes_reservations()
+            && self.latency.measured(Role::Model).is_some_and(is_slow)
+    }
+
+    /// See [`Rebuilt::used`](super::plan::Rebuilt::used).
+    pub fn rebuilt_used(&self, tenant: Tenant) -> f32 {
+        self.tenants
+            .rebuilt_of(tenant)
+            .map_or(f32::INFINITY, |it| it.used(self.budget.stays_saturated()))
+    }
+
+    /// `None` until queries have been timed.
+    pub fn late_choice(&self, left: Duration) -> Option<LateChoice<'_>> {
+        Some(LateChoice { tools: self.tools()?, budget: &self.budget, left: left.as_secs_f32() })
+    }
+
     /// The most faithful job for this many members that fits the time left. For one member, that
     /// may be a copy.
     pub fn best_role(&self, members: usize, left: Duration) -> Option<Role> {
@@ -135,12 +158,12 @@ impl<C: Code> Version<C> {
     pub fn admit(&mut self, occasion: &Occasion) -> Plan {
         let mut plan = self.plan(occasion);
         let may_try = occasion.rules.chooses_sizes() && !occasion.exact_only;
-        if may_try && let Some(size) = occasion.trial.or_else(|| self.size_to_try()) {
+        if may_try && let Some(size) = occasion.trial.or_else(|| self.size_to_try(occasion.rules)) {
             plan =
                 plan.trying(size, self.code.sizes()[size.index()].members, occasion.schedule.slack);
         }
         self.budget.admitted(plan.cover);
-        self.rebuilt.allow(occasion.most_rebuilt);
+        self.tenants.stream(occasion.tenant).rebuilt.allow(occasion.most_rebuilt);
         plan
     }
 
@@ -150,6 +173,7 @@ impl<C: Code> Version<C> {
         if exact_only {
             rules.parity = Use::Never;
         }
+        let binds_late = self.binds_late(occasion.rules);
         let stream = self.tenants.stream(tenant);
         stream.count_query(now);
         // On a full network every alarm is false, and every extra message makes the rest later.
@@ -169,7 +193,7 @@ impl<C: Code> Version<C> {
         stream.plan(schedule.expires - now, exact_only, now, || {
             let slack = schedule.slack.max(schedule.timing.grace);
             let lateness = occasion.lateness.div_duration_f32(slack);
-            let room = self.budget.room(lateness, occasion.false_alarms / stall_risk);
+            let room = self.budget.room(lateness, occasion.false_alarms / stall_risk, binds_late);
             let floor =
                 if rules.parity == Use::Never { f32::INFINITY } else { self.least_agreement };
             let tools =
@@ -181,22 +205,16 @@ impl<C: Code> Version<C> {
 
     /// A query has had a second job that it may not need.
     pub fn pay_for_precaution(&mut self, role: Role) {
-        self.budget.spend(self.latency.cost(role));
+        let cost = self.latency.cost(role);
+        self.budget.spend(if self.budget.is_on_cores() { LateChoice::charge(cost) } else { cost });
         if role == Role::Model {
             // One is taken off for every query.
             self.copies = COPIES_PER_TRIAL.min(self.copies) + 2;
         }
     }
 
-    /// A job that was `paid` for was turned away or stopped, and ran for no longer than this.
-    pub fn refund(&mut self, paid: f32, lasted: Duration) {
-        if let Some(timing) = self.latency.measured(Role::Model) {
-            self.budget.refund((paid - lasted.div_duration_f32(timing.median)).max(0.0));
-        }
-    }
-
     /// The size to try with this query, if it is time for one.
-    fn size_to_try(&mut self) -> Option<SizeId> {
+    fn size_to_try(&mut self, rules: Rules) -> Option<SizeId> {
         self.copies = self.copies.saturating_sub(1);
         if self.copies >= COPIES_PER_TRIAL && !self.has_smaller() {
             self.copies = 0;
@@ -207,7 +225,11 @@ impl<C: Code> Version<C> {
         self.queries += 1;
         let turn =
             self.queries.is_multiple_of(TRIAL_EVERY).then_some(self.queries / TRIAL_EVERY)?;
-        let size = SizeId((turn % self.code.sizes().len() as u64) as u8);
+        // Late binding makes no groups.
+        let is_used =
+            |size: &SizeId| !self.binds_late(rules) || self.code.sizes()[size.index()].members == 1;
+        let sizes = (0..=u8::MAX).map(SizeId).take(self.code.sizes().len()).filter(is_used);
+        let size = sizes.clone().nth(turn as usize % sizes.count().max(1))?;
         (self.code.sizes()[size.index()].agreement >= self.least_agreement).then_some(size)
     }
 
@@ -269,7 +291,6 @@ impl<C: Code> Versions<C> {
                 code: code.clone(),
                 latency: Latency::new(code.sizes()),
                 budget: Budget::new(self.spare, self.rules),
-                rebuilt: Rebuilt::default(),
                 least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
                 queries: 0,
                 copies: 0,
@@ -292,7 +313,7 @@ impl<C: Code> Versions<C> {
         self.list.retain(|version| Arc::strong_count(&version.code) > 1);
         for version in &mut self.list {
             version.budget.review(usage(version.code.digest()));
-            version.rebuilt.review(missed);
+            version.tenants.review(missed);
         }
     }
 }

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::Time;
 use crate::frontend::api::Tenant;
 use crate::frontend::groups::Agreement;
-use crate::frontend::plan::{Arrivals, Plan};
+use crate::frontend::plan::{Arrivals, Plan, Rebuilt};
 
 /// Beyond this many for one version, all are forgotten.
 const REMEMBERED: usize = 4096;
@@ -30,6 +30,7 @@ const MOST_PLANS: usize = 12;
 /// One tenant's queries for one version.
 pub struct Stream {
     pub agreement: Agreement,
+    pub rebuilt: Rebuilt,
     last_query: Option<Time>,
     gaps: f32,
     mean_gap: f32,
@@ -100,12 +101,21 @@ impl Tenants {
         self.streams.get(&tenant).map_or(&self.trained, |stream| &stream.agreement)
     }
 
+    pub fn rebuilt_of(&self, tenant: Tenant) -> Option<&Rebuilt> {
+        Some(&self.streams.get(&tenant)?.rebuilt)
+    }
+
+    pub fn review(&mut self, missed: usize) {
+        self.streams.values_mut().for_each(|stream| stream.rebuilt.review(missed));
+    }
+
     pub fn stream(&mut self, tenant: Tenant) -> &mut Stream {
         if self.streams.len() >= REMEMBERED && !self.streams.contains_key(&tenant) {
             self.streams.clear();
         }
         self.streams.entry(tenant).or_insert_with(|| Stream {
             agreement: self.trained.clone(),
+            rebuilt: Rebuilt::default(),
             last_query: None,
             gaps: 0.0,
             mean_gap: 0.0,

@@ -77,11 +77,6 @@ impl Schedule {
         ((even_odds - (even_odds - self.safe_start) / 2) - now).max(self.safe_wait())
     }
 
-    /// Whether a job that starts then would be late about one time in ten, or more often.
-    pub fn is_hurried(&self, start: Time) -> bool {
-        start + (self.timing.median + self.timing.nearly_all) / 2 > self.expires
-    }
-
     /// When a query gives up its own job for a smaller one. The more of those have been `used`, the
     /// longer it takes its chance, so that the last go to the queries with the worst odds.
     pub fn shrinks_at(&self, used: f32) -> Time {

@@ -1,0 +1,204 @@
+//! Late binding: a job waits here, and not at a server, until some server has a lane for it.
+//!
+//! So its row crosses the network once, it never waits behind a slow or frozen job while another lane
+//! is free, and what to run is chosen when the time left is known. The most urgent goes first.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::Tasks;
+use super::sending::Why;
+use super::task::{Setback, Task};
+use crate::frontend::api::{Action, Refusal};
+use crate::frontend::plan::Schedule;
+use crate::frontend::servers::{LaneNeeds, Needs};
+use crate::frontend::trust::Fence;
+use crate::protocol::{JobId, LinkId, Priority, QUEUED_PER_LANE, Reservation, ToServer};
+use crate::{Code, Digest, Time};
+
+/// A job cannot go where its task has another, so a free lane is tried on this many of each queue.
+const LOOK_AHEAD: usize = 3;
+/// After this many, a server that turns a query away does not get it again.
+const MOST_COLLISIONS: usize = 6;
+
+/// Jobs that can use the same servers: by priority, bundle, and tenant if that is kept from some.
+type QueueId = (Priority, Digest, Option<u64>);
+
+#[derive(Default)]
+pub struct Backlog {
+    /// By when each expires. None is empty.
+    queues: BTreeMap<QueueId, BTreeSet<(Time, JobId)>>,
+    is_due_a_review: bool,
+}
+
+/// A task's place in the backlog.
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    why: Why,
+    queue: QueueId,
+    fence: Option<Fence>,
+}
+
+impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    /// Has its jobs routed afresh, in case their servers have gone.
+    pub fn review(&mut self) {
+        self.is_due_a_review = !self.is_empty();
+    }
+
+    /// The first few of each queue, the most urgent first.
+    fn first(&self) -> SmallVec<[(Priority, Time, JobId); 8]> {
+        let mut first = SmallVec::from_iter(self.queues.iter().flat_map(|(queue, jobs)| {
+            jobs.iter().take(LOOK_AHEAD).map(|&(expires, id)| (queue.0, expires, id))
+        }));
+        first.sort_unstable();
+        first
+    }
+}
+
+impl<C: Code, T> Tasks<C, T> {
+    /// Background work does so on any hardware, since it must never stand in a server's queue.
+    pub(super) fn binds_late(&mut self, id: JobId) -> bool {
+        let Task { code, priority, .. } = &self.table[&id];
+        self.versions.get_or_add(code).binds_late(self.rules)
+            || *priority == Priority::BACKGROUND && self.servers.take_reservations(code.digest())
+    }
+
+    pub(super) fn join_backlog(&mut self, id: JobId, why: Why, now: Time) -> Result<(), Refusal> {
+        // A backup that took a lane from a waiting query would make that one need a backup too.
+        if why == Why::Precaution || self.is_hopeless(id, now) {
+            return Err(Refusal::Overloaded);
+        }
+        let fence = self.fence(id, now);
+        let task = self.table.get_mut(&id).expect("it needs a job");
+        let (bundle, Schedule { timing, expires, .. }) = (task.code.digest(), task.schedule);
+        let queue = (task.priority, bundle, fence.map(|_| task.owner.0));
+        // One that goes last is refused at once if it would be late though every lane were ours.
+        let is_last = |jobs: &&BTreeSet<_>| jobs.last() < Some(&(expires, id));
+        if let Some(jobs) = self.backlog.queues.get(&queue).filter(is_last)
+            && let Some(room) = self.servers.room(bundle, now)
+        {
+            let turns = (jobs.len() as f32 / room.reached) as u32;
+            if turns as usize >= QUEUED_PER_LANE || now + timing.turn * turns > expires {
+                return Err(Refusal::Overloaded);
+            }
+        }
+        task.suffer(Setback::Queued);
+        task.awaits_a_lane = Some(Ticket { why, queue, fence });
+        self.backlog.queues.entry(queue).or_default().insert((expires, id));
+        Ok(())
+    }
+
+    /// Returns why the task needed a job, if it was there.
+    pub(super) fn leave_backlog(&mut self, id: JobId) -> Option<Why> {
+        let task = self.table.get_mut(&id)?;
+        let Ticket { why, queue, .. } = task.awaits_a_lane.take()?;
+        let jobs = self.backlog.queues.get_mut(&queue)?;
+        jobs.remove(&(task.schedule.expires, id));
+        if jobs.is_empty() {
+            self.backlog.queues.remove(&queue);
+        }
+        Some(why)
+    }
+
+    /// Even a query that had too little time from the start waits a moment for its chance.
+    fn is_hopeless(&self, id: JobId, now: Time) -> bool {
+        let Schedule { began, safe_start, expires, .. } = self.table[&id].schedule;
+        now > safe_start.max(began + (expires - began) / 8)
+            && self.on_a_lane(id, Duration::ZERO, now).1
+    }
+
+    /// A query waits for a lane in its own zone for as long as that costs it nothing.
+    pub(super) fn lane_needs(&self, id: JobId, now: Time) -> LaneNeeds {
+        let Task { code, priority, schedule, .. } = &self.table[&id];
+        LaneNeeds {
+            priority: *priority,
+            most_lag: ((schedule.expires - schedule.timing.median) - now) / 2,
+            may_leave_zone: now >= schedule.began + schedule.safe_wait()
+                || !self.servers.suffice_nearby(code.digest()),
+        }
+    }
+
+    pub(super) fn take_grant(&mut self, link: LinkId, now: Time) {
+        self.servers.granted(link);
+        self.start_waiting_jobs(now);
+        if self.servers.release(link) {
+            self.actions.push_back(Action::Send { link, message: ToServer::Release });
+        }
+    }
+
+    /// Its server had just given the lane to another, or has stopped it for a query. That says
+    /// nothing of the server's next lane.
+    pub(super) fn forgive_collision(&mut self, id: JobId, link: LinkId) {
+        if self.binds_late(id)
+            && let Some(task) = self.table.get_mut(&id).filter(|it| it.collisions < MOST_COLLISIONS)
+        {
+            task.collisions += usize::from(task.priority != Priority::BACKGROUND);
+            task.tried.retain(|tried| *tried != link);
+        }
+    }
+
+    /// To follow every event, so that no job waits while it could have a lane.
+    pub fn dispatch_backlog(&mut self, now: Time) {
+        if !self.backlog.is_empty() {
+            self.start_waiting_jobs(now);
+            self.reserve_lanes(now);
+        }
+    }
+
+    fn start_waiting_jobs(&mut self, now: Time) {
+        let is_review = std::mem::take(&mut self.backlog.is_due_a_review);
+        while self.backlog.first().into_iter().any(|(.., id)| self.try_to_start(id, is_review, now))
+        {
+        }
+    }
+
+    /// Returns whether the task has left the backlog.
+    fn try_to_start(&mut self, id: JobId, is_review: bool, now: Time) -> bool {
+        let Task { priority, awaits_a_lane: Some(Ticket { why, .. }), .. } = self.table[&id] else {
+            unreachable!("it is in the backlog")
+        };
+        let sent = if self.is_hopeless(id, now) {
+            self.leave_backlog(id);
+            Err(Refusal::Overloaded)
+        } else if is_review || self.servers.has_lane_for(priority) {
+            self.next_job(id, why, now)
+        } else {
+            return false;
+        };
+        if let Err(refusal) = sent {
+            self.retry_later(id, now);
+            self.give_up_if_hopeless(id, refusal, now);
+        }
+        self.table.get(&id).is_none_or(|task| task.awaits_a_lane.is_none())
+    }
+
+    fn reserve_lanes(&mut self, now: Time) {
+        let first = self.backlog.first().into_iter().map(|(.., id)| (id, self.lane_needs(id, now)));
+        let first = SmallVec::<[_; 8]>::from_iter(first).into_iter().map(|(id, lane)| {
+            let Task { code, tried, schedule, awaits_a_lane, .. } = &self.table[&id];
+            let Schedule { timing, expires, .. } = *schedule;
+            let needs = Needs {
+                bundle: code.digest(),
+                turn: timing.turn,
+                safe_wait: Duration::ZERO,
+                apart_from: &[],
+                tried,
+                lane: Some(lane),
+                blind: false,
+                fence: awaits_a_lane.and_then(|it| it.fence),
+            };
+            let (slack, hold) = ((expires - timing.median) - now, timing.round_trip + timing.grace);
+            (needs, Reservation { priority: lane.priority, slack, hold })
+        });
+        let waiting = self.backlog.queues.values().map(BTreeSet::len).sum();
+        self.servers.reserve(&SmallVec::<[_; 8]>::from_iter(first), waiting, |link, it| {
+            self.actions.push_back(Action::Send { link, message: ToServer::Reserve(it) })
+        });
+    }
+}
