@@ -134,12 +134,19 @@ pub struct Priority(pub u8);
 impl Priority {
     /// The default, which nothing goes before.
     pub const LIVE: Self = Self(0);
+    /// That of a slow model's query, for as long as it has time to be run again.
+    pub const PATIENT: Self = Self(u8::MAX - 1);
     /// It takes only lanes that no other query needs.
     pub const BACKGROUND: Self = Self(u8::MAX);
 
     /// Triton's levels count from 1, and its 0 asks for the default.
     pub fn of_triton(level: u64) -> Self {
-        Self(level.saturating_sub(1).min(u64::from(Self::BACKGROUND.0) - 1) as u8)
+        Self(level.saturating_sub(1).min(u64::from(Self::PATIENT.0) - 1) as u8)
+    }
+
+    /// Whether its job is stopped for one that does not yield, where that can be done.
+    pub fn yields(self) -> bool {
+        self >= Self::PATIENT
     }
 }
 
@@ -313,7 +320,7 @@ pub struct ToFrontend<O> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
     /// Jobs running or queued for other frontends, and lanes granted to them. Each frontend knows its
-    /// own better. Background jobs that would be stopped for a query do not count.
+    /// own better. Jobs that would [yield](Priority::yields) to a query do not count.
     pub others: u16,
     /// The recent share of lane time spent on any job, in percent.
     pub busy_percent: u8,
@@ -335,7 +342,7 @@ pub struct Load {
 pub struct Cores {
     /// Whether it will report the next change in other frontends' jobs.
     pub reports_changes: bool,
-    /// If no lane is idle, the age of the background job that a query would stop.
+    /// If no lane is idle, the age of the job that a query would stop.
     pub would_stop: Option<Duration>,
 }
 

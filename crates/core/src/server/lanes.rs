@@ -20,7 +20,7 @@ pub struct Lanes {
     pub batches: bool,
     times: RunTimes,
     in_use: usize,
-    /// Without background jobs.
+    /// Without jobs that yield.
     busy: Usage,
     extra: Usage,
     /// Spent on jobs that were not redundant.
@@ -46,8 +46,8 @@ impl Held {
         Some(self.heartbeat?.max((self.received + self.quiet) - now))
     }
 
-    pub fn is_background(&self) -> bool {
-        self.priority == Priority::BACKGROUND
+    pub fn yields(&self) -> bool {
+        self.priority.yields()
     }
 }
 
@@ -99,24 +99,24 @@ impl Lanes {
         })
     }
 
-    /// The background job that has done least, with its lane.
-    fn youngest_background(&self) -> Option<(usize, &Running)> {
+    /// The yielding job that has done least, with its lane.
+    fn youngest_yielding(&self) -> Option<(usize, &Running)> {
         let running = self.slots.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref()?)));
-        let background = running.filter(|(_, it)| it.job.is_background() && !it.is_preempted);
-        background.max_by_key(|(_, it)| it.started)
+        let yielding = running.filter(|(_, it)| it.job.yields() && !it.is_preempted);
+        yielding.max_by_key(|(_, it)| it.started)
     }
 
-    /// Chooses a background job to stop, if there is no other lane for one of so many queries.
+    /// Chooses a job to stop, if there is no other lane for one of so many queries.
     pub fn preempt(&mut self, queries: usize) -> Option<usize> {
         let opening = self.slots.iter().filter(|it| it.as_ref().is_none_or(|it| it.is_preempted));
-        let (lane, _) = self.youngest_background().filter(|_| queries > opening.count())?;
+        let (lane, _) = self.youngest_yielding().filter(|_| queries > opening.count())?;
         self.slots[lane].as_mut()?.is_preempted = true;
         Some(lane)
     }
 
     /// See [`Cores::would_stop`](crate::protocol::Cores::would_stop).
     pub fn would_stop(&self, now: Time) -> Option<Duration> {
-        let (_, running) = self.youngest_background().filter(|_| self.in_use == self.count())?;
+        let (_, running) = self.youngest_yielding().filter(|_| self.in_use == self.count())?;
         Some(now - running.started)
     }
 
@@ -124,7 +124,7 @@ impl Lanes {
     /// there as it ends.
     pub fn ends(&self, lead: Duration) -> impl Iterator<Item = Time> {
         let is_worth_it = move |it: &&Running| {
-            !it.job.is_background() && lead > (it.expected_end - it.started).mul_f32(IDLE_BORNE)
+            !it.job.yields() && lead > (it.expected_end - it.started).mul_f32(IDLE_BORNE)
         };
         self.slots.iter().flatten().filter(is_worth_it).map(move |it| it.expected_end - lead)
     }
@@ -144,7 +144,7 @@ impl Lanes {
 
     pub fn start(&mut self, lane: usize, job: Held, kind: Kind, now: Time) {
         self.in_use += 1;
-        self.busy.change((!job.is_background()).into(), now);
+        self.busy.change((!job.yields()).into(), now);
         self.extra.change(job.extra.into(), now);
         let crowd = self.in_use();
         let expected_end = now + self.times.expected(kind, crowd);
@@ -160,10 +160,12 @@ impl Lanes {
     pub fn finish(&mut self, lane: usize, now: Time) -> Option<Running> {
         let running = self.slots.get_mut(lane)?.take()?;
         self.in_use -= 1;
-        self.busy.change(-isize::from(!running.job.is_background()), now);
+        self.busy.change(-isize::from(!running.job.yields()), now);
         self.extra.change(-isize::from(running.job.extra), now);
         self.demand += match running.kind {
-            _ if running.job.extra || running.job.is_background() => Duration::ZERO,
+            _ if running.job.extra || running.job.priority == Priority::BACKGROUND => {
+                Duration::ZERO
+            }
             (_, Role::Model) => now - running.started,
             // It ran in place of a query that there was no room for.
             (bundle, Role::Parity(_)) => self.times.usual((bundle, Role::Model)),
@@ -184,7 +186,7 @@ impl Lanes {
     }
 
     /// When a job can expect a lane, behind those that are queued. With no `kind` it is taken to be
-    /// a query like the last. If it `stops` background jobs, their lanes are as good as free.
+    /// a query like the last. If it `stops` jobs that yield, their lanes are as good as free.
     pub fn opening(
         &self,
         kind: Option<Kind>,
@@ -240,7 +242,7 @@ impl Lanes {
         // One that has taken twice its time is not about to end, and must not look as if it were.
         let free_at = move |running: &Running| {
             let expected = running.expected_end - running.started;
-            if stops && running.job.is_background() {
+            if stops && running.job.yields() {
                 now
             } else if now > running.expected_end + expected {
                 now + expected

@@ -331,21 +331,21 @@ impl<I, O: Clone> Server<I, O> {
         self.queue.insert(place, Queued { job: held, bundle, role, input, start_by });
         self.note_change(from);
         if stops {
-            let waiting = self.queue.iter().filter(|it| !it.job.is_background()).count();
+            let waiting = self.queue.iter().filter(|it| !it.job.yields()).count();
             self.outbox.extend(self.lanes.preempt(waiting).map(|lane| Action::Stop { lane }));
         }
     }
 
-    /// Whether background jobs are stopped for a job of this priority.
+    /// Whether jobs that yield are stopped for a job of this priority.
     fn stops_for(&self, priority: Priority) -> bool {
-        self.is_on_cores && priority != Priority::BACKGROUND
+        self.is_on_cores && !priority.yields()
     }
 
     /// The jobs that one of this priority cannot displace.
     fn rivals(&self, priority: Priority) -> impl Iterator<Item = &Held> {
         let held = self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
         let stops = self.stops_for(priority);
-        held.filter(move |job| !(stops && job.is_background()))
+        held.filter(move |job| !(stops && job.yields()))
     }
 
     /// Gives each lane that nobody has a claim on to the most urgent reservation.
@@ -353,9 +353,9 @@ impl<I, O: Clone> Server<I, O> {
         while let Some(priority) = self.reservations.first() {
             let taken = self.rivals(priority).count() + self.reservations.grants(priority).count();
             let lanes = match self.lanes.count() {
-                // Some are left for queries, if a background job could not be stopped for them.
-                all if priority == Priority::BACKGROUND && !self.is_on_cores => all - all / 4,
-                all if priority == Priority::BACKGROUND => all,
+                // Some are left for queries, if such a job could not be stopped for them.
+                all if priority.yields() && !self.is_on_cores => all - all / 4,
+                all if priority.yields() => all,
                 all => {
                     all + self.lanes.ends(self.reservations.lead()).filter(|&at| at <= now).count()
                 }

@@ -55,10 +55,9 @@ impl Reservations {
     }
 
     /// Whom lanes are kept for, against a job of this priority. None is kept from a query for
-    /// background work.
+    /// a job that yields.
     pub fn grants(&self, against: Priority) -> impl Iterator<Item = PeerId> + Clone {
-        let holds =
-            move |it: &&Grant| it.priority != Priority::BACKGROUND || it.priority == against;
+        let holds = move |it: &&Grant| !it.priority.yields() || against.yields();
         self.grants.iter().filter(holds).map(|it| it.peer)
     }
 

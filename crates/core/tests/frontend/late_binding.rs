@@ -149,3 +149,22 @@ fn servers_of_the_previous_release_get_their_jobs_at_once() {
     query(h, 5, 60_000, Priority::BACKGROUND);
     assert_eq!((h.sent.len(), h.reserved.len()), (1, 0));
 }
+
+#[test]
+fn a_slow_models_query_yields_to_a_hasty_model_for_as_long_as_it_has_time() {
+    let h = &mut idle();
+    query(h, 4, 1000, Priority::LIVE);
+    assert_eq!(h.sent.pop().unwrap().job.priority, Priority::LIVE, "no other model is in use");
+    h.versions.swap(0, 1);
+    h.warm_up_with(100, 40);
+    h.versions.swap(0, 1);
+
+    h.reserved.clear();
+    let began = h.now_ms();
+    query(h, 5, 1000, Priority::LIVE);
+    let Sent { link, job, .. } = grant(h, h.servers[&h.reserved[0].0]).unwrap();
+    assert!(job.priority.yields());
+    h.tell(link, Update::Dropped { job: job.id, why: DropReason::Cancelled });
+    h.run_until(began + 1000, &[]);
+    assert_eq!(h.jobs(5)[0].job.priority, Priority::LIVE);
+}

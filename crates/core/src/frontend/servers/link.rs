@@ -16,7 +16,7 @@ use super::zones::Remote;
 use crate::frontend::trust::{Culprit, Held};
 use crate::numerics::Numerics;
 use crate::point::ServerId;
-use crate::protocol::{JobId, LinkId, Load, Priority, QUEUED_PER_LANE};
+use crate::protocol::{JobId, LinkId, Load, QUEUED_PER_LANE};
 use crate::{Digest, Time};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
@@ -366,7 +366,7 @@ impl Link {
 
     /// How many of our jobs a query would have to wait for.
     pub fn own_jobs(&self) -> usize {
-        let yields = |it: &&Flight| self.is_on_cores() && it.priority == Priority::BACKGROUND;
+        let yields = |it: &&Flight| self.is_on_cores() && it.priority.yields();
         self.flights.len() - self.flights.iter().filter(yields).count()
     }
 
@@ -485,7 +485,7 @@ impl Link {
             let rows = f32::from(self.load.busy_percent) / 100.0 * lanes;
             turn.mul_f32(BATCH_TOLL * booked * crowding / rows.max(1.0))
         } else if let Some(age) = self.load.cores.and_then(|it| it.would_stop) {
-            // It is the background job's loss, so it counts for less than a wait.
+            // It is that job's loss, so it counts for less than a wait.
             (age + (now - self.last_heard)).min(turn) / 16
         } else if self.is_out_of_touch() && fullness * lanes >= lanes - 1.0 {
             // It tells us nothing while it has no job of ours, and others may have taken its last lane.

@@ -28,13 +28,13 @@ impl Reserved {
 }
 
 impl Link {
-    /// A server that we have a reservation with will grant us any lane that it has free. Background
-    /// jobs always ask first, since reports do not count each other's.
+    /// A server that we have a reservation with will grant us any lane that it has free. Jobs that
+    /// yield always ask first, since reports do not count each other's.
     pub(super) fn has_lane_for(&self, priority: Priority) -> bool {
         let Reserved { standing, granted } = self.reserved;
-        let covers = |ours: Priority| ours != Priority::BACKGROUND || ours == priority;
+        let covers = |ours: Priority| !ours.yields() || priority.yields();
         let may_take = || {
-            priority != Priority::BACKGROUND
+            !priority.yields()
                 && !standing.is_some_and(|it| covers(it.priority))
                 && self.has_free_lane()
         };

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::Tasks;
 use super::sending::Why;
 use super::task::{Setback, Task};
+use super::timers::Timer;
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::Schedule;
 use crate::frontend::servers::{LaneNeeds, Needs};
@@ -22,6 +23,8 @@ use crate::{Code, Digest, Time};
 const LOOK_AHEAD: usize = 3;
 /// After this many, a server that turns a query away does not get it again.
 const MOST_COLLISIONS: usize = 6;
+/// A query yields only while it has time for this many of its jobs.
+const JOBS_TO_SPARE: u32 = 3;
 
 /// Jobs that can use the same servers: by priority, bundle, and tenant if that is kept from some.
 type QueueId = (Priority, Digest, Option<u64>);
@@ -67,6 +70,33 @@ impl<C: Code, T> Tasks<C, T> {
         let Task { code, priority, .. } = &self.table[&id];
         self.versions.get_or_add(code).binds_late(self.rules)
             || *priority == Priority::BACKGROUND && self.servers.take_reservations(code.digest())
+    }
+
+    /// Has a new query yield, if its job would hold a lane for longer than another model's can wait.
+    pub(super) fn make_way(&mut self, id: JobId, now: Time) {
+        let task = self.table.get_mut(&id).expect("it has just been added");
+        let Schedule { timing, slack, expires, .. } = task.schedule;
+        let version = self.versions.get_or_add(&task.code);
+        if task.priority != Priority::LIVE || !timing.measured {
+            return;
+        }
+        version.note_slack(slack, now);
+        let until = expires - JOBS_TO_SPARE * timing.nearly_all;
+        if now < until
+            && version.binds_late(self.rules)
+            && self.versions.would_hold_up_another(task.code.digest(), timing.median, now)
+        {
+            task.priority = Priority::PATIENT;
+            self.timers.set(until, Timer::Hurry(id));
+        }
+    }
+
+    pub(super) fn hurry(&mut self, id: JobId, now: Time) {
+        let Some(task) = self.table.get_mut(&id) else { return };
+        task.priority = Priority::LIVE;
+        if task.awaits_a_lane.is_some() {
+            self.try_to_start(id, true, now);
+        }
     }
 
     pub(super) fn join_backlog(&mut self, id: JobId, why: Why, now: Time) -> Result<(), Refusal> {
@@ -138,7 +168,7 @@ impl<C: Code, T> Tasks<C, T> {
         if self.binds_late(id)
             && let Some(task) = self.table.get_mut(&id).filter(|it| it.collisions < MOST_COLLISIONS)
         {
-            task.collisions += usize::from(task.priority != Priority::BACKGROUND);
+            task.collisions += usize::from(!task.priority.yields());
             task.tried.retain(|tried| *tried != link);
         }
     }

@@ -168,6 +168,8 @@ impl<C: Code, T> Tasks<C, T> {
             ..Task::new(code, Role::Model, input, schedule, plan)
         });
 
+        self.make_way(id, now);
+
         // Members never wait for their group: only the parity query does.
         match (self.next_job(id, Why::Begun, now), plan.cover_after()) {
             (Err(refusal), _) => self.refuse(id, refusal, now),
@@ -254,6 +256,7 @@ impl<C: Code, T> Tasks<C, T> {
                 Timer::Cover(id) => self.cover(id, now),
                 Timer::Spare(id) => self.send_spare(id, now),
                 Timer::Release(id) => self.release(id, now),
+                Timer::Hurry(id) => self.hurry(id, now),
                 Timer::Retry(id) => self.retry(id, now),
                 Timer::Discard(group) => self.groups.discard_if_deserted(group),
                 Timer::Expire(id) => {
@@ -304,6 +307,7 @@ impl<C: Code, T> Tasks<C, T> {
                 Timer::Cover(id)
                 | Timer::Spare(id)
                 | Timer::Release(id)
+                | Timer::Hurry(id)
                 | Timer::Retry(id)
                 | Timer::Expire(id) => self.table.contains_key(&id),
             };

@@ -28,6 +28,9 @@ const ALWAYS: u32 = 4;
 /// The network is full when messages queue in it for one part in this many of a query's time.
 const CONGESTED: u32 = 8;
 
+/// For this long, a query shows that more as hasty may come.
+const HASTE_LASTS: Duration = Duration::from_secs(10);
+
 pub struct Version<C> {
     pub code: Arc<C>,
     pub latency: Latency,
@@ -40,6 +43,8 @@ pub struct Version<C> {
     copies: u32,
     /// Queries that the model was too slow for, since it last gave an answer.
     overruns: u32,
+    /// The least slack that a live query has lately had, and when.
+    least_slack: Option<(Duration, Time)>,
 }
 
 /// What a query's plan depends on, besides its version.
@@ -103,6 +108,12 @@ impl<C: Code> Version<C> {
             && self.budget.is_on_cores()
             && self.budget.takes_reservations()
             && self.latency.measured(Role::Model).is_some_and(is_slow)
+    }
+
+    pub fn note_slack(&mut self, slack: Duration, now: Time) {
+        if self.least_slack.is_none_or(|(least, at)| slack <= least || now > at + HASTE_LASTS / 2) {
+            self.least_slack = Some((slack, now));
+        }
     }
 
     /// See [`Rebuilt::used`](super::plan::Rebuilt::used).
@@ -280,6 +291,14 @@ impl<C: Code> Versions<C> {
         self.iter().find(|version| version.code.digest() == bundle)
     }
 
+    /// Whether another version's queries cannot wait for a job of this one that `takes` so long.
+    pub fn would_hold_up_another(&self, bundle: Digest, takes: Duration, now: Time) -> bool {
+        let others = self.iter().filter(|it| it.code.digest() != bundle);
+        others
+            .filter_map(|it| it.least_slack)
+            .any(|(slack, at)| slack < takes && now < at + HASTE_LASTS)
+    }
+
     pub fn get_mut(&mut self, bundle: Digest) -> Option<&mut Version<C>> {
         self.list.iter_mut().find(|version| version.code.digest() == bundle)
     }
@@ -295,6 +314,7 @@ impl<C: Code> Versions<C> {
                 queries: 0,
                 copies: 0,
                 overruns: 0,
+                least_slack: None,
                 tenants: Tenants::new(Agreement::new(&**code, self.chosen_floor)),
             });
             self.list.len() - 1
