@@ -3,7 +3,7 @@
 ## The late refusal
 
 The audit of [1303](1303-the-audit-and-the-upgrade.md) found one refusal 23 ms late, 87 ms after a freeze. We had supposed that a request which is being decoded waits behind the backlog. That could happen, but only to one whose `timeout` does not show, and the audit's shows.
-A test that counts, and times nothing, found a likelier cause. It sends a hasty request amid a backlog of 900, and counts how many are served before it. Sent after the 200th, it waited for **all 700 others**.
+A test that counts, and times nothing, found one cause. It sends a hasty request amid a backlog of 900, and counts how many are served before it. Sent after the 200th, it waited for **all 700 others**.
 
 The rule is that a request with little time waits behind no backlog. Four places broke it.
 
@@ -14,7 +14,12 @@ The rule is that a request with little time waits behind no backlog. Four places
 | A compressed body's `timeout` did not show at a glance | Its first 2 KiB are decompressed |
 | Decompressing a body of unknown time waited as if it had the usual one | It starts at once |
 
-The audit's record was not kept, so we cannot show which one it met. A new connection still waits behind those that the kernel has queued before it.
+But the audit sends only 3% of its requests to a frozen frontend, so its backlogs are far smaller than that test's. That left the other clue: a compressed request, on a busy machine.
+We traced each time that the serving thread slept, for 25 s of gzipped requests and bombs beside eight spinning processes on six cores. It waited for a lock eight times, **once for 184 ms.**
+The lock was that of the workers' queue, and a worker of low priority had lost its core while it held it. That is likeliest just as a worker finishes, since the thread that it wakes takes its core.
+The serving thread now takes no lock that a worker does, apart from the runtime's own for waking a task. In two more such runs it never waited for one.
+
+The audit's record was not kept, so we cannot show which of these it met. We think that it was the lock. A new connection still waits behind those that the kernel has queued before it.
 
 ## The crowd
 

@@ -3,10 +3,13 @@
 //! A job cannot be stopped once it has started. So that none can spend another's deadline, a job
 //! waits only behind jobs of its own tenant and its own kind, and long ones run at a low priority.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::cell::LazyCell;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -114,13 +117,9 @@ impl Workers {
         let now = Instant::now();
         let (sender, mut result) = oneshot::channel();
         let run = Box::new(move || _ = sender.send(job()));
-        let job = Job { run, stale_at: now + start_by.saturating_duration_since(now) / 2 };
-        let queue = self.queues.lock().unwrap().entry((tenant, work)).or_default().clone();
-        let threads =
-            if work == Work::Photo { self.threads_for_small_photos } else { self.threads };
-        let place = queue.push(job, work, threads);
-
-        let start_by = if place.is_over_limit { now } else { start_by };
+        let queue = self.queue(tenant, work);
+        let stale_at = now + start_by.saturating_duration_since(now) / 2;
+        let place = queue.push(run, stale_at).ok_or_else(busy)?;
         let result = match timeout_at(start_by.into(), &mut result).await {
             Ok(result) => result,
             Err(_) if place.has_waited() && place.leave() => return Err(busy()),
@@ -129,6 +128,13 @@ impl Workers {
         result.map_err(|_| {
             Error::bad_input("the body could not be decoded; encode it anew and retry")
         })?
+    }
+
+    fn queue(&self, tenant: Tenant, work: Work) -> Arc<Queue> {
+        let threads =
+            if work == Work::Photo { self.threads_for_small_photos } else { self.threads };
+        let queues = &mut *self.queues.lock().unwrap();
+        queues.entry((tenant, work)).or_insert_with(|| Queue::new(work, threads)).clone()
     }
 }
 
@@ -144,26 +150,36 @@ pub fn busy() -> Error {
 
 /// The threads take jobs for themselves. If the runtime's thread handed each one over, a worker
 /// that has just finished would sit idle until that thread got round to it.
-#[derive(Default)]
+///
+/// That thread waits for no lock that a worker takes. One of low priority that lost its core while it held
+/// the lock would hold up every query, and on a busy machine for as long as 200 ms.
 struct Queue {
-    state: Mutex<State>,
+    work: Work,
+    inbox: mpsc::Sender<Arc<Job>>,
+    /// Only workers take this lock.
+    backlog: Mutex<Backlog>,
+    /// Only the runtime's thread takes this one.
+    threads: Mutex<Vec<Option<Thread>>>,
+    /// Each worker is [`ABSENT`], [`IDLE`] or [`BUSY`].
+    states: Vec<AtomicU8>,
+    waiting: AtomicUsize,
+    running: AtomicUsize,
+    jobs_seen: AtomicU64,
+    newest_started: AtomicU64,
 }
 
-#[derive(Default)]
-struct State {
-    /// In order of arrival.
-    jobs: BTreeMap<u64, Job>,
-    jobs_seen: u64,
-    newest_started: u64,
-    /// Their numbers, from 0.
-    threads: BTreeSet<usize>,
-    /// The last to finish a job gets the next, since its core's caches are warm.
-    idle: Vec<Thread>,
-    running: usize,
-}
+const ABSENT: u8 = 0;
+const IDLE: u8 = 1;
+const BUSY: u8 = 2;
+
+type Run = Box<dyn FnOnce() + Send>;
+/// The inbox's other end, and the jobs that have been taken from it, in order of arrival.
+type Backlog = (mpsc::Receiver<Arc<Job>>, VecDeque<Arc<Job>>);
 
 struct Job {
-    run: Box<dyn FnOnce() + Send>,
+    /// A worker takes it to run it, or its request to free it. Neither waits for the other.
+    run: Mutex<Option<Run>>,
+    number: u64,
     /// When half of the time that it can wait has gone.
     stale_at: Instant,
 }
@@ -171,95 +187,136 @@ struct Job {
 /// A job's place in its queue. Dropping it frees the job, and so its body, unless it has started.
 struct Place<'a> {
     queue: &'a Queue,
-    number: u64,
+    job: Arc<Job>,
     is_behind_others: bool,
-    is_over_limit: bool,
 }
 
 impl Queue {
-    fn push(self: &Arc<Self>, job: Job, work: Work, threads: usize) -> Place<'_> {
-        let mut state = self.state.lock().unwrap();
-        state.jobs_seen += 1;
-        let number = state.jobs_seen;
-        state.jobs.insert(number, job);
-        let wanted = state.running + state.jobs.len();
+    fn new(work: Work, threads: usize) -> Arc<Self> {
+        let (inbox, arrivals) = mpsc::channel();
+        let (waiting, running, jobs_seen, newest_started) = Default::default();
+        Arc::new(Self {
+            work,
+            inbox,
+            backlog: Mutex::new((arrivals, VecDeque::new())),
+            threads: Mutex::new(vec![None; threads]),
+            states: (0..threads).map(|_| AtomicU8::new(ABSENT)).collect(),
+            waiting,
+            running,
+            jobs_seen,
+            newest_started,
+        })
+    }
+
+    /// Gives `None` if too many wait.
+    fn push(self: &Arc<Self>, run: Run, stale_at: Instant) -> Option<Place<'_>> {
+        let others = self.waiting.load(SeqCst) + self.running.load(SeqCst);
         // Two jobs that shared a core could both be late, where one by one the first would not.
-        let most_threads =
-            if wanted > state.threads.len() { threads.min(cores()) } else { threads };
-        if state.threads.len() < wanted.min(most_threads) {
-            let index = (0..).find(|it| !state.threads.contains(it)).expect("one is free");
-            let (queue, name) = (self.clone(), format!("{work:?}").to_lowercase());
-            match thread::Builder::new()
-                .name(name)
-                .spawn(move || queue.serve(work, index, most_threads))
-            {
-                Ok(_) => _ = state.threads.insert(index),
-                Err(error) => tracing::error!("cannot start a thread for decoding: {error}"),
-            }
+        let threads = LazyCell::new(|| self.states.len().min(cores()));
+        if others >= MOST_WAITING && others >= MOST_WAITING + *threads {
+            return None;
         }
-        let idle = state.idle.pop();
-        drop(state);
-        idle.inspect(Thread::unpark);
-        let ahead = wanted.saturating_sub(most_threads);
-        Place {
-            queue: self,
-            number,
-            is_behind_others: ahead > 0,
-            is_over_limit: ahead > MOST_WAITING,
+        let number = self.jobs_seen.fetch_add(1, SeqCst) + 1;
+        let job = Arc::new(Job { run: Mutex::new(Some(run)), number, stale_at });
+        self.waiting.fetch_add(1, SeqCst);
+        self.inbox.send(job.clone()).expect("the queue holds the other end");
+        // The first workers get most jobs, and so keep their caches warm.
+        let handles = &mut *self.threads.lock().unwrap();
+        let idle = (0..self.states.len()).find(|&index| self.change(index, IDLE, BUSY));
+        if let Some(index) = idle {
+            handles[index].as_ref().inspect(|thread| thread.unpark());
+        } else if let Some(index) = (0..*threads).find(|&index| self.change(index, ABSENT, BUSY)) {
+            handles[index] = self.spawn(index, *threads);
+        }
+        Some(Place { queue: self, job, is_behind_others: idle.is_none() && others >= *threads })
+    }
+
+    fn change(&self, worker: usize, from: u8, to: u8) -> bool {
+        self.states[worker].compare_exchange(from, to, SeqCst, SeqCst).is_ok()
+    }
+
+    fn spawn(self: &Arc<Self>, index: usize, threads: usize) -> Option<Thread> {
+        let (queue, name) = (self.clone(), format!("{:?}", self.work).to_lowercase());
+        let spawned = thread::Builder::new().name(name).spawn(move || queue.serve(index, threads));
+        let spawned = spawned.inspect_err(|error| {
+            self.change(index, BUSY, ABSENT);
+            tracing::error!("cannot start a thread for decoding: {error}");
+        });
+        Some(spawned.ok()?.thread().clone())
+    }
+
+    fn serve(&self, index: usize, threads: usize) {
+        // On Linux this affects only this thread. If it is denied, we are only slower.
+        _ = rustix::process::nice(self.work.niceness());
+        if self.work == Work::Photo {
+            _ = take_core(index, threads);
+        }
+        loop {
+            while let Some(run) = self.pop() {
+                // A decoder's panic on one odd input must not cost us the thread.
+                if catch_unwind(AssertUnwindSafe(run)).is_err() {
+                    tracing::error!(work = ?self.work, "a worker panicked");
+                }
+                self.running.fetch_sub(1, SeqCst);
+            }
+            if !self.wait_for_job(index) {
+                return;
+            }
         }
     }
 
-    fn serve(&self, work: Work, index: usize, threads: usize) {
-        // On Linux this affects only this thread. If it is denied, we are only slower.
-        _ = rustix::process::nice(work.niceness());
-        if work == Work::Photo {
-            _ = take_core(index, threads);
+    /// Returns false if none came, and the calling worker must end.
+    fn wait_for_job(&self, index: usize) -> bool {
+        let linger = if self.work.niceness() == SMALL_NICENESS { LINGER.1 } else { LINGER.0 };
+        let until = Instant::now() + linger;
+        self.change(index, BUSY, IDLE);
+        // One that came a moment ago found us busy.
+        if self.waiting.load(SeqCst) > 0 {
+            self.change(index, IDLE, BUSY);
         }
-        let linger = if work.niceness() == SMALL_NICENESS { LINGER.1 } else { LINGER.0 };
-        while let Some(Job { run, .. }) = self.pop(index, linger) {
-            // A decoder's panic on one odd input must not cost us the thread.
-            if catch_unwind(AssertUnwindSafe(run)).is_err() {
-                tracing::error!(?work, "a worker panicked");
+        while self.states[index].load(SeqCst) == IDLE {
+            match until.checked_duration_since(Instant::now()) {
+                Some(left) => thread::park_timeout(left),
+                None => return !self.change(index, IDLE, ABSENT),
             }
-            self.state.lock().unwrap().running -= 1;
         }
+        true
     }
 
     /// The oldest job, or the newest once there is a backlog. Taken strictly in order, every job
-    /// in a backlog would start too late to be of use. Without a job the calling thread must end.
-    fn pop(&self, thread: usize, linger: Duration) -> Option<Job> {
-        let (mut state, until) = (self.state.lock().unwrap(), Instant::now() + linger);
-        while state.jobs.is_empty()
-            && let Some(left) = until.checked_duration_since(Instant::now())
-        {
-            state.idle.push(thread::current());
-            drop(state);
-            thread::park_timeout(left);
-            state = self.state.lock().unwrap();
-            state.idle.retain(|it| it.id() != thread::current().id());
+    /// in a backlog would start too late to be of use.
+    fn pop(&self) -> Option<Run> {
+        let (arrivals, jobs) = &mut *self.backlog.lock().unwrap();
+        jobs.extend(arrivals.try_iter());
+        loop {
+            // A job that nobody else holds has been given up.
+            let oldest = jobs.front()?;
+            let has_backlog = Arc::strong_count(oldest) > 1 && oldest.stale_at < Instant::now();
+            let job = if has_backlog { jobs.pop_back() } else { jobs.pop_front() }?;
+            if let Some(run) = self.take(&job) {
+                self.running.fetch_add(1, SeqCst);
+                self.newest_started.fetch_max(job.number, SeqCst);
+                return Some(run);
+            }
         }
-        let Some((_, oldest)) = state.jobs.first_key_value() else {
-            state.threads.remove(&thread);
-            return None;
-        };
-        let has_backlog = oldest.stale_at < Instant::now();
-        state.running += 1;
-        let (number, job) =
-            if has_backlog { state.jobs.pop_last() } else { state.jobs.pop_first() }?;
-        state.newest_started = state.newest_started.max(number);
-        Some(job)
+    }
+
+    fn take(&self, job: &Job) -> Option<Run> {
+        let run = job.run.try_lock().ok()?.take()?;
+        self.waiting.fetch_sub(1, SeqCst);
+        Some(run)
     }
 }
 
 impl Place<'_> {
     /// One that found a thread free may have lost it to a newer job.
     fn has_waited(&self) -> bool {
-        self.is_behind_others || self.queue.state.lock().unwrap().newest_started > self.number
+        self.is_behind_others || self.queue.newest_started.load(SeqCst) > self.job.number
     }
 
     /// Whether the job had yet to start.
     fn leave(&self) -> bool {
-        self.queue.state.lock().unwrap().jobs.remove(&self.number).is_some()
+        self.queue.take(&self.job).is_some()
     }
 }
 
@@ -290,7 +347,7 @@ fn take_core(worker: usize, workers: usize) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use std::pin::pin;
-    use std::sync::{Barrier, mpsc};
+    use std::sync::Barrier;
 
     use futures::FutureExt;
     use tailcut_core::frontend::Refusal;
@@ -361,6 +418,30 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_refusal_does_not_wait_for_a_worker_that_lost_its_core_amid_the_queue() {
+        let workers = Workers::new(1);
+        let queue = workers.queue(ANN, Work::Tensor);
+        let ((hold, held), (_release, released)) = (oneshot::channel(), mpsc::channel::<()>());
+        let holder = thread::spawn(move || {
+            let _backlog = queue.backlog.lock().unwrap();
+            hold.send(()).unwrap();
+            _ = released.recv_timeout(Duration::from_secs(30));
+        });
+        held.await.unwrap();
+        assert!(workers.run(Work::Tensor, ANN, in_ms(50), || Ok(())).await.is_err());
+        assert!(!holder.is_finished());
+    }
+
+    #[tokio::test]
+    async fn no_job_is_left_waiting_however_it_meets_a_worker_that_is_finishing() {
+        let workers = Workers::new(3);
+        for count in (1..5).cycle().take(2000) {
+            let jobs = (0..count).map(|_| workers.run(Work::Tensor, ANN, in_ms(60_000), || Ok(())));
+            assert!(futures::future::try_join_all(jobs).await.is_ok());
+        }
+    }
+
+    #[tokio::test]
     async fn a_panic_fails_its_own_job_and_no_other() {
         let workers = Workers::new(1);
         for work in [Work::Photo, Work::LargePhoto] {
@@ -394,26 +475,25 @@ mod tests {
 
     #[test]
     fn a_backlog_is_served_newest_first() {
-        let (queue, (ran, order)) = (Arc::new(Queue::default()), mpsc::channel());
+        let (queue, (ran, order)) = (Queue::new(Work::Photo, 0), mpsc::channel());
         let _places = [in_ms(0), in_ms(60_000), in_ms(60_000)].map(|stale_at| {
-            let (ran, number) = (ran.clone(), queue.state.lock().unwrap().jobs_seen);
-            let run = Box::new(move || ran.send(number).unwrap());
-            queue.push(Job { run, stale_at }, Work::Photo, 0)
+            let (ran, number) = (ran.clone(), queue.jobs_seen.load(SeqCst));
+            queue.push(Box::new(move || ran.send(number).unwrap()), stale_at)
         });
-        (0..3).for_each(|_| (queue.pop(0, LINGER.0).unwrap().run)());
+        (0..3).for_each(|_| queue.pop().unwrap()());
         assert_eq!(order.try_iter().collect::<Vec<_>>(), [2, 1, 0]);
     }
 
     #[tokio::test]
     async fn a_job_that_is_overtaken_is_refused_when_it_should_have_started() {
         let workers = Workers::new(1);
-        let queue = workers.queues.lock().unwrap().entry((ANN, Work::Tensor)).or_default().clone();
+        let queue = workers.queue(ANN, Work::Tensor);
         // We play its only thread, which is slow to wake.
-        queue.state.lock().unwrap().threads.insert(0);
+        queue.change(0, ABSENT, IDLE);
         let job = |ms| workers.run_between(in_ms(ms), in_ms(9000), Work::Tensor, ANN, || Ok(()));
         let overtake = async {
             thread::sleep(Duration::from_millis(1100));
-            (queue.pop(0, LINGER.0).unwrap().run)();
+            queue.pop().unwrap()();
         };
         let (first, ..) = tokio::join!(job(2000), job(9000), overtake);
         assert_eq!(first.unwrap_err().reason, Reason::Refused(Refusal::Overloaded));
