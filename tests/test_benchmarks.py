@@ -87,7 +87,7 @@ def test_a_plan_may_need_fewer_servers_than_the_workload_has(tmp_path):
 
 
 def test_a_plan_says_whether_the_fleet_survives_the_loss_of_a_zone(tmp_path):
-    plan = ["plan", workload(tmp_path), "--policy=plain", "--int8-time=1", "--missed=0.02"]
+    plan = ["plan", workload(tmp_path), "--policy=plain", "--int8-time=1", "--missed=0.05"]
     assert "zone" not in tailcut(*plan).stdout
     plan.append("--set=fleet.zones=2")
     assert "10 servers survive the loss of a zone" in tailcut(*plan).stdout

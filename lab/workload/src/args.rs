@@ -93,7 +93,7 @@ fn find<'a>(file: &'a mut Value, key: &str) -> Option<&'a mut Value> {
     let mut parts = key.split(['.', '[', ']']).filter(|part| !part.is_empty());
     parts.try_fold(file, |value, part| match value {
         Value::Array(entries) => entries.get_mut(part.parse::<usize>().ok()?),
-        Value::Table(table) => Some(table.entry(part).or_insert(false.into())),
+        Value::Table(table) => Some(table.entry(part).or_insert(Table::new().into())),
         _ => None,
     })
 }
