@@ -626,3 +626,4 @@ The rows and scripts beside an entry have its number.
 - [1481](1481-the-frontends-path.md) The frontend's path
 - [1541](1541-several-models-and-heic.md) Several models for one upload, and HEIC in a child process
 - [1542](1542-tagging-a-folder.md) Tagging a folder
+- [1440](1440-late-binding.md) Late binding on CPUs
