@@ -9,7 +9,7 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, LazyLock, Mutex, mpsc};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -246,8 +246,16 @@ impl Queue {
     }
 
     fn serve(&self, index: usize, threads: usize) {
-        // On Linux this affects only this thread. If it is denied, we are only slower.
-        _ = rustix::process::nice(self.work.niceness());
+        // While workers for small photos leave the runtime's thread a core, a lower priority would only
+        // make them give way to other processes. Each holds a clone of this.
+        static UNHINDERED: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
+        let is_small_photo = self.work == Work::Photo && threads < cores();
+        let unhindered = is_small_photo.then(|| UNHINDERED.clone());
+        let unhindered = unhindered.filter(|it| Arc::strong_count(it) <= cores());
+        if unhindered.is_none() {
+            // On Linux this affects only this thread. If it is denied, we are only slower.
+            _ = rustix::process::nice(self.work.niceness());
+        }
         if self.work == Work::Photo {
             _ = take_core(index, threads);
         }
