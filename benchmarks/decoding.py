@@ -22,17 +22,21 @@ from nodes import ANY_PORT, Nodes
 RECIPE = ["--resize=crop", "--crop-share=0.95", "--interpolation=bicubic"]
 
 
-def start(nodes: Nodes, program: str, flags: list[str]) -> tuple[int, str]:
-    """A frontend's process id and address."""
+def trivial_model(folder: Path) -> Path:
     steps = [
         helper.make_node("ReduceMax", ["image"], ["most"], axes=[2, 3], keepdims=0),
         helper.make_node("Cast", ["most"], ["logits"], to=TensorProto.FLOAT),
     ]
     image = helper.make_tensor_value_info("image", TensorProto.UINT8, ["N", 3, 224, 224])
     logits = helper.make_tensor_value_info("logits", TensorProto.FLOAT, ["N", 3])
-    model = nodes.folder / "model.onnx"
+    model = folder / "model.onnx"
     model.write_bytes(export(helper.make_graph(steps, "colours", [image], [logits]), {}))
-    nodes.run("deploy", model, *flags, program=program)
+    return model
+
+
+def start(nodes: Nodes, program: str, flags: list[str]) -> tuple[int, str]:
+    """A frontend's process id and address."""
+    nodes.run("deploy", trivial_model(nodes.folder), *flags, program=program)
     nodes.start("server", f"--listen={ANY_PORT}", program=program).ready()
     ports = f"--http={ANY_PORT}", f"--grpc={ANY_PORT}"
     node = nodes.start("frontend", *ports, "--policy=plain", "--deadline-ms=20000", program=program)

@@ -15,7 +15,7 @@ At 1.6 codes a lookup that is 0.9 million cycles, and each of 8,900 blocks adds 
 **What it does.**
 - A lookup gives two codes. The second value may end beyond the 11 bits that were looked at: once its sign is known, the rest is a masked addition. So large coefficients take no slow path.
 - Coefficients go to sixteen blocks side by side, one in each lane, so the transform moves nothing between lanes. libjpeg's exact transforms are linear in whole numbers,
-  so one small matrix for each scale gives the very same samples. That replaced the float transform, whose pixels under a recipe (an unreleased format) moved by a rounding.
+  so one small matrix for each scale gives the very same samples. That replaced the float transform, whose pixels under a recipe (an unreleased format) moved by a rounding: 3% of the values, with the same mean distance from a full decoding, 0.20 levels.
 - Only the units that the crop and its filter reach are transformed and coloured. Every code is still read.
 - Tables are filled by ranges. Searching for each entry, as before, suits only large photos.
 

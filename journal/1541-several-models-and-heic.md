@@ -32,3 +32,8 @@ Measured with libheif 1.15 on a busy machine, as time and the child's peak memor
 - We limited the child's data to its forecast, and every allocation failed. Our allocator had reserved more than that before it began, so the limit now counts from there.
 - We expected the codecs to refuse a file with zeros in place of its end. Both paint over them. HEVC cannot hold such a run, and a blank AVIF of 12 megapixels had no more than three, so 128 in a coded item are refused.
   Other damage inside a stream may still be painted over, and only `Content-Digest` catches it.
+
+## The worst gap between the ways in
+
+`benchmarks/uploads.py` found it in Python. A PIL image was compressed as a PNG, which took 23 ms for a small one, and one of 12 megapixels was refused for its size.
+An image that has only been opened now goes as its file. Others go as a PNG without compression, written by us in 0.9 ms where Pillow takes 12.6, or as a JPEG if that would not fit. They now take 3 and 86 ms.

@@ -16,3 +16,6 @@ A wrong model or token would give a million lines of errors, so one pixel is sen
 **Failover** is a child `tailcut proxy`, as in the Python client. Calling the proxy's driver in this process would save a copy of each photo, and tie the command to its insides.
 
 **At the frontend** background photos have their own queue at the lowest priority and their own memory for pixels. They are refused once bodies hold half of what large ones may, so a backfill cannot take live requests' memory.
+
+**Measured** on four busy cores. A million small files, half of them in one directory, with a kill after 100 s, took 202 s and gave a million different lines. The command held 39 MB at most, and its proxy 24.
+Beside 40 live photos a second for EfficientNet-Lite2 on three one-lane servers, it tagged 81 a second, and all 548 live answers were exact. Before the core knew of priorities, 59% of them had been refused.

@@ -1,14 +1,16 @@
 """The Python client sends a photo by its path, its bytes or as a PIL image."""
 
 import asyncio
+import io
 
 import numpy as np
 import pytest
-from PIL import Image
+from PIL import Image, ImageOps
 
 from clients import request
 from fleets import ROOT, frozen
 from tailcut.client import AsyncClient, BadRequest, Client, Refused
+from tailcut.client.photos import file_of
 from test_client import SLOW
 from test_pixels import exif
 from variants import SIGMOID, ending_in, widened
@@ -32,6 +34,27 @@ def test_each_form_of_a_photo_gets_the_frontends_answer(fleet, tmp_path):
         assert (answer.classes, answer.tags) == (expected["classes"], None)
         np.testing.assert_allclose(answer.scores, expected["scores"], atol=1e-3)
         assert (answer.kind, answer.version, answer.digest) == ("exact", "1", expected["digest"])
+
+
+def test_a_pil_image_is_sent_as_its_file_until_it_is_changed_and_then_as_its_pixels(tmp_path):
+    Image.open(PHOTO).convert("RGB").resize((90, 60)).save(path := tmp_path / "a.jpg", exif=exif(6))
+    assert file_of(Image.open(path)) == path.read_bytes()
+    drafted, drawn, turned = (Image.open(path) for _ in range(3))
+    drafted.draft("L", (45, 30))
+    drawn.paste("red", (0, 0, 9, 9))
+    turned.getexif()[0x112] = 3
+    for image in (drafted, drawn, turned):
+        sent = Image.open(io.BytesIO(file_of(image)))
+        assert sent.format == "PNG" and np.array_equal(sent, ImageOps.exif_transpose(image))
+
+
+def test_a_pil_image_of_a_cameras_size_is_answered(fleet):
+    large = Image.open(PHOTO).convert("RGB").resize((3400, 3400)).rotate(90)
+    grain = np.random.default_rng(0).integers(0, 16, (3400, 3400, 3), np.uint8)
+    large = Image.fromarray(np.asarray(large) // 16 * 15 + grain)
+    large.getexif()[0x112] = 6
+    with Client(fleet.http, "fashion", **SLOW) as client:
+        assert client.classify(large).labels[0] == "Ankle boot"
 
 
 def test_a_bad_photo_or_parameter_says_why(fleet):

@@ -94,7 +94,7 @@ def test_a_file_that_is_cut_off_is_refused_and_no_mangled_one_ends_the_caller(he
 def test_a_slow_one_holds_up_no_other_photo_and_its_crash_is_its_own(heic, nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.server().ready()
-    fleet = nodes.frontend(flags=["--decode-threads=1", "--max-heif-mb=120"])
+    fleet = nodes.frontend(deadline_ms=55_000, flags=["--decode-threads=1", "--max-heif-mb=120"])
     [pid], photo = fleet.pids("frontends"), Image.open(PHOTO).resize((3000, 3000))
     file = heic(photo)
 
@@ -134,6 +134,16 @@ def test_a_slow_one_holds_up_no_other_photo_and_its_crash_is_its_own(heic, nodes
 
     status, refusal = request(fleet, "/classify", heic(photo.resize((4096, 4096))))
     assert status == 413 and "--max-heif-mb" in refusal["error"]
+
+
+def test_a_motion_photos_video_changes_nothing(heic, nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    fleet, still = nodes.frontend(), heic(Image.open(PHOTO))
+    motion = still + (12 << 20).to_bytes(4) + b"mpvd" + bytes((12 << 20) - 8)
+    assert request(fleet, "/classify", motion) == request(fleet, "/classify", still)
+    # Its video would be forecast at over a second.
+    wait_until(lambda: request(fleet, "/classify?timeout=1000000", motion)[0] == 200, "an answer")
 
 
 def test_without_the_library_the_refusal_says_what_to_install(nodes, tmp_path):

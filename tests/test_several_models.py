@@ -44,6 +44,10 @@ def served(tmp_path_factory):
         fleets = nodes.frontend(), nodes.frontend()
         for fleet in fleets:
             wait_until(lambda it=fleet: all(alone(it, x)[0] == 200 for x in ROUTES), "the models")
+            wait_until(
+                lambda it=fleet: request(it, "/v2/models/hasty/ready", method="GET")[0] == 200,
+                "the last",
+            )
         yield fleets
 
 

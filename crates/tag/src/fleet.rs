@@ -26,8 +26,16 @@ const QUARANTINE_PATIENCE: Duration = Duration::from_secs(40);
 pub struct Fleet<'a> {
     args: &'a Args,
     client: reqwest::Client,
-    /// It ends with its stdin, and so with this process.
-    _proxy: Child,
+    _proxy: Proxy,
+}
+
+/// If this process is killed, it ends with its stdin.
+struct Proxy(Child);
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
 
 /// The members of a line beside its path, as a JSON object.
@@ -101,7 +109,7 @@ impl<'a> Fleet<'a> {
             .no_proxy()
             .unix_socket(format!("\0{socket}"))
             .build()?;
-        let fleet = Self { args, client, _proxy: proxy };
+        let fleet = Self { args, client, _proxy: Proxy(proxy) };
         fleet.try_out().await.map(|()| fleet)
     }
 

@@ -3,6 +3,8 @@
 import io
 import json
 import os
+import struct
+import zlib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, Union
@@ -19,6 +21,10 @@ if TYPE_CHECKING:
 
 Photo: TypeAlias = Union[str, os.PathLike[str], bytes, bytearray, memoryview, "Image"]
 
+ORIENTATION = 0x112
+# A JPEG would change the pixels, and so some labels. But a frontend takes no more by default.
+MOST_LOSSLESS_BYTES = 15 << 20
+
 
 def file_of(photo: Photo) -> bytes:
     if isinstance(photo, bytes | bytearray | memoryview):
@@ -27,14 +33,56 @@ def file_of(photo: Photo) -> bytes:
         return Path(photo).read_bytes()
     if not hasattr(photo, "getexif"):
         raise BadRequest("bad_input", "pass a photo's path, its file's bytes, or a PIL image")
+    return _unread_jpeg(photo) or _encoded(photo)
+
+
+def _unread_jpeg(image: "Image") -> bytes | None:
+    """The file of an image that has only been opened."""
+    from PIL import Image
+
+    file = getattr(image, "fp", None)
+    if image.format not in ("JPEG", "MPO") or file is None or file.closed or image.tell():
+        return None
+    # Pillow has tiles until it has decoded them, which any change to the pixels makes it do.
+    if not getattr(image, "tile", None):
+        return None
+    file.seek(0)
+    content: bytes = file.read()
+    looks = [
+        (it.size, it.mode, it.getexif().get(ORIENTATION))
+        for it in (image, Image.open(io.BytesIO(content)))
+    ]
+    return content if looks[0] == looks[1] else None
+
+
+def _encoded(image: "Image") -> bytes:
     from PIL import ImageOps
 
-    # A JPEG would change the pixels, and so some labels.
-    upright, file = ImageOps.exif_transpose(photo), io.BytesIO()
-    if upright.mode.startswith(("I", "F")):
-        raise BadRequest("bad_input", f"the image's mode is {upright.mode}; scale it to 8 bits")
-    upright.convert("L" if upright.mode == "L" else "RGB").save(file, "PNG", compress_level=1)
+    if image.mode.startswith(("I", "F")):
+        raise BadRequest("bad_input", f"the image's mode is {image.mode}; scale it to 8 bits")
+    if image.getexif().get(ORIENTATION, 1) != 1:
+        image = ImageOps.exif_transpose(image)
+    if image.mode not in ("L", "RGB"):
+        image = image.convert("RGB")
+    if image.width * image.height * len(image.mode) <= MOST_LOSSLESS_BYTES:
+        return _stored_png(image)
+    image.save(file := io.BytesIO(), "JPEG", quality=95, exif=b"", xmp=b"")
     return file.getvalue()
+
+
+def _stored_png(image: "Image") -> bytes:
+    """Pillow takes ten times as long, even with no compression."""
+
+    def chunk(named: bytes) -> bytes:
+        return b"".join(
+            [struct.pack(">I", len(named) - 4), named, struct.pack(">I", zlib.crc32(named))]
+        )
+
+    # Each row begins with the number of its filter, which is none.
+    rows = np.pad(np.asarray(image).reshape(image.height, -1), [(0, 0), (1, 0)])
+    head = struct.pack(">IIBB3x", *image.size, 8, 0 if image.mode == "L" else 2)
+    parts = [b"IHDR" + head, b"IDAT" + zlib.compress(rows.data, 0), b"IEND"]
+    return b"".join([b"\x89PNG\r\n\x1a\n", *map(chunk, parts)])
 
 
 @dataclass

@@ -142,8 +142,11 @@ impl<'a> Photo<'a> {
             Encoding::Avif => [100.0, 0.0, 12.0],
         };
         let pixel = coded + decoded / f64::from(self.reduction().pow(2));
-        let has_one_scan = self.header.encoding == Encoding::Jpeg && self.header.scratch == 0.0;
-        let length = has_one_scan.then(|| file::jpeg_length(self.file)).flatten();
+        let length = match self.header.encoding {
+            Encoding::Jpeg if self.header.scratch == 0.0 => file::jpeg_length(self.file),
+            Encoding::Heic | Encoding::Avif => heif::coded_length(self.file),
+            _ => None,
+        };
         let nanos =
             byte * length.unwrap_or(self.file.len()) as f64 + pixel * self.header.pixels() as f64;
         Duration::from_nanos(nanos as u64)

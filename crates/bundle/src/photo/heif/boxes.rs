@@ -65,6 +65,11 @@ pub fn header(file: &[u8]) -> Result<Header, PhotoError> {
     })
 }
 
+/// How much of it is coded images. A motion photo has its video in another box.
+pub fn coded_length(file: &[u8]) -> Option<usize> {
+    content_of(file, b"mdat").map(<[u8]>::len)
+}
+
 /// Whether zeros stand in for a part of a coded image, which its decoder would paint over. HEVC never
 /// has three in a row, and even a blank AVIF of 12 megapixels has no more.
 pub fn has_hole(file: &[u8]) -> bool {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use image::metadata::Orientation;
 use rustix::process::{Resource, Rlimit, Signal, set_parent_process_death_signal, setrlimit};
 
-pub use self::boxes::header;
+pub use self::boxes::{coded_length, header};
 use self::library::Library;
 use super::{Fit, Photo, PhotoError, damaged};
 use crate::manifest::InputSpec;
