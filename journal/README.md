@@ -627,3 +627,6 @@ The rows and scripts beside an entry have its number.
 - [1541](1541-several-models-and-heic.md) Several models for one upload, and HEIC in a child process
 - [1542](1542-tagging-a-folder.md) Tagging a folder
 - [1440](1440-late-binding.md) Late binding on CPUs
+- [1500](1500-gray-servers.md) Gray servers, and fewer heartbeats
+- [1501](1501-a-full-network.md) A full network, and far proxies
+- [1502](1502-zones.md) Zones
