@@ -630,3 +630,5 @@ The rows and scripts beside an entry have its number.
 - [1500](1500-gray-servers.md) Gray servers, and fewer heartbeats
 - [1501](1501-a-full-network.md) A full network, and far proxies
 - [1502](1502-zones.md) Zones
+- [1461](1461-rollouts-at-80-percent.md) Rollouts at 80% busy
+- [1462](1462-a-loads-peak-of-memory.md) A load's peak of memory

@@ -36,6 +36,7 @@ pub use demo::demo_dir;
 pub use graph::Graph;
 pub use input::{Input, MAX_INPUT_BYTES};
 pub use library::python_prefixes;
+pub use library::return_freed_memory;
 pub use likeness::{Difference, PROMISED_GAP};
 pub use manifest::{
     CodeName, Datatype, Form, Layout, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE,

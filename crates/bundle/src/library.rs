@@ -39,20 +39,71 @@ fn load() -> Result<Environment, String> {
             .ok_or("the `onnxruntime` package is not installed beside this executable")?,
     };
     let builder = ort::init_from(path).map_err(|error| error.to_string())?;
-    // Left to itself it writes to stderr, and so could block the thread that serves queries.
-    let log = |level: LogLevel, _: &str, _: &str, _: &str, text: &str| match level {
+    let builder = builder.with_name("tailcut").with_telemetry(false).with_logger(Arc::new(log));
+    let environment = builder.build().map_err(|error| error.to_string())?;
+    environment.set_log_level(LogLevel::Error);
+    crate::runtime::register_allocator(&environment).map_err(|error| error.to_string())?;
+    skip_destructors_at_exit();
+    Ok(environment)
+}
+
+/// Left to itself it writes to stderr, and so could block the thread that serves queries.
+pub(crate) fn log(level: LogLevel, _: &str, _: &str, _: &str, text: &str) {
+    match level {
         LogLevel::Error | LogLevel::Fatal => tracing::warn!("ONNX Runtime: {text}"),
         // While it starts, which is before its level can be set, it lists the devices it finds.
         _ => {
             crate::runtime::hear(text);
             tracing::debug!("ONNX Runtime: {text}");
         }
+    }
+}
+
+/// However the process ends, other threads may still be running models, so the runtime is never taken
+/// apart. Handlers run in reverse order and each load registers more, so each calls this at its end.
+pub(crate) fn skip_destructors_at_exit() {
+    #[cfg(target_env = "gnu")]
+    #[expect(unsafe_code, reason = "the C library has no safe binding for these")]
+    {
+        unsafe extern "C" {
+            safe fn on_exit(handler: extern "C" fn(i32, usize), argument: usize) -> i32;
+            safe fn _exit(status: i32) -> !;
+        }
+        extern "C" fn exit_at_once(status: i32, _: usize) {
+            _exit(status)
+        }
+        on_exit(exit_at_once, 0);
+    }
+}
+
+/// The runtime copies each weight several times as it loads. glibc would keep the freed copies for
+/// reuse, which suits only an inference's working space.
+pub(crate) fn keeping_no_freed_weights<T>(load: impl FnOnce() -> T) -> T {
+    let keep_blocks_below = |_bytes: i32| {
+        #[cfg(target_env = "gnu")]
+        #[expect(unsafe_code, reason = "the C library has no safe binding for it")]
+        // SAFETY: it takes no pointers, and holds the allocator's own lock.
+        unsafe {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, _bytes);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * _bytes);
+        }
     };
-    let builder = builder.with_name("tailcut").with_telemetry(false).with_logger(Arc::new(log));
-    let environment = builder.build().map_err(|error| error.to_string())?;
-    environment.set_log_level(LogLevel::Error);
-    crate::runtime::register_allocator(&environment).map_err(|error| error.to_string())?;
-    Ok(environment)
+    keep_blocks_below(1 << 20);
+    let loaded = load();
+    // The most that it would come to by itself.
+    keep_blocks_below(32 << 20);
+    loaded
+}
+
+/// glibc keeps the pages that a dropped session leaves between live ones, so that without this a
+/// server grows with every load.
+pub fn return_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    #[expect(unsafe_code, reason = "the C library has no safe binding for it")]
+    // SAFETY: it takes no pointers, and holds the allocator's own locks.
+    unsafe {
+        libc::malloc_trim(0);
+    }
 }
 
 fn library_in(prefix: &Path) -> Option<PathBuf> {

@@ -64,6 +64,8 @@ pub struct Runtime {
 }
 
 type Job = (Role, Vec<u8>);
+/// Gives a model's file, so that whoever opens it can let go of that early.
+type Read<'a> = &'a dyn Fn() -> Result<Vec<u8>>;
 
 /// Lets another thread stop a runtime's inference, before its next operator or turn of a loop.
 #[derive(Clone)]
@@ -93,30 +95,34 @@ impl Interrupter {
 impl Runtime {
     pub fn load(bundle: &Bundle) -> Result<Self> {
         let environment = library::environment()?;
-        let open = |onnx: &[u8]| Ok((Device::ONE_CORE.open(environment, onnx)?, Seal::default()));
+        let open =
+            |read: Read| Ok((Device::ONE_CORE.open(environment, &read()?)?, Seal::default()));
         Self::load_by(open, bundle, Device::ONE_CORE, LONGEST_WARM_UP)
     }
 
     /// For serving: on the CPU its weights can be [verified](Self::verify).
     pub fn load_on(bundle: &Bundle, device: Device, limit: Duration) -> Result<Self> {
         let environment = library::environment()?;
-        let open = |onnx: &[u8]| device.open_sealed(environment, onnx);
+        let open = |read: Read| device.open_sealed(environment, read);
         Self::load_by(open, bundle, device, limit)
     }
 
     /// Loads both models and runs each kind of job. That shows that they fit the manifest, and
     /// spares the first query their first allocations.
     fn load_by(
-        open: impl Fn(&[u8]) -> Result<(Session, Seal)>,
+        open: impl Fn(Read) -> Result<(Session, Seal)>,
         bundle: &Bundle,
         device: Device,
         limit: Duration,
     ) -> Result<Self> {
         let open_file = |(_, file)| {
             // From memory, so that the bytes that were verified are the bytes that run.
-            let session = open(&bundle.read_verified(file)?).and_then(SealedSession::new);
+            let session = open(&|| Ok(bundle.read_verified(file)?)).and_then(SealedSession::new);
             let path = bundle.dir().join(file);
-            session.map_err(|error| BundleError::Invalid { path, problem: error.to_string() })
+            session.map_err(|error| match error.downcast() {
+                Ok(unread) => unread,
+                Err(error) => BundleError::Invalid { path, problem: error.to_string() },
+            })
         };
         let sessions = bundle.roles().zip(FILES).map(open_file).collect::<Result<_, _>>()?;
         let mut runtime = Self {
@@ -146,6 +152,7 @@ impl Runtime {
             )?;
         }
         seal::free_working_space();
+        library::skip_destructors_at_exit();
         let changed: usize = runtime.sessions.iter().map(|it| it.seal().forget_changed()).sum();
         let may_change = |role| bundle.graph(role).is_random || bundle.graph(role).is_opaque;
         runtime.can_be_shared =

@@ -6,6 +6,8 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -18,6 +20,8 @@ use tailcut_transport::Charging;
 #[global_allocator]
 static ALLOCATOR: Metered<Charging<Watched>> = Metered(Charging(Watched));
 static GIVER: OnceLock<Thread> = OnceLock::new();
+/// In bytes, since the last look.
+static LARGEST_FREED: AtomicUsize = AtomicUsize::new(0);
 
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(4);
 /// A flood of large photos frees hundreds of megabytes within that time, in pieces that do not fit
@@ -26,6 +30,8 @@ const LARGE_KIB: usize = 256 << 10;
 const GROWTH_KIB: usize = 8 << 10;
 /// It looks when a block of this size is freed, so an idle process need not keep waking.
 const LARGE_BLOCK: usize = 1 << 20;
+/// Such a block goes back at once. It may be a model's file, whose load goes on with another allocator.
+const HUGE_BLOCK: usize = 64 << 20;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(25);
 /// Other threads give back only what has been free for this long.
 const AN_HOUR_MS: std::ffi::c_long = 3_600_000;
@@ -36,7 +42,10 @@ pub fn start() -> io::Result<()> {
         let (mut given_at, mut kept) = (Instant::now(), 0);
         loop {
             let size = resident_kib().unwrap_or_default();
-            if given_at.elapsed() >= GIVE_BACK_EVERY || size > LARGE_KIB.max(kept + GROWTH_KIB) {
+            if LARGEST_FREED.swap(0, Relaxed) >= HUGE_BLOCK
+                || given_at.elapsed() >= GIVE_BACK_EVERY
+                || size > LARGE_KIB.max(kept + GROWTH_KIB)
+            {
                 mimalloc::collect(true);
                 (given_at, kept) = (Instant::now(), resident_kib().unwrap_or_default());
             }
@@ -74,6 +83,7 @@ unsafe impl GlobalAlloc for Watched {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         unsafe { MiMalloc.dealloc(block, layout) };
         if layout.size() >= LARGE_BLOCK {
+            LARGEST_FREED.fetch_max(layout.size(), Relaxed);
             GIVER.get().inspect(|giver| giver.unpark());
         }
     }

@@ -27,8 +27,8 @@ use crate::watchdog::{self, Hung, Watchdog};
 pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 /// A check gives way to other programs for this long.
 const YIELD: Duration = Duration::from_secs(1);
-/// To our own jobs it gives way this many times as long, so it slows them only in a lasting overload.
-const YIELDS_TO_JOBS: usize = 30;
+/// To our own jobs it gives way this many times more, so it slows them only in a lasting overload.
+const YIELDS_TO_JOBS: usize = 5;
 /// With no jobs, checks are this many runs of each copy apart. That is about 0.2% of a core.
 const REST_IN_RUNS: u32 = 1500;
 
@@ -111,8 +111,14 @@ impl Embedded {
         let threads = if is_inline { 1 } else { settings.workers() };
         let (is_shared, class) = (first.share().is_some(), NumericClass::of(device)?);
         let copies = if is_shared { 1 } else { threads };
+        // A seal cannot show that a copy was damaged while it loaded. Another copy can, or exact answers.
         let needs_second_copy =
             is_shared && !bundle.answers().is_some_and(|it| it.are_exact_for(&class));
+        if needs_second_copy {
+            // So that the two are never in memory together.
+            drop(first);
+            first = load()?;
+        }
         let runtimes = (0..threads).map(|_| first.share().map_or_else(load, Ok).map(Mutex::new));
         let (runtimes, spare) = (runtimes.collect::<Result<_>>()?, Mutex::new(first));
         let watchdog =
@@ -137,7 +143,6 @@ impl Embedded {
             is_inline,
             reloads: 0.into(),
         };
-        // A seal cannot show that a copy was damaged while it loaded. Another copy can, or exact answers.
         let one_of_each = Vec::from_iter([false, true].iter().filter_map(|is_parity| {
             embedded.probes.iter().find(|probe| probe.role.is_parity() == *is_parity)
         }));
@@ -147,7 +152,7 @@ impl Embedded {
             }
         }
         if needs_second_copy {
-            embedded.check_copy(&mut load()?, &one_of_each, priority)?;
+            embedded.check_copy(&mut embedded.spare.lock().unwrap(), &one_of_each, priority)?;
         }
         code::shorten_readings();
         readers::start();

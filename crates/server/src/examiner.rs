@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Error, Result};
-use tailcut_bundle::{Bundle, Damaged};
+use tailcut_bundle::{Bundle, Damaged, return_freed_memory};
 use tailcut_core::Digest;
 use tailcut_core::protocol::{Recheck, RecheckId};
 use tailcut_wire::Vital;
@@ -353,17 +353,6 @@ impl Pause {
     fn is_over(&self) -> bool {
         let minutes = self.minutes[..self.count].last();
         minutes.is_none_or(|&minutes| self.began.elapsed() >= Duration::from_mins(minutes))
-    }
-}
-
-/// glibc keeps the pages that an unloaded model leaves between live ones, so that without this a
-/// server grows with every rollout.
-pub fn return_freed_memory() {
-    #[cfg(target_env = "gnu")]
-    #[expect(unsafe_code, reason = "the C library has no safe binding for it")]
-    // SAFETY: it takes no pointers, and holds the allocator's own locks.
-    unsafe {
-        libc::malloc_trim(0);
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::Context;
-use tailcut_bundle::{Bundle, MODEL_FILE, Provider};
+use tailcut_bundle::{Bundle, MODEL_FILE, Provider, return_freed_memory};
 use tailcut_core::protocol::Class;
 use tailcut_fleet::{Announcement, Findings, Partners, Pushes};
 use tailcut_observe::metrics::ServerSnapshot;
@@ -17,7 +17,7 @@ use crate::backend::Backend;
 use crate::driver::Driver;
 use crate::embedded::Embedded;
 use crate::engine::Engine;
-use crate::examiner::{Examiner, return_freed_memory};
+use crate::examiner::Examiner;
 use crate::gate::Gate;
 use crate::mailbox::{Command, Mailbox};
 use crate::model::Model;

@@ -46,7 +46,3 @@ pub use model::{Inference, Model, Outcome};
 pub use priority::Priority;
 pub use settings::Settings;
 pub use watchdog::exit;
-
-#[cfg(test)]
-#[path = "../tests/exit/mod.rs"]
-mod exit;

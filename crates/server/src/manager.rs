@@ -174,7 +174,6 @@ mod tests {
         let bundles = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
         manager.keep(bundles.iter().map(|it| it.digest().to_string()).collect(), [].into());
         bundles.iter().for_each(|bundle| manager.load(bundle, false).unwrap());
-        drop(crate::exit::SkipsDestructors);
         (manager, bundles)
     }
 

@@ -2,9 +2,12 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
-use std::{panic, thread};
+use std::{fs, panic, thread};
 
+use rustix::process::{Pid, getpriority_process, setpriority_process};
+use rustix::thread::gettid;
 use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::Endless;
 
@@ -13,6 +16,7 @@ use tailcut_bundle::Endless;
 const PATIENCE: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
 /// Patience grows by this many times the CPU time that steps get, so it lasts on a tenth of a core.
 const PATIENCE_PER_CPU: u32 = 10;
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 const LOWEST: i32 = 19;
 /// On a busy core, work of that priority takes this many times as long.
 const SLOWDOWN: u32 = 70;
@@ -48,8 +52,9 @@ impl Priority {
         Self { low_until: Instant::now() + time.saturating_sub(step * SLOWDOWN), cpu_before: None }
     }
 
-    fn is_low_at(self, now: Instant) -> bool {
-        let cpu = self.cpu_before.map(|before| LOWERED_CPU.get().saturating_sub(before));
+    /// `step_cpu` is what the step under way has had.
+    fn is_low_at(self, now: Instant, step_cpu: Duration) -> bool {
+        let cpu = self.cpu_before.map(|before| step_cpu + LOWERED_CPU.get().saturating_sub(before));
         now < self.low_until + cpu.unwrap_or_default() * PATIENCE_PER_CPU
     }
 
@@ -58,7 +63,7 @@ impl Priority {
         self,
         mut step: impl FnMut() -> anyhow::Result<T> + Send,
     ) -> anyhow::Result<T> {
-        let is_low = self.is_low_at(Instant::now());
+        let is_low = self.is_low_at(Instant::now(), Duration::ZERO);
         match self.run(&mut step) {
             Err(error) if is_low && error.is::<Endless>() => step(),
             result => result,
@@ -85,22 +90,36 @@ impl Priority {
         Ok(fastest.min(timed()?.0))
     }
 
-    /// A thread cannot get its priority back, so each step has a new one. Nor can the threads that
-    /// it starts, so `step` must start none that will serve queries.
+    /// Only a privileged process can raise a thread's priority again, so each step has a new one.
+    /// `step` must start no thread that will serve queries.
     pub fn run<T: Send>(self, step: impl FnOnce() -> T + Send) -> T {
-        if !self.is_low_at(Instant::now()) {
+        if !self.is_low_at(Instant::now(), Duration::ZERO) {
             return step();
         }
-        let lowered = || {
-            // On Linux this is the calling thread's alone. A sandbox may forbid it.
-            let _ = rustix::process::setpriority_process(None, LOWEST);
+        let (report, running) = mpsc::channel();
+        let lowered = move || {
+            _ = report.send(gettid());
+            _ = setpriority_process(None, LOWEST);
             (step(), thread_cpu_time())
         };
-        let (result, cpu) = thread::scope(|scope| scope.spawn(lowered).join())
-            .unwrap_or_else(|it| panic::resume_unwind(it));
+        let ended = thread::scope(|scope| {
+            let (thread, id) = (scope.spawn(lowered), running.recv().expect("it sends first"));
+            while running.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
+                if !self.is_low_at(Instant::now(), cpu_time_of(id).unwrap_or_default()) {
+                    _ = getpriority_process(None).and_then(|it| setpriority_process(Some(id), it));
+                }
+            }
+            thread.join()
+        });
+        let (result, cpu) = ended.unwrap_or_else(|it| panic::resume_unwind(it));
         LOWERED_CPU.set(LOWERED_CPU.get() + cpu);
         result
     }
+}
+
+fn cpu_time_of(thread: Pid) -> Option<Duration> {
+    let times = fs::read_to_string(format!("/proc/self/task/{thread}/schedstat")).ok()?;
+    Some(Duration::from_nanos(times.split(' ').next()?.parse().ok()?))
 }
 
 pub fn thread_cpu_time() -> Duration {
@@ -115,9 +134,25 @@ mod tests {
     fn work_stays_at_a_low_priority_for_longer_the_more_it_gets_done_there() {
         let (priority, cpu) = (Priority::low(), Duration::from_millis(2));
         let later = priority.low_until + cpu * (PATIENCE_PER_CPU - 1);
-        assert!(!priority.is_low_at(later));
+        let is_low_at = |time| priority.is_low_at(time, Duration::ZERO);
+        assert!(!is_low_at(later));
         priority.run(|| while thread_cpu_time() < cpu {});
-        assert!(priority.is_low_at(later) && !priority.is_low_at(later + PATIENCE.end));
+        assert!(is_low_at(later) && !is_low_at(later + PATIENCE.end));
+    }
+
+    #[test]
+    fn a_step_that_outlasts_its_patience_gets_the_usual_priority_where_that_is_allowed() {
+        let usual = getpriority_process(None).unwrap();
+        let go_back = || setpriority_process(None, LOWEST).and(setpriority_process(None, usual));
+        let is_allowed = thread::scope(|scope| scope.spawn(go_back).join().unwrap().is_ok());
+        let give_up = Instant::now() + if is_allowed { 120 } else { 3 } * LOOK_EVERY;
+        let is_raised = Priority::low_within(LOOK_EVERY, Duration::ZERO).run(|| {
+            while getpriority_process(None) != Ok(usual) && Instant::now() < give_up {
+                thread::sleep(LOOK_EVERY / 10);
+            }
+            getpriority_process(None) == Ok(usual)
+        });
+        assert_eq!(is_raised, is_allowed);
     }
 
     #[test]

@@ -1,7 +1,5 @@
 //! A server with the demo's real models, seen from a frontend's end of a real socket.
 
-mod exit;
-
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
@@ -67,7 +65,6 @@ struct Server {
     address: SocketAddr,
     stopped: tokio::task::JoinHandle<anyhow::Result<()>>,
     tokio: tokio::runtime::Runtime,
-    _exit: exit::SkipsDestructors,
 }
 
 impl Server {
@@ -92,13 +89,7 @@ impl Server {
         let address = listener.local_addr().unwrap();
         let acceptor = handle.clone();
         tokio.spawn(async move { acceptor.accept(listener, Default::default()).await });
-        Self {
-            handle,
-            address,
-            stopped: tokio.spawn(stopped),
-            tokio,
-            _exit: exit::SkipsDestructors,
-        }
+        Self { handle, address, stopped: tokio.spawn(stopped), tokio }
     }
 
     fn dial(&self) -> Frontend {

@@ -1,8 +1,10 @@
 //! What ONNX Runtime runs a model on.
 
-use std::fs;
+use std::fs::File;
+use std::io::Write;
 use std::num::NonZeroUsize;
 use std::os::fd::AsRawFd;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
 use ort::environment::Environment;
@@ -14,6 +16,9 @@ use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::seal::Seal;
 use crate::library;
+
+/// What a session logs once it has parsed its file.
+const PARSED: &str = "Initializing session.";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
 pub struct Device {
@@ -62,46 +67,46 @@ impl Device {
         self.builder(environment)?.commit_from_memory(onnx)
     }
 
-    /// The same, with a seal on its weights if they are in this process's memory.
+    /// The same, with a seal on its weights if they are in this process's memory. `read` gives the
+    /// model, and is called again if there can be no seal.
     pub(super) fn open_sealed(
         self,
         environment: &Environment,
-        onnx: &[u8],
+        read: &dyn Fn() -> Result<Vec<u8>>,
     ) -> Result<(Session, Seal)> {
         if self.execution_provider == Provider::Cpu {
-            match self.seal(environment, onnx) {
+            match self.seal(environment, read()?) {
                 Ok(sealed) => return Ok(sealed),
                 Err(error) => {
                     tracing::warn!("only probes will check this model's weights: {error}")
                 }
             }
         }
-        Ok((self.open(environment, onnx)?, Seal::default()))
+        Ok((self.open(environment, &read()?)?, Seal::default()))
     }
 
     /// ONNX Runtime takes every weight from our allocator only when it reads its own format. So we
     /// have it write the optimised model in that, and read it back.
-    fn seal(self, environment: &Environment, onnx: &[u8]) -> Result<(Session, Seal)> {
-        let file = memfd_create("model", MemfdFlags::CLOEXEC)?;
-        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    fn seal(self, environment: &Environment, onnx: Vec<u8>) -> Result<(Session, Seal)> {
+        let in_memory = || memfd_create("model", MemfdFlags::CLOEXEC).map(File::from);
+        let (mut original, optimised) = (in_memory()?, in_memory()?);
+        original.write_all(&onnx)?;
+        drop(onnx);
         let write = || -> ort::Result<_> {
-            self.builder(environment)?
+            let builder = (self.builder(environment)?)
                 .with_config_entry("session.save_model_format", "ORT")?
                 // This session never runs.
                 .with_config_entry("session.disable_prepacking", "1")?
-                .with_optimized_model_path(&path)?
-                .commit_from_memory(onnx)
+                .with_optimized_model_path(path_of(&optimised))?;
+            commit(builder, original)
         };
         write()?;
-        let optimised = fs::read(&path)?;
-        drop(file);
         let (session, seal) = Seal::over(|| -> ort::Result<_> {
-            self.builder(environment)?
+            let builder = (self.builder(environment)?)
+                .with_config_entry("session.load_model_format", "ORT")?
                 .with_optimization_level(GraphOptimizationLevel::Disable)?
-                .with_env_allocators()?
-                // The seal learns from the log when the operators are being built.
-                .with_log_level(LogLevel::Info)?
-                .commit_from_memory(&optimised)
+                .with_env_allocators()?;
+            commit(builder, optimised)
         });
         let session = session?;
         if !seal.has_operators() {
@@ -128,4 +133,23 @@ impl Device {
             // Left to itself it would fall back on the CPU without a word.
             .with_execution_providers(provider.map(|it| it.error_on_failure()).as_slice())?)
     }
+}
+
+/// Lets go of the file as soon as it is parsed, which takes one copy of the model off a load's peak.
+/// The log says when that is, and tells the seal when the operators are being built.
+fn commit(builder: SessionBuilder, file: File) -> ort::Result<Session> {
+    let (path, file) = (path_of(&file), Arc::new(Mutex::new(Some(file))));
+    let unparsed = Arc::downgrade(&file);
+    let log = move |level, category: &str, id: &str, place: &str, text: &str| {
+        if let Some(file) = unparsed.upgrade().filter(|_| text == PARSED) {
+            file.lock().unwrap().take();
+        }
+        library::log(level, category, id, place, text);
+    };
+    let mut builder = builder.with_logger(Arc::new(log))?.with_log_level(LogLevel::Info)?;
+    library::keeping_no_freed_weights(|| builder.commit_from_file(path))
+}
+
+fn path_of(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
 }

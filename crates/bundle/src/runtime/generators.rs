@@ -7,12 +7,13 @@ use anyhow::Result;
 use ort::session::{Session, SessionInputValue};
 use prost::Message;
 
+use super::Read;
 use super::seal::{Mask, Seal};
 use crate::onnx::{self, Attribute, Graph, Model, Node, Opset, Port, Tensor};
 
 /// Where each kind of operator has its generator. A dropout's is known only by its seed.
-pub fn masks(open: impl Fn(&[u8]) -> Result<(Session, Seal)>, seeds: &[i64]) -> Result<Vec<Mask>> {
-    let (mut session, seal) = open(&model(seeds).encode_to_vec())?;
+pub fn masks(open: impl Fn(Read) -> Result<(Session, Seal)>, seeds: &[i64]) -> Result<Vec<Mask>> {
+    let (mut session, seal) = open(&|| Ok(model(seeds).encode_to_vec()))?;
     seal.changed_by_each(|| {
         session.run(Vec::<(&str, SessionInputValue)>::new())?;
         Ok(())

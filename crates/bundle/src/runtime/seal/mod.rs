@@ -20,7 +20,7 @@ use std::ffi::c_void;
 use std::mem;
 use std::ops::Range;
 use std::ptr::{self, NonNull};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use anyhow::Result;
 use ort::sys::OrtAllocator;
@@ -44,7 +44,7 @@ thread_local! {
     /// It has no destructor, so it can be read while its thread ends.
     static PHASE: Cell<Phase> = const { Cell::new(Phase::Idle) };
     /// What this thread has allocated, while it is loading a session.
-    static TAKEN: RefCell<Vec<Arc<Block>>> = const { RefCell::new(Vec::new()) };
+    static TAKEN: RefCell<Vec<Weak<Block>>> = const { RefCell::new(Vec::new()) };
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -143,8 +143,9 @@ impl Seal {
         PHASE.set(Phase::Loading);
         let loaded = load();
         let has_ended = PHASE.replace(Phase::Idle) == Phase::Loading;
-        let is_wanted = |it: &Arc<Block>| is_in_use(it) && (has_ended || it.is_tensor());
-        let mut kept = Vec::from_iter(TAKEN.take().into_iter().filter(is_wanted));
+        let is_wanted = |it: &Arc<Block>| has_ended || it.is_tensor();
+        let mut kept =
+            Vec::from_iter(TAKEN.take().iter().filter_map(Weak::upgrade).filter(is_wanted));
         // A network's largest weights tend to be its last, and so are still in the shared cache.
         kept.sort_by_key(|it| (Reverse(it.len), it.data));
         (loaded, kept.into_iter().flat_map(|block| Piece::all_of(block, &[])).collect())
@@ -224,7 +225,7 @@ unsafe impl Sync for Block {}
 fn keep(block: Block) -> *const Block {
     let block = Arc::new(block);
     if phase() != Phase::Idle {
-        TAKEN.with_borrow_mut(|taken| taken.push(block.clone()));
+        TAKEN.with_borrow_mut(|taken| taken.push(Arc::downgrade(&block)));
     }
     Arc::into_raw(block)
 }
