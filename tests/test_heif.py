@@ -95,12 +95,12 @@ def test_a_slow_one_holds_up_no_other_photo_and_its_crash_is_its_own(heic, nodes
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.server().ready()
     fleet = nodes.frontend(deadline_ms=55_000, flags=["--decode-threads=1", "--max-heif-mb=120"])
-    [pid], photo = fleet.pids("frontends"), Image.open(PHOTO).resize((3000, 3000))
+    [pid], photo = fleet.pids("frontends"), Image.open(PHOTO).resize((2000, 2000))
     file = heic(photo)
 
     wait_until(
         lambda: re.search(
-            r"timeout=\d{7}", request(fleet, "/classify?timeout=150000", file)[1]["error"]
+            r"timeout=\d{7}", request(fleet, "/classify?timeout=80000", file)[1]["error"]
         ),
         "a refusal that names a timeout of some seconds",
     )
