@@ -38,3 +38,16 @@ A query that is covered at once, and has the slowest heartbeat anyway, needs onl
 - **A flat limit of 84%.** `slice` at 6,400 a second went from 0.002 to 0.020, as groups of four no longer fitted. So up to 0.3 more inference may still fill 90%.
 - Routing by servers' own `busy`, lowering the allowance when savings run out, and calling a turned-away job queued: no gain. 24 links in place of 16: 0.41 against 0.29 (seed 1).
 - Lag as a share of a 0.1 ms model's time made servers gray by chance, so it is a share of 10 ms at least. A lag too small for probes never ended on an idle fleet, so it fades.
+
+## At the end
+In simulation `noisy` misses 0.24 at 4 ms on its own seed, and 0.29 over four. `kestrel-shared` misses 1.36. A hundred random workloads miss 1.03 times as much as before, by the geometric mean, none 1.5 times plus 0.01, with a quarter fewer messages.
+Of the named ones only `storm` is worse on every set of seeds, about 0.010 against 0.007. No one change, switched off, brought it back.
+
+Real processes had five cores that others used too, so `noisy` was cut to 18 servers, 5 frontends and 2,880 a second, for 20 s. Three seeds, in turns:
+
+| | Missed | TCP segments a query | On `slice` |
+|---|--:|--:|--:|
+| `7f21f53` | 0.56, 0.19, 0.34 | 10.4 to 11.7 | 7.1 |
+| Now | 0.17, 0.11, 0.28 | 6.7 to 6.9 | 6.1 |
+
+Of `slice`'s segments 1.2 are bare acknowledgements, three quarters of them between frontends and servers. Behind proxies, with long stalls of frontends, one run missed 1.2. The cores were full, so that says little.

@@ -24,3 +24,7 @@ A proxy learns a frontend's zone from bytes at the end of `Alive`, which release
 - The halved zone loses more only at the moment of the kill, 12 to 20 queries against 3 to 8, since its groups lose two members at once. Afterwards it misses no more.
 - Half of the dark zone's cost is the queries that it had, which a 32 ms model has no time to run again. The rest is stalls, on servers that are too busy for parity. None is missed as it returns.
 - With 10 ms between zones the halved fleet misses 0.23, against 0.094 when blind, as jobs spill late. Accelerators of one lane send 11% of their rows abroad while all is well, since they often turn jobs away.
+
+## Real processes
+15 servers with the injected 32 ms, 6 frontends and their proxies, at 2,000 a second on five shared cores. While all was well 1.1% of rows crossed.
+With a zone dark for 15 s of 45, 0.058% were missed: 0.038% as it went dark, and 3 queries in the second that it returned, no more than in calm seconds. One run each, and none with real photos.
