@@ -65,11 +65,11 @@ impl Backlog {
 }
 
 impl<C: Code, T> Tasks<C, T> {
-    /// Background work does so on any hardware, since it must never stand in a server's queue.
+    /// Work that yields does so on any hardware, since it must never stand in a server's queue.
     pub(super) fn binds_late(&mut self, id: JobId) -> bool {
         let Task { code, priority, .. } = &self.table[&id];
         self.versions.get_or_add(code).binds_late(self.rules)
-            || *priority == Priority::BACKGROUND && self.servers.take_reservations(code.digest())
+            || priority.yields() && self.servers.take_reservations(code.digest())
     }
 
     /// Has a new query yield, if its job would hold a lane for longer than another model's can wait.
@@ -77,14 +77,21 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.table.get_mut(&id).expect("it has just been added");
         let Schedule { timing, slack, expires, .. } = task.schedule;
         let version = self.versions.get_or_add(&task.code);
-        if task.priority != Priority::LIVE || !timing.measured {
+        if task.priority != Priority::LIVE {
             return;
         }
         version.note_slack(slack, now);
-        let until = expires - JOBS_TO_SPARE * timing.nearly_all;
+        // One run is enough to show that a model is slow.
+        let Some(takes) =
+            timing.measured.then_some(timing.median).or_else(|| version.latency.median_run())
+        else {
+            return;
+        };
+        let until =
+            expires - JOBS_TO_SPARE * if timing.measured { timing.nearly_all } else { takes };
         if now < until
-            && version.binds_late(self.rules)
-            && self.versions.would_hold_up_another(task.code.digest(), timing.median, now)
+            && version.can_bind_late(self.rules)
+            && self.versions.would_hold_up_another(task.code.digest(), takes, now)
         {
             task.priority = Priority::PATIENT;
             self.timers.set(until, Timer::Hurry(id));

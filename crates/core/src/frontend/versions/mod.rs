@@ -103,11 +103,15 @@ impl<C: Code> Version<C> {
     /// Whether its queries wait for a lane at the frontend, and not in a server's queue.
     pub fn binds_late(&self, rules: Rules) -> bool {
         let is_slow = |it: Timing| it.median >= LateChoice::QUICKEST_MODEL;
+        self.can_bind_late(rules) && self.latency.measured(Role::Model).is_some_and(is_slow)
+    }
+
+    /// Whether its servers and the policy allow that.
+    pub fn can_bind_late(&self, rules: Rules) -> bool {
         rules.is_budgeted()
             && rules.parity != Use::Always
             && self.budget.is_on_cores()
             && self.budget.takes_reservations()
-            && self.latency.measured(Role::Model).is_some_and(is_slow)
     }
 
     pub fn note_slack(&mut self, slack: Duration, now: Time) {
