@@ -168,3 +168,18 @@ fn a_slow_models_query_yields_to_a_hasty_model_for_as_long_as_it_has_time() {
     h.run_until(began + 1000, &[]);
     assert_eq!(h.jobs(5)[0].job.priority, Priority::LIVE);
 }
+
+#[test]
+fn a_patient_query_that_is_turned_away_again_and_again_ends_up_in_a_queue() {
+    let h = &mut idle();
+    h.list(&[0]);
+    h.run_until(h.now_ms() + 200, &[]);
+    query(h, 5, 20_000, Priority::LIVE);
+    let mut sent = h.sent.pop().unwrap();
+    while sent.job.patience < Duration::from_secs(1) {
+        h.turn_away(&sent);
+        sent = h.sent.pop().expect("it has time left");
+    }
+    h.complete(&sent);
+    assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
+}

@@ -24,6 +24,8 @@ pub struct Flight {
     /// Whether it is redundant work.
     pub extra: bool,
     pub priority: Priority,
+    /// It was sent to a lane that should be free, and would not queue.
+    pub had_lane: bool,
     pub sent_at: Time,
     /// When its output stops being of use.
     pub expires: Time,
@@ -57,6 +59,7 @@ impl Flight {
             role: job.role,
             extra: job.extra,
             priority: job.priority,
+            had_lane: false,
             sent_at: job.sent_at,
             expires,
             watch: None,

@@ -21,7 +21,7 @@ use crate::{Code, Digest, Time};
 
 /// A job cannot go where its task has another, so a free lane is tried on this many of each queue.
 const LOOK_AHEAD: usize = 3;
-/// After this many, a server that turns a query away does not get it again.
+/// After this many, a query takes its place in a server's queue, so that it is not turned away for ever.
 const MOST_COLLISIONS: usize = 6;
 /// A query yields only while it has time for this many of its jobs.
 const JOBS_TO_SPARE: u32 = 3;
@@ -67,8 +67,8 @@ impl Backlog {
 impl<C: Code, T> Tasks<C, T> {
     /// Work that yields does so on any hardware, since it must never stand in a server's queue.
     pub(super) fn binds_late(&mut self, id: JobId) -> bool {
-        let Task { code, priority, .. } = &self.table[&id];
-        self.versions.get_or_add(code).binds_late(self.rules)
+        let Task { code, priority, collisions, .. } = &self.table[&id];
+        self.versions.get_or_add(code).binds_late(self.rules) && *collisions < MOST_COLLISIONS
             || priority.yields() && self.servers.take_reservations(code.digest())
     }
 
@@ -172,9 +172,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// Its server had just given the lane to another, or has stopped it for a query. That says
     /// nothing of the server's next lane.
     pub(super) fn forgive_collision(&mut self, id: JobId, link: LinkId) {
-        if self.binds_late(id)
-            && let Some(task) = self.table.get_mut(&id).filter(|it| it.collisions < MOST_COLLISIONS)
-        {
+        if let Some(task) = self.table.get_mut(&id) {
             task.collisions += usize::from(!task.priority.yields());
             task.tried.retain(|tried| *tried != link);
         }

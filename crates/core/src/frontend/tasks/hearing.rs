@@ -200,7 +200,9 @@ impl<C: Code, T> Tasks<C, T> {
             _ => Refusal::Unavailable,
         };
         task.servers_left += 1;
-        if matches!(why, DropReason::Busy | DropReason::Cancelled) {
+        if (flight.had_lane || flight.priority.yields())
+            && matches!(why, DropReason::Busy | DropReason::Cancelled)
+        {
             self.forgive_collision(id, link);
         }
         // If it was written off, it was replaced then.

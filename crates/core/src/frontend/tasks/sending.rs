@@ -287,6 +287,7 @@ impl<C: Code, T> Tasks<C, T> {
         let (takes, strike_at) =
             if timing.measured { (timing.overdue, overdue_at) } else { (UNTIMED_JOB, expires) };
         let flight = Flight {
+            had_lane: has_lane,
             watch,
             inputs,
             strike_at: Some(strike_at.min(expires)),

@@ -102,7 +102,7 @@ impl<C: Code> Version<C> {
 
     /// Whether its queries wait for a lane at the frontend, and not in a server's queue.
     pub fn binds_late(&self, rules: Rules) -> bool {
-        let is_slow = |it: Timing| it.median >= LateChoice::QUICKEST_MODEL;
+        let is_slow = |it: Timing| it.median >= it.round_trip + LateChoice::QUICKEST_MODEL;
         self.can_bind_late(rules) && self.latency.measured(Role::Model).is_some_and(is_slow)
     }
 
