@@ -23,6 +23,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -94,6 +95,17 @@ class Etcd:
         texts = [get(client, "/metrics") for client in self.clients]
         return [sum(map(float, re.findall(rf"^{name} (\S+)$", it, re.M))) for it in texts]
 
+    def narrate(self) -> None:
+        names = ["server_leader_changes_seen_total", "debugging_server_lease_expired_total"]
+        while True:
+            time.sleep(60)
+            with suppress(OSError):
+                print(
+                    "elections and expired leases:",
+                    *(max(self.metric(f"etcd_{it}")) for it in names),
+                    file=sys.stderr,
+                )
+
     def client_bytes(self) -> int:
         """Both ways, over the connections that are open now, with all that TCP carries."""
         ports = ["src", self.host, "and", "sport", "<", ":23800"]
@@ -104,7 +116,8 @@ class Etcd:
 class Members:
     def __init__(self, nodes: Nodes, snapshots: list[Path]):
         store = nodes.environment["TAILCUT_STORE"]
-        command = [str(it) for it in (MEMBERS, store, "fashion", *snapshots)]
+        # etcd would have cores of its own.
+        command = [str(it) for it in ("nice", MEMBERS, store, "fashion", *snapshots)]
         self.processes = [
             subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
             for _ in range(PROCESSES)
@@ -357,6 +370,7 @@ def main() -> None:
     figures = vars(args) | {"cores": len(os.sched_getaffinity(0))}
     with tempfile.TemporaryDirectory() as folder, Nodes(Path(folder)) as nodes:
         run = Run(nodes, args)
+        threading.Thread(target=run.etcd.narrate, daemon=True).start()
         for step in [
             run.boot,
             run.idle,

@@ -176,6 +176,7 @@ impl Node {
         mut registered: watch::Receiver<Registered>,
         states: watch::Sender<Option<Arc<State>>>,
     ) -> Result<()> {
+        session.wait_for_layout().await;
         let (mut mirror, mut is_new) = (Mirror::open(session).await, false);
         loop {
             is_new |= mirror.read().await.1;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use tailcut_secure::Dialer;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -24,6 +24,7 @@ const SHORTEST_REST: Duration = Duration::from_millis(500);
 const LONGEST_REST: Duration = Duration::from_secs(5);
 /// Between those, it rests this many times as long as it has worked.
 const REST_FACTOR: u32 = 60;
+const WRITES_AT_ONCE: usize = 16 * MOST_WRITES;
 const SHRINK_EVERY: Duration = Duration::from_secs(120);
 
 pub struct Coordinator {
@@ -70,7 +71,7 @@ impl Coordinator {
             if may_shrink {
                 shrunk_at = began;
             }
-            let (new, mut writes) = {
+            let (new, writes) = {
                 let (entries, stored) = (members.borrow_and_update(), cells.borrow_and_update());
                 let all = entries
                     .iter()
@@ -91,16 +92,17 @@ impl Coordinator {
                 (new, difference(&stored, cells::assign(new, &all, &placements, &stored)))
             };
             published.send_replace(new);
-            if new != old {
-                // After the new cells, and before the old ones go.
-                let json = serde_json::to_string(&new).ok().filter(|_| new != Layout::default());
-                writes.insert(
-                    writes.partition_point(|it| it.1.is_some()),
-                    (layout::KEY.into(), json),
-                );
-            }
             let rest = (REST_FACTOR * began.elapsed()).clamp(SHORTEST_REST, LONGEST_REST);
-            let written = write(store, &writes).await;
+            let (puts, removals) = writes.split_at(writes.partition_point(|it| it.1.is_some()));
+            let written = async {
+                // The size goes first, since a store that is too busy needs the nodes to slow down.
+                let resized = Layout { cells: old.cells, ..new };
+                write_layout(store, old, resized).await?;
+                write(store, puts).await?;
+                write_layout(store, resized, new).await?;
+                write(store, removals).await
+            };
+            let written = written.await;
             sleep(rest).await;
             if let Err(error) = written {
                 tracing::debug!("cannot publish the layout: {error:#}");
@@ -163,10 +165,16 @@ fn difference(stored: &Entries, wanted: Entries) -> Vec<(String, Option<String>)
     new.map(|(key, json)| (key, Some(json))).chain(gone).collect()
 }
 
+async fn write_layout(store: &dyn Store, old: Layout, new: Layout) -> Result<()> {
+    let json = Some(serde_json::to_string(&new)?).filter(|_| new != Layout::default());
+    write(store, &Vec::from_iter((new != old).then(|| (layout::KEY.into(), json)))).await
+}
+
 async fn write(store: &dyn Store, writes: &[(String, Option<String>)]) -> Result<()> {
-    for some in writes.chunks(MOST_WRITES) {
-        let some = some.iter().map(|(key, json)| (Section::Reports, key.as_str(), json.as_deref()));
-        store.write_if(&[], &Vec::from_iter(some)).await?;
+    let writes = writes.iter().map(|(key, json)| (Section::Reports, key.as_str(), json.as_deref()));
+    for some in Vec::from_iter(writes).chunks(WRITES_AT_ONCE) {
+        try_join_all(Vec::from_iter(some.chunks(MOST_WRITES).map(|it| store.write_if(&[], it))))
+            .await?;
     }
     Ok(())
 }

@@ -37,6 +37,7 @@ pub async fn follow(
     rank: watch::Sender<Option<usize>>,
     mut states: watch::Receiver<State>,
 ) {
+    session.wait_for_layout().await;
     let Session { store, me, .. } = &*session;
     let (tell_peers, peers) = watch::channel(Peers::default());
     tokio::spawn(vital(cleanup::watch_servers(store.clone(), dialer.clone(), me.clone(), peers)));

@@ -247,13 +247,18 @@ impl Node {
             records.clone(),
             has_read.clone(),
         )));
-        runtime.spawn(vital(records::follow(
+        let follows = records::follow(
             session.clone(),
             tell_records.clone(),
             has_read,
             declare,
             registered.clone(),
-        )));
+        );
+        let first = session.clone();
+        runtime.spawn(vital(async move {
+            first.wait_for_layout().await;
+            follows.await
+        }));
         runtime.spawn(vital(follower.run(records.clone(), waits_for_ring)));
         if me.kind == Kind::Frontend {
             let (tell_rank, rank) = watch::channel(None);

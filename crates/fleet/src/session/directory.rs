@@ -20,7 +20,7 @@ const EMPTY_CELL_RETRY: Duration = Duration::from_secs(2);
 
 pub struct Directory {
     session: Arc<Session>,
-    layouts: watch::Receiver<Layout>,
+    layouts: watch::Receiver<Option<Layout>>,
     /// What its cell's keys begin with. It is empty if the fleet is not split.
     cell: String,
     members: watch::Receiver<Entries>,
@@ -32,9 +32,8 @@ pub struct Directory {
 impl Directory {
     /// Waits until the layout has been read.
     pub async fn open(session: Arc<Session>) -> Self {
-        let mut layouts = session.layout.subscribe();
-        session.recheck.notify_one();
-        let _ = layouts.changed().await;
+        session.wait_for_layout().await;
+        let layouts = session.layout.subscribe();
         let cell = cell_keys(&session);
         let members = watch(&session, &cell);
         Self {

@@ -11,7 +11,7 @@ use crate::store::Store;
 pub struct Session {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) me: Member,
-    pub(super) layout: watch::Sender<Layout>,
+    pub(super) layout: watch::Sender<Option<Layout>>,
     /// Has the registration check its keys and the layout now.
     pub(crate) recheck: Notify,
     /// As [`Store::changes`] last gave it.
@@ -28,6 +28,11 @@ impl Session {
 
     /// As it was last read.
     pub fn layout(&self) -> Layout {
-        *self.layout.borrow()
+        self.layout.borrow().unwrap_or_default()
+    }
+
+    /// A node asks little else of the store before this, in case that is already too busy.
+    pub async fn wait_for_layout(&self) {
+        let _ = self.layout.subscribe().wait_for(Option::is_some).await;
     }
 }

@@ -131,7 +131,7 @@ impl Registration {
                 if !std::mem::replace(&mut is_cut_off, true) {
                     tracing::warn!("carrying on without the store until it answers: {error:#}");
                 }
-                sleep(backoff.next()).await;
+                sleep(backoff.next_in_fleet(self.session.layout().spread() / 4)).await;
                 continue;
             }
             if std::mem::take(&mut is_cut_off) {
@@ -227,7 +227,7 @@ impl Registration {
             [ROUND_KEY, layout::KEY].map(|key| (Section::Reports, key)).into_iter().chain(own);
         let mut values = store.get_all(&Vec::from_iter(keys)).await?.into_iter();
         self.round = parse_or_default::<Round>(values.next().flatten().as_ref()).round;
-        self.session.layout.send_replace(parse_or_default(values.next().flatten().as_ref()));
+        self.session.layout.send_replace(Some(parse_or_default(values.next().flatten().as_ref())));
         store.set_spread(self.session.layout().spread());
         // A restored store may hold our lease, and under it whatever was there long ago.
         let may_be_restored = std::mem::replace(&mut self.connection, connection) != connection;

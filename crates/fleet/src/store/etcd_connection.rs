@@ -177,13 +177,14 @@ impl Connection {
         });
     }
 
-    /// Tries each member once.
+    /// Tries each member once. In a large fleet it tries only one, and leaves the next to the next call,
+    /// or an election would be met by a storm of new connections.
     pub async fn call<T, F>(&self, request: impl Fn(Client) -> F + Sync) -> Result<T>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let (mut problem, mut refusal) = (String::new(), None);
-        for _ in &self.0.endpoints {
+        for _ in 0..if self.spread().is_zero() { self.0.endpoints.len() } else { 1 } {
             let turn = *self.0.turn.borrow();
             // Connecting is a call too, when it logs in.
             let attempt = async {
