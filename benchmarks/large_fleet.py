@@ -101,7 +101,7 @@ class Etcd:
             time.sleep(60)
             with suppress(OSError):
                 print(
-                    "elections and expired leases:",
+                    "elections, and leases expired or replaced:",
                     *(max(self.metric(f"etcd_{it}")) for it in names),
                     file=sys.stderr,
                 )

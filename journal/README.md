@@ -632,3 +632,6 @@ The rows and scripts beside an entry have its number.
 - [1502](1502-zones.md) Zones
 - [1461](1461-rollouts-at-80-percent.md) Rollouts at 80% busy
 - [1462](1462-a-loads-peak-of-memory.md) A load's peak of memory
+- [1520](1520-ten-thousand-nodes.md) Ten thousand nodes
+- [1521](1521-usage-and-the-usual-variables.md) Usage by tenant, and the usual variables
+- [1522](1522-the-chart-on-a-real-cluster.md) The chart on a real cluster
