@@ -635,3 +635,4 @@ The rows and scripts beside an entry have its number.
 - [1520](1520-ten-thousand-nodes.md) Ten thousand nodes
 - [1521](1521-usage-and-the-usual-variables.md) Usage by tenant, and the usual variables
 - [1522](1522-the-chart-on-a-real-cluster.md) The chart on a real cluster
+- [1463](1463-freeing-a-lane-before-the-seal-is-read.md) Freeing a lane before the seal is read
