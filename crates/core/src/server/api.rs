@@ -14,11 +14,6 @@ pub enum Event<I, O> {
         peer: PeerId,
         message: ToServer<I>,
     },
-    /// Only its output's checks remain, so another job may start. That one gets another number, and so
-    /// a driver that sends this sees numbers up to twice its lanes.
-    Computed {
-        lane: usize,
-    },
     /// A lane's inference ended: with the bundle that really ran and its output, or in failure.
     Finished {
         lane: usize,

@@ -15,7 +15,6 @@ const IDLE_BORNE: f32 = 0.04;
 
 /// The inferences that are running, and what they say about when a lane will come free.
 pub struct Lanes {
-    /// Twice as many as there are lanes, for the outputs that are being checked.
     slots: Vec<Option<Running>>,
     /// Whether they are the rows of one batch, so that none starts while another runs.
     pub batches: bool,
@@ -60,14 +59,12 @@ pub struct Running {
     /// The lanes in use as it started, its own included.
     crowd: usize,
     is_preempted: bool,
-    /// It needs its lane no longer.
-    is_computed: bool,
 }
 
 impl Lanes {
     pub fn new(count: u16, batches: bool) -> Self {
         Self {
-            slots: (0..2 * usize::from(count)).map(|_| None).collect(),
+            slots: (0..count).map(|_| None).collect(),
             batches,
             times: RunTimes::default(),
             in_use: 0,
@@ -78,7 +75,7 @@ impl Lanes {
     }
 
     pub fn count(&self) -> usize {
-        self.slots.len() / 2
+        self.slots.len()
     }
 
     pub fn in_use(&self) -> usize {
@@ -87,15 +84,6 @@ impl Lanes {
 
     pub fn jobs(&self) -> impl Iterator<Item = &Held> {
         self.slots.iter().flatten().map(|running| &running.job)
-    }
-
-    fn computing(&self) -> impl Iterator<Item = &Running> {
-        self.slots.iter().flatten().filter(|running| !running.is_computed)
-    }
-
-    /// The jobs that hold a lane.
-    pub fn holders(&self) -> impl Iterator<Item = &Held> {
-        self.computing().map(|running| &running.job)
     }
 
     pub fn find(&self, wanted: impl Fn(&Held) -> bool) -> Option<usize> {
@@ -114,15 +102,14 @@ impl Lanes {
     /// The yielding job that has done least, with its lane.
     fn youngest_yielding(&self) -> Option<(usize, &Running)> {
         let running = self.slots.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref()?)));
-        let yielding =
-            running.filter(|(_, it)| it.job.yields() && !it.is_preempted && !it.is_computed);
+        let yielding = running.filter(|(_, it)| it.job.yields() && !it.is_preempted);
         yielding.max_by_key(|(_, it)| it.started)
     }
 
     /// Chooses a job to stop, if there is no other lane for one of so many queries.
     pub fn preempt(&mut self, queries: usize) -> Option<usize> {
-        let opening = self.count() - self.computing().filter(|it| !it.is_preempted).count();
-        let (lane, _) = self.youngest_yielding().filter(|_| queries > opening)?;
+        let opening = self.slots.iter().filter(|it| it.as_ref().is_none_or(|it| it.is_preempted));
+        let (lane, _) = self.youngest_yielding().filter(|_| queries > opening.count())?;
         self.slots[lane].as_mut()?.is_preempted = true;
         Some(lane)
     }
@@ -139,7 +126,7 @@ impl Lanes {
         let is_worth_it = move |it: &&Running| {
             !it.job.yields() && lead > (it.expected_end - it.started).mul_f32(IDLE_BORNE)
         };
-        self.computing().filter(is_worth_it).map(move |it| it.expected_end - lead)
+        self.slots.iter().flatten().filter(is_worth_it).map(move |it| it.expected_end - lead)
     }
 
     /// How many jobs may start together now.
@@ -147,7 +134,7 @@ impl Lanes {
         match (self.batches, self.in_use()) {
             (true, 0) => self.count(),
             (true, _) => 0,
-            (false, in_use) => usize::from(in_use < self.count() && self.free_lane().is_some()),
+            (false, in_use) => usize::from(in_use < self.count()),
         }
     }
 
@@ -161,15 +148,8 @@ impl Lanes {
         self.extra.change(job.extra.into(), now);
         let crowd = self.in_use();
         let expected_end = now + self.times.expected(kind, crowd);
-        self.slots[lane] = Some(Running {
-            job,
-            started: now,
-            expected_end,
-            kind,
-            crowd,
-            is_preempted: false,
-            is_computed: false,
-        });
+        self.slots[lane] =
+            Some(Running { job, started: now, expected_end, kind, crowd, is_preempted: false });
         if self.batches {
             for row in self.slots.iter_mut().flatten() {
                 (row.expected_end, row.crowd) = (expected_end, crowd);
@@ -178,14 +158,7 @@ impl Lanes {
     }
 
     pub fn finish(&mut self, lane: usize, now: Time) -> Option<Running> {
-        self.free(lane, now);
-        self.slots.get_mut(lane)?.take()
-    }
-
-    /// Returns whose job it is, unless it had given up its lane already.
-    pub fn free(&mut self, lane: usize, now: Time) -> Option<PeerId> {
-        let running = self.slots.get_mut(lane)?.as_mut().filter(|it| !it.is_computed)?;
-        running.is_computed = true;
+        let running = self.slots.get_mut(lane)?.take()?;
         self.in_use -= 1;
         self.busy.change(-isize::from(!running.job.yields()), now);
         self.extra.change(-isize::from(running.job.extra), now);
@@ -197,7 +170,7 @@ impl Lanes {
             // It ran in place of a query that there was no room for.
             (bundle, Role::Parity(_)) => self.times.usual((bundle, Role::Model)),
         };
-        Some(running.job.peer)
+        Some(running)
     }
 
     pub fn usual(&self, kind: Kind) -> Duration {
@@ -277,8 +250,7 @@ impl Lanes {
                 running.expected_end
             }
         };
-        let idle = std::iter::repeat_n(now, self.count() - self.in_use);
-        self.computing().map(move |running| free_at(running).max(now)).chain(idle)
+        self.slots.iter().map(move |slot| slot.as_ref().map_or(now, free_at).max(now))
     }
 
     /// The report for a frontend, given how many of the jobs are not its own.

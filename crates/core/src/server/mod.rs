@@ -204,9 +204,6 @@ impl<I, O: Clone> Server<I, O> {
             Event::Message { peer, message: ToServer::Ping } => {
                 self.tell(peer, Update::Heartbeat, now)
             }
-            Event::Computed { lane } => {
-                self.lanes.free(lane, now).into_iter().for_each(|peer| self.note_change(peer))
-            }
             Event::Finished { lane, result } => self.finish(lane, result, now),
             // The models are the driver's.
             Event::Message {
@@ -258,7 +255,7 @@ impl<I, O: Clone> Server<I, O> {
 
     /// Whether it holds no job and has nothing left to say.
     pub fn is_idle(&self) -> bool {
-        self.queue.is_empty() && self.lanes.jobs().next().is_none() && self.outbox.is_empty()
+        self.queue.is_empty() && self.lanes.in_use() == 0 && self.outbox.is_empty()
     }
 
     /// The outputs that are kept for collection.
@@ -346,7 +343,7 @@ impl<I, O: Clone> Server<I, O> {
 
     /// The jobs that one of this priority cannot displace.
     fn rivals(&self, priority: Priority) -> impl Iterator<Item = &Held> {
-        let held = self.lanes.holders().chain(self.queue.iter().map(|queued| &queued.job));
+        let held = self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
         let stops = self.stops_for(priority);
         held.filter(move |job| !(stops && job.yields()))
     }

@@ -100,16 +100,3 @@ fn background_work_leaves_a_quarter_of_the_lanes_where_it_cannot_be_stopped() {
         assert_eq!(runs.count(), lanes);
     }
 }
-
-#[test]
-fn a_lane_takes_its_next_job_while_the_last_output_is_checked() {
-    let server = &mut shared(1, true);
-    send(server, 1, Priority::LIVE, 0);
-    server.handle(reserve(PEER, Priority::LIVE, 10), at(1));
-    server.handle(Event::Computed { lane: 0 }, at(20));
-    assert_eq!(granted(server, 20), [PEER]);
-    assert_eq!(send(server, 2, Priority::LIVE, 21), ["start 2"]);
-    assert_eq!(server.lane_of(PEER, JobId(2)), Some(1));
-    server.handle(finished(), at(22));
-    assert_eq!(drain(server, 22), ["done 1"]);
-}
