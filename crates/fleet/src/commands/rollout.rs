@@ -84,7 +84,7 @@ struct Start {
     // a slower version (journal 087).
     #[arg(long)]
     keep_if_worse: bool,
-    /// Processes back if the fleet has not loaded the version by then
+    /// Rolls back if the fleet has not loaded the version by then
     #[arg(long, value_name = "SECONDS", default_value_t = Plan::DEFAULT.load_timeout_s)]
     load_timeout_s: u64,
     /// Go ahead though the version does not take or give all that the serving one does
