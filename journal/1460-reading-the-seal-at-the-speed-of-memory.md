@@ -64,3 +64,7 @@ With half of the machine given to Python workers behind Envoy, their inferences 
 
 Huge pages, and a session with the runtime's own allocator, gained nothing either. A job had 3 page faults and 0.4 context switches.
 Twenty cores that read at once got 4.7 GB/s each with our checksum, and 5.7 with the best sum. What is left is to free the lane before the reading, which is 5% of its time, or kernels that check each weight while it is in the cache.
+
+## A check that held up every lane
+On a crowded machine, three lanes of a sound server passed their time limit together, with the demo's model. Lanes that run at once often make a reading of its seal differ for a moment: 11 times in 400 jobs, and never for Lite2 or ResNet-50.
+The next reading then waits for all runs to end and holds up new ones, and we suppose that one of those runs was a check that starved in the idle class. A lane now reads up to three more times first, and a model of under 1 ms is checked at the usual priority.

@@ -29,6 +29,9 @@ pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 const YIELD: Duration = Duration::from_secs(1);
 /// To our own jobs it gives way this many times more, so it slows them only in a lasting overload.
 const YIELDS_TO_JOBS: usize = 5;
+/// A check of so quick a model delays no job much. It holds the session's locks for much of its time,
+/// so if it starved in idle time, every lane would wait with it.
+const TOO_QUICK_TO_YIELD: Duration = Duration::from_millis(1);
 /// With no jobs, checks are this many runs of each copy apart. That is about 0.2% of a core.
 const REST_IN_RUNS: u32 = 1500;
 
@@ -299,6 +302,7 @@ impl Engine for Embedded {
         for runtime in &self.runtimes {
             if !is_checked {
                 let (probes, priority) = match spare.share() {
+                    Some(_) if self.cost < TOO_QUICK_TO_YIELD => (&probes[..], Priority::normal()),
                     Some(share) => (self.check_in_idle_time(share, probes)?, Priority::normal()),
                     None => (&probes[..], priority),
                 };

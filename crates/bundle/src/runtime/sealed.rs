@@ -13,6 +13,8 @@ use ort::value::DynValue;
 
 use super::seal::{Reading, Seal};
 
+const REREADINGS: usize = 3;
+
 pub struct SealedSession {
     session: Session,
     output_names: Vec<CString>,
@@ -36,9 +38,10 @@ impl SealedSession {
     }
 
     /// As [`Seal::changes`]. Another thread's run may hold a lock or a count that lies in the seal,
-    /// so a change counts only if it is still there when nothing runs.
+    /// so a change counts only if it is still there when nothing runs. That holds up every lane, and
+    /// one reading with no change is enough, so it first reads a few more times.
     pub fn changes(&self, reading: &Reading) -> Vec<usize> {
-        if reading.finds_no_change() {
+        if reading.finds_no_change() || (0..REREADINGS).any(|_| self.reading().finds_no_change()) {
             return Vec::new();
         }
         tracing::debug!("reading a seal again, with its model at rest");
