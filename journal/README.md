@@ -1,8 +1,37 @@
 # The journal
 
-One entry for each decision: the problem, what was tried, the numbers, and what we guessed wrong.
-If you read only three, take 01, 72 and 141. An entry that a later one replaced says so here and at its top.
+Each entry has a problem, what was tried, the numbers, and what we guessed wrong. One that a later entry replaced says so here and at its top.
 The rows and scripts beside an entry have its number.
+
+## The main design decisions
+
+If you read only three, take 1, 72 and 1440.
+
+| Decision | Entries |
+|---|---|
+| The main number is the share that clients miss | [1](001-the-main-job.md) |
+| One rule chooses each query's redundancy, from measured times | [72](072-one-rule-for-redundancy.md), [142](142-a-smaller-core.md) |
+| A query that has no room gets a smaller job in its place | [141](141-a-smaller-job-in-its-place.md) |
+| On CPUs, a query waits at its frontend until a lane is free | [1380](1380-real-cores.md), [1440](1440-late-binding.md) |
+| Stalls are noticed from traffic, and slow servers are avoided | [21](021-noticing-stalls.md), [1500](1500-gray-servers.md) |
+| Traffic stays in its zone | [1502](1502-zones.md) |
+| A proxy collects a failed frontend's outputs by receipt | [100](100-receipts.md) |
+| In overload, the newest requests are served first | [161](161-overload.md) |
+| Memory is reserved before it is promised | [1260](1260-memory-is-reserved-before-it-is-promised.md) |
+| Nodes exchange frames on TCP, and not gRPC | [6](006-frames-not-grpc.md) |
+| The default code adds probabilities in pairs | [30](030-a-code-of-pairs.md) |
+| A parity model is made of the model's own weights | [105](105-the-models-own-weights.md), [171](171-a-better-quantiser.md) |
+| Nothing is rebuilt below a floor of agreement | [92](092-a-floor-under-agreement.md) |
+| A photo is prepared by its model's own recipe | [1280](1280-a-photos-own-recipe.md) |
+| A bundle is named by its digest | [2](002-bundles-and-runtime.md) |
+| There is a store and no controller, and a rollout is data | [10](010-a-store-and-no-controller.md), [11](011-rollouts-are-data.md) |
+| The end of a link with the later epoch decides what may answer | [1240](1240-one-rule-withdraws-a-version.md) |
+| A large fleet is divided into cells | [1520](1520-ten-thousand-nodes.md) |
+| A server checks itself, and a machine that stays wrong is fenced | [150](150-a-server-judges-itself.md), [1220](1220-known-answers.md), [1200](1200-fences-in-place-of-verdicts.md) |
+| Harmful inputs collect strikes, and none is refused for good | [140](140-strikes.md) |
+| The simulator runs the real core, and the checker trusts only clients | [24](024-the-simulator.md), [9](009-a-checker-that-trusts-only-clients.md) |
+
+The rest of this index lists every entry: design and measurement by topic, then in order from 1200, and last [the bugs](#bugs-lost-data).
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
@@ -164,6 +193,66 @@ The rows and scripts beside an entry have its number.
 - [193](193-attacking-release-0.3.md) Attacking release 0.3, twice
 - [194](194-release-0.3-as-a-new-user.md) Release 0.3 as a new user
 - [135](135-attacking-the-quarantine.md) Breaking the quarantine from outside, and what else gave way *(partly replaced by 140)*
+
+## Ending the wrong answers by design
+- [1200](1200-fences-in-place-of-verdicts.md) Fences in place of verdicts
+- [1201](1201-past-a-fifth-of-the-fleet.md) Past a fifth of the fleet
+- [1220](1220-known-answers.md) Known answers
+- [1221](1221-reading-only-the-code-that-runs.md) Reading only the code that runs
+- [1222](1222-masking-a-generator.md) Masking a generator
+- [1223](1223-a-label-budget.md) A label budget
+- [1224](1224-faults-that-no-checksum-shows.md) Faults that no checksum shows
+- [1240](1240-one-rule-withdraws-a-version.md) One rule withdraws a version
+- [1241](1241-a-dead-node-blocks-no-order.md) A dead node blocks no order
+- [1242](1242-a-store-has-an-identity.md) A store has an identity, and settings a checksum
+- [1243](1243-no-release-before-7f21f53.md) The control plane knows no release before 7f21f53
+- [1244](1244-the-job-repeated-its-order.md) The chart's Job repeated its order
+- [1245](1245-the-store-went-down-or-back.md) The store went down, or back in time
+- [1260](1260-memory-is-reserved-before-it-is-promised.md) Memory is reserved before it is promised
+- [1261](1261-content-digest.md) Content-Digest is checked at the frontend
+- [1262](1262-a-mirror-takes-the-clients-photo.md) A mirror takes the client's photo
+- [1263](1263-byte-order-marks.md) A byte-order mark renamed a tenant
+- [1264](1264-how-late-the-unavoidable-is.md) How late a response is where nothing can keep it in time
+- [1280](1280-a-photos-own-recipe.md) A photo gets its model's own recipe
+- [1300](1300-a-jpeg-is-decoded-once.md) A JPEG is decoded once
+- [1301](1301-the-survey-dropped-the-misses.md) The survey dropped the misses
+- [1302](1302-the-audits-one-mistake.md) The audit's one mistake
+- [1303](1303-the-audit-and-the-upgrade.md) The audit and the upgrade, after the redesigns
+- [1320](1320-the-new-designs-checked.md) The new designs, checked
+
+## Real photos and real models
+- [1340](1340-stopping-a-running-inference.md) Stopping a running inference
+- [1341](1341-what-a-job-costs-beside-the-runtime.md) What a job costs beside the runtime
+- [1342](1342-stages.md) Reading weights while they are in the cache
+- [1343](1343-loads-and-rollbacks.md) Loads and rollbacks on busy servers
+- [1360](1360-a-model-by-its-name.md) A model by its name, and exports as they come
+- [1361](1361-a-cameras-jpeg-at-a-quarter.md) A camera's JPEG at a quarter, straight from its codes
+- [1362](1362-every-phones-photos.md) Photos as phones and clients send them
+- [1380](1380-real-cores.md) Scheduling for real cores
+- [1381](1381-the-floor-of-the-real-job.md) The floor of the real job, and why we are far above it
+- [1400](1400-peers-get-photos.md) Peers get photos, and every photo is new
+- [1401](1401-a-models-time-beside-its-deadline.md) A model's time beside its deadline
+- [1402](1402-tf32-and-large-uploads.md) TF32, and uploads over Triton's limit
+- [1420](1420-the-later-changes-checked.md) The later changes, checked
+
+## Late binding, zones and large fleets
+- [1440](1440-late-binding.md) Late binding on CPUs
+- [1460](1460-reading-the-seal-at-the-speed-of-memory.md) Reading the seal at the speed of memory
+- [1461](1461-rollouts-at-80-percent.md) Rollouts at 80% busy
+- [1462](1462-a-loads-peak-of-memory.md) A load's peak of memory
+- [1463](1463-freeing-a-lane-before-the-seal-is-read.md) Freeing a lane before the seal is read
+- [1480](1480-a-crowd-and-a-late-refusal.md) A crowd's memory, a late refusal, and three flaky tests
+- [1481](1481-the-frontends-path.md) The frontend's path
+- [1500](1500-gray-servers.md) Gray servers, and fewer heartbeats
+- [1501](1501-a-full-network.md) A full network, and far proxies
+- [1502](1502-zones.md) Zones
+- [1520](1520-ten-thousand-nodes.md) Ten thousand nodes
+- [1521](1521-usage-and-the-usual-variables.md) Usage by tenant, and the usual variables
+- [1522](1522-the-chart-on-a-real-cluster.md) The chart on a real cluster
+- [1540](1540-one-decoder-for-baseline-jpegs.md) One decoder for baseline JPEGs, at every scale
+- [1541](1541-several-models-and-heic.md) Several models for one upload, and HEIC in a child process
+- [1542](1542-tagging-a-folder.md) Tagging a folder
+- [1580](1580-a-shorter-manual.md) A shorter manual
 
 ## Bugs: lost data
 - [201](201-train-destroyed-files.md) `train` destroyed files in `--out`
@@ -579,60 +668,3 @@ The rows and scripts beside an entry have its number.
 - [1113](1113-the-changed-checks-read-again.md) The changed checks, read again
 - [1150](1150-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
 - [1151](1151-what-the-last-mends-cost.md) What the last mends cost
-
-## Ending the wrong answers by design
-- [1200](1200-fences-in-place-of-verdicts.md) Fences in place of verdicts
-- [1201](1201-past-a-fifth-of-the-fleet.md) Past a fifth of the fleet
-- [1220](1220-known-answers.md) Known answers
-- [1221](1221-reading-only-the-code-that-runs.md) Reading only the code that runs
-- [1222](1222-masking-a-generator.md) Masking a generator
-- [1223](1223-a-label-budget.md) A label budget
-- [1224](1224-faults-that-no-checksum-shows.md) Faults that no checksum shows
-- [1240](1240-one-rule-withdraws-a-version.md) One rule withdraws a version
-- [1241](1241-a-dead-node-blocks-no-order.md) A dead node blocks no order
-- [1242](1242-a-store-has-an-identity.md) A store has an identity, and settings a checksum
-- [1243](1243-no-release-before-7f21f53.md) The control plane knows no release before 7f21f53
-- [1244](1244-the-job-repeated-its-order.md) The chart's Job repeated its order
-- [1245](1245-the-store-went-down-or-back.md) The store went down, or back in time
-- [1260](1260-memory-is-reserved-before-it-is-promised.md) Memory is reserved before it is promised
-- [1261](1261-content-digest.md) Content-Digest is checked at the frontend
-- [1262](1262-a-mirror-takes-the-clients-photo.md) A mirror takes the client's photo
-- [1263](1263-byte-order-marks.md) A byte-order mark renamed a tenant
-- [1264](1264-how-late-the-unavoidable-is.md) How late a response is where nothing can keep it in time
-- [1280](1280-a-photos-own-recipe.md) A photo gets its model's own recipe
-- [1300](1300-a-jpeg-is-decoded-once.md) A JPEG is decoded once
-- [1301](1301-the-survey-dropped-the-misses.md) The survey dropped the misses
-- [1302](1302-the-audits-one-mistake.md) The audit's one mistake
-- [1303](1303-the-audit-and-the-upgrade.md) The audit and the upgrade, after the redesigns
-- [1320](1320-the-new-designs-checked.md) The new designs, checked
-
-## Real photos and real models
-- [1340](1340-stopping-a-running-inference.md) Stopping a running inference
-- [1341](1341-what-a-job-costs-beside-the-runtime.md) What a job costs beside the runtime
-- [1342](1342-stages.md) Reading weights while they are in the cache
-- [1343](1343-loads-and-rollbacks.md) Loads and rollbacks on busy servers
-- [1360](1360-a-model-by-its-name.md) A model by its name, and exports as they come
-- [1361](1361-a-cameras-jpeg-at-a-quarter.md) A camera's JPEG at a quarter, straight from its codes
-- [1362](1362-every-phones-photos.md) Photos as phones and clients send them
-- [1380](1380-real-cores.md) Scheduling for real cores
-- [1381](1381-the-floor-of-the-real-job.md) The floor of the real job, and why we are far above it
-- [1400](1400-peers-get-photos.md) Peers get photos, and every photo is new
-- [1401](1401-a-models-time-beside-its-deadline.md) A model's time beside its deadline
-- [1402](1402-tf32-and-large-uploads.md) TF32, and uploads over Triton's limit
-- [1420](1420-the-later-changes-checked.md) The later changes, checked
-- [1460](1460-reading-the-seal-at-the-speed-of-memory.md) Reading the seal at the speed of memory
-- [1540](1540-one-decoder-for-baseline-jpegs.md) One decoder for baseline JPEGs, at every scale
-- [1480](1480-a-crowd-and-a-late-refusal.md) A crowd's memory, a late refusal, and three flaky tests
-- [1481](1481-the-frontends-path.md) The frontend's path
-- [1541](1541-several-models-and-heic.md) Several models for one upload, and HEIC in a child process
-- [1542](1542-tagging-a-folder.md) Tagging a folder
-- [1440](1440-late-binding.md) Late binding on CPUs
-- [1500](1500-gray-servers.md) Gray servers, and fewer heartbeats
-- [1501](1501-a-full-network.md) A full network, and far proxies
-- [1502](1502-zones.md) Zones
-- [1461](1461-rollouts-at-80-percent.md) Rollouts at 80% busy
-- [1462](1462-a-loads-peak-of-memory.md) A load's peak of memory
-- [1520](1520-ten-thousand-nodes.md) Ten thousand nodes
-- [1521](1521-usage-and-the-usual-variables.md) Usage by tenant, and the usual variables
-- [1522](1522-the-chart-on-a-real-cluster.md) The chart on a real cluster
-- [1463](1463-freeing-a-lane-before-the-seal-is-read.md) Freeing a lane before the seal is read
