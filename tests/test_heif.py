@@ -1,5 +1,6 @@
 """HEIC and AVIF photos, which libheif decodes in a child of the frontend."""
 
+import io
 import os
 import re
 import signal
@@ -89,6 +90,16 @@ def test_a_file_that_is_cut_off_is_refused_and_no_mangled_one_ends_the_caller(he
         assert [row is None for row in rows[: len(cut)]] == [True] * len(cut) and rows[
             -1
         ] is not None
+
+
+def test_one_whose_data_does_not_end_with_its_picture_is_refused(heic, tmp_path):
+    pixels = np.random.default_rng(0).integers(0, 256, (192, 256, 3), np.uint8)
+    Image.fromarray(pixels).save(avif := io.BytesIO(), "AVIF", speed=10)
+    for whole in (heic(Image.fromarray(pixels)), avif.getvalue()):
+        half = len(whole) // 2
+        text = whole[:half] + (b"<html>Bad gateway</html>\n" * half)[: len(whole) - half]
+        sound, damaged = prepared(tmp_path, [whole, text])
+        assert sound is not None and damaged is None
 
 
 def test_a_slow_one_holds_up_no_other_photo_and_its_crash_is_its_own(heic, nodes):

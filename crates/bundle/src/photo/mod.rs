@@ -63,7 +63,7 @@ pub enum PhotoError {
     #[error(
         "HEIC and AVIF photos need libheif and its codecs on the machine that decodes them ({0}); \
          install Debian's or Ubuntu's `libheif1`, with `libheif-plugin-libde265` and \
-         `libheif-plugin-dav1d` if it has those, or send a JPEG"
+         `libheif-plugin-aomdec` if it has those, or send a JPEG"
     )]
     NeedsLibheif(String),
     #[error("no process could be run to decode the photo ({0}); retry later")]
@@ -138,8 +138,8 @@ impl<'a> Photo<'a> {
             Encoding::Gif => [8.0, 0.0, 4.0],
             Encoding::WebP => [60.0, 0.0, 8.0],
             Encoding::LosslessWebP => [10.0, 0.0, 5.0],
-            Encoding::Heic => [100.0, 0.0, 20.0],
-            Encoding::Avif => [100.0, 0.0, 12.0],
+            Encoding::Heic => [150.0, 0.0, 26.0],
+            Encoding::Avif => [150.0, 0.0, 24.0],
         };
         let pixel = coded + decoded / f64::from(self.reduction().pow(2));
         let length = match self.header.encoding {

@@ -1,6 +1,6 @@
 //! The parts of a HEIC or AVIF file, found without decoding any of them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::iter;
 
 use bytes::Buf;
@@ -74,11 +74,59 @@ pub fn coded_length(file: &[u8]) -> Option<usize> {
 /// has three in a row, and even a blank AVIF of 12 megapixels has no more.
 pub fn has_hole(file: &[u8]) -> bool {
     let mut streams = streams(file).unwrap_or_default().into_iter();
-    streams.any(|stream| memchr::memmem::find(stream, &[0; 128]).is_some())
+    streams.any(|(_, stream)| memchr::memmem::find(stream, &[0; 128]).is_some())
 }
 
-fn streams(file: &[u8]) -> Option<Vec<&[u8]>> {
-    let number = |rest: &mut &[u8], bytes: u8| rest.try_get_uint(usize::from(bytes).min(8)).ok();
+/// Each image that is coded in HEVC, as its parameter sets and then its own units.
+pub fn hevc_images(file: &[u8]) -> Vec<Vec<&[u8]>> {
+    let (streams, configurations) =
+        streams(file).zip(hevc_configurations(file)).unwrap_or_default();
+    // An image in several pieces may have a unit across two of them.
+    let whole = streams.chunk_by(|a, b| a.0 == b.0).filter(|pieces| pieces.len() == 1).flatten();
+    whole.filter_map(|(id, stream)| units(configurations.get(id)?, stream)).collect()
+}
+
+fn units<'a>(mut configuration: &'a [u8], mut stream: &'a [u8]) -> Option<Vec<&'a [u8]>> {
+    let counted = |rest: &mut &'a [u8], bytes| {
+        let length = number(rest, bytes)? as usize;
+        rest.split_off(..length)
+    };
+    let (length_bytes, mut units) = ((configuration.split_off(..22)?[21] & 3) + 1, Vec::new());
+    for _ in 0..number(&mut configuration, 1)? {
+        // The first of these bytes is the units' type.
+        for _ in 0..number(&mut configuration, 3)? & 0xffff {
+            units.push(counted(&mut configuration, 2)?);
+        }
+    }
+    units.extend(iter::from_fn(|| counted(&mut stream, length_bytes)).take(MOST_PARTS));
+    Some(units)
+}
+
+/// By the id of the image that each is for.
+fn hevc_configurations(file: &[u8]) -> Option<HashMap<u64, &[u8]>> {
+    let parts = content_of(meta(file)?, b"iprp")?;
+    let properties = Vec::from_iter(boxes(content_of(parts, b"ipco")?));
+    let (rest, mut found) = (&mut content_of(parts, b"ipma")?, HashMap::new());
+    let [version, _, _, flags] = *rest.split_off(..4)?.first_chunk()?;
+    let (index_bytes, mask) = if flags & 1 == 0 { (1, 0x7f) } else { (2, 0x7fff) };
+    for _ in 0..number(rest, 4)? {
+        let id = number(rest, if version == 0 { 2 } else { 4 })?;
+        for _ in 0..number(rest, 1)? {
+            let index = (number(rest, index_bytes)? as usize & mask).checked_sub(1);
+            if let Some(&(b"hvcC", Some(content))) = index.and_then(|it| properties.get(it)) {
+                found.insert(id, content);
+            }
+        }
+    }
+    Some(found)
+}
+
+fn number(rest: &mut &[u8], bytes: u8) -> Option<u64> {
+    rest.try_get_uint(usize::from(bytes).min(8)).ok()
+}
+
+/// The pieces of each coded image, with its id.
+fn streams(file: &[u8]) -> Option<Vec<(u64, &[u8])>> {
     let (list, mut places) = (content_of(meta(file)?, b"iinf")?, content_of(meta(file)?, b"iloc")?);
     let id_if_coded = |(_, entry): (_, Option<&[u8]>)| {
         let (version, mut rest) = (*entry?.first()?, entry?.get(4..)?);
@@ -93,14 +141,15 @@ fn streams(file: &[u8]) -> Option<Vec<&[u8]>> {
     let (id, index) = (if version < 2 { 2 } else { 4 }, if version == 0 { 0 } else { second & 15 });
     let (rest, mut streams) = (&mut places, Vec::new());
     for _ in 0..number(rest, id)? {
-        let is_coded = ids.contains(&number(rest, id)?);
+        let item = number(rest, id)?;
+        let is_coded = ids.contains(&item);
         let is_in_file = version == 0 || number(rest, 2)? & 15 == 0;
         let (_other_file, base) = (number(rest, 2)?, number(rest, base)?);
         for _ in 0..number(rest, 2)? {
             let (_, start) = (number(rest, index)?, base.checked_add(number(rest, offset)?)?);
             let length = number(rest, length)? as usize;
             if is_coded && is_in_file && length > 0 {
-                streams.push(file.get(start as usize..)?.get(..length)?);
+                streams.push((item, file.get(start as usize..)?.get(..length)?));
             }
         }
     }

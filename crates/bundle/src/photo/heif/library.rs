@@ -21,6 +21,16 @@ struct Status {
     message: *const c_char,
 }
 
+/// The start of `heif_decoding_options`, as far as its version 4.
+#[repr(C)]
+struct Options {
+    version: u8,
+    ignores_transformations: u8,
+    progress: [Object; 4],
+    flags: [u8; 2],
+    decoder: *const c_char,
+}
+
 pub struct Error {
     pub message: String,
     pub lacks_codec: bool,
@@ -44,7 +54,8 @@ pub struct Library {
     new_context: unsafe extern "C" fn() -> Object,
     read: unsafe extern "C" fn(Object, *const u8, usize, *const c_void) -> Status,
     primary: unsafe extern "C" fn(Object, *mut Object) -> Status,
-    decode: unsafe extern "C" fn(Object, *mut Object, c_int, c_int, *const c_void) -> Status,
+    new_options: unsafe extern "C" fn() -> *mut Options,
+    decode: unsafe extern "C" fn(Object, *mut Object, c_int, c_int, *const Options) -> Status,
     sides: [unsafe extern "C" fn(Object, c_int) -> c_int; 2],
     plane: unsafe extern "C" fn(Object, c_int, *mut c_int) -> *const u8,
 }
@@ -64,6 +75,7 @@ impl Library {
                 new_context: *library.get("heif_context_alloc")?,
                 read: *library.get("heif_context_read_from_memory_without_copy")?,
                 primary: *library.get("heif_context_get_primary_image_handle")?,
+                new_options: *library.get("heif_decoding_options_alloc")?,
                 decode: *library.get("heif_decode_image")?,
                 sides: [
                     *library.get("heif_image_get_width")?,
@@ -75,7 +87,7 @@ impl Library {
     }
 
     /// The file's main image, upright and in 8 bits.
-    pub fn decode(&self, file: &[u8]) -> Result<RgbImage, Error> {
+    pub fn decode(&self, file: &[u8], is_avif: bool) -> Result<RgbImage, Error> {
         let (mut handle, mut image, mut stride) = (null_mut(), null_mut(), 0);
         // SAFETY: each object comes from a call that succeeded, and `file` outlives their use. The
         // plane has `height` rows, `stride` bytes apart, each with three bytes for a pixel.
@@ -83,7 +95,12 @@ impl Library {
             let context = (self.new_context)();
             (self.read)(context, file.as_ptr(), file.len(), null()).check()?;
             (self.primary)(context, &mut handle).check()?;
-            (self.decode)(handle, &mut image, RGB, INTERLEAVED, null()).check()?;
+            let options = (self.new_options)();
+            if is_avif && (*options).version >= 4 {
+                // It checks that a stream ends where its last block does, and dav1d does not.
+                (*options).decoder = c"aom".as_ptr();
+            }
+            (self.decode)(handle, &mut image, RGB, INTERLEAVED, options).check()?;
             let [width, height] = self.sides.map(|side| side(image, INTERLEAVED).max(0) as usize);
             let plane = (self.plane)(image, INTERLEAVED, &mut stride);
             if plane.is_null() || width * height == 0 {

@@ -4,6 +4,7 @@
 //! crash costs one photo, and the kernel holds it to the memory and the time that the header asked for.
 
 mod boxes;
+mod hevc;
 mod library;
 
 use std::io::{self, Read, Write};
@@ -17,6 +18,7 @@ use rustix::process::{Resource, Rlimit, Signal, set_parent_process_death_signal,
 
 pub use self::boxes::{coded_length, header};
 use self::library::Library;
+use super::file::Encoding;
 use super::{Fit, Photo, PhotoError, damaged};
 use crate::manifest::InputSpec;
 
@@ -82,6 +84,9 @@ pub fn run_decoder(args: DecoderArgs) -> anyhow::Result<()> {
     io::stdin().read_to_end(&mut file)?;
     let library = Library::load().unwrap_or_else(|error| fail(NEEDS_LIBRARY, error));
     let photo = Photo::open(&file, &specs[0])?;
+    let hevc = boxes::hevc_images(&file);
+    let checker = (!hevc.is_empty())
+        .then(|| hevc::Checker::load().unwrap_or_else(|error| fail(NEEDS_LIBRARY, error)));
     // Our allocator has reserved much more than it uses.
     let status = fs::read_to_string("/proc/self/status")?;
     let kib = status.split_once("VmData:").and_then(|it| it.1.split_whitespace().next());
@@ -98,7 +103,10 @@ pub fn run_decoder(args: DecoderArgs) -> anyhow::Result<()> {
     if boxes::has_hole(&file) {
         fail(IS_DAMAGED, "zeros stand in for a part of it");
     }
-    let image = match library.decode(&file) {
+    if checker.is_some_and(|it| it.finds_damage(&hevc)) {
+        fail(IS_DAMAGED, "its data does not end where its picture does");
+    }
+    let image = match library.decode(&file, header(&file)?.encoding == Encoding::Avif) {
         Ok(image) => image,
         Err(error) if error.lacks_codec => fail(NEEDS_LIBRARY, error.message),
         Err(error) => fail(IS_DAMAGED, error.message),
