@@ -668,3 +668,4 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1113](1113-the-changed-checks-read-again.md) The changed checks, read again
 - [1150](1150-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
 - [1151](1151-what-the-last-mends-cost.md) What the last mends cost
+- [1441](1441-damage-inside-a-heic.md) Damage inside a HEIC or an AVIF
