@@ -1,6 +1,6 @@
 # 1580. A shorter manual
 
-**The problem.** `docs/` had 36,500 words. Each fix had added a sentence about its own edge case, so the common path was hard to find. The goal was 18,000, with no reason, limit, format, default or upgrade step lost.
+**The problem.** `docs/` had 36,300 words. Each fix had added a sentence about its own edge case, so the common path was hard to find. The goal was 18,000, with no reason, limit, format, default or upgrade step lost.
 
 **The rule.** A page keeps what a user acts on, or needs in order to predict a result. It drops a fact that another page has, a case that `--help` or the error itself explains, and the thresholds inside a mechanism.
 
