@@ -49,6 +49,21 @@ One run of 15 s at each point, on a quiet Zen 3, with a quicker seal as well. Ou
 Where T came out low, the fleet was overloaded. The bare runtime in 20 processes took 25 to 29 ms on such a host, with or without pauses between its runs.
 Workers that spin for their next job, and servers that are pinned to a core, each seemed to save 1 to 4 ms. The host was too noisy to show it.
 
+## Across machines
+On 120 servers and 12 frontends, with a round trip of over 2 ms, three rows in five were turned away. All frontends saw the same lanes come free, and ranked them alike.
+The simulator showed it too. These are rows a query, with missed % in brackets:
+
+| | 4.5 ms round trip, 4,200 a second | 3 ms, 5,300 a second |
+|---|--:|--:|
+| At first | 1.90 (0.47) | 1.53 (0.15) |
+| Preferring servers that others seldom use | 1.89 (0.43) | 1.53 (0.19) |
+| That, and fewer reservations on a slower network | 1.23 (0.04) | 1.77 (0.19) |
+| That, and asking first after a collision or a wait | 1.45 (0.13) | 1.40 (0.05) |
+| **Fewer reservations, and asking first wherever a race is likely** | 1.06 (0.07) | 1.03 (0.05) |
+
+Preferring servers did help at a lighter load, from 1.42 to 1.10, but added nothing to asking first, and was dropped. So was sparing queries that have little slack: they raced again.
+Asking first costs a round trip. With only two frontends and a round trip of 3 ms, it took `tight-busy` from 0.18% to 0.28%. On one machine it is seldom needed, and the five points did not change.
+
 ## Background work and slow models
 Both use the same queue. A job that yields always asks for a lane, is invisible to live routing, and is stopped for a query. The youngest is stopped, so little is lost.
 On five lanes of a busy Zen 5, with live photos at half of what the servers can do, in runs of 10 s:

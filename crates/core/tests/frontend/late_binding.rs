@@ -183,3 +183,16 @@ fn a_patient_query_that_is_turned_away_again_and_again_ends_up_in_a_queue() {
     h.complete(&sent);
     assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
 }
+
+#[test]
+fn a_free_lane_is_reserved_first_where_others_share_it_and_the_network_is_slow() {
+    for (others, is_reserved) in [(0, false), (1, true)] {
+        let h = &mut idle();
+        (h.round_trip, h.load.others) = (Duration::from_millis(3), 0);
+        h.warm_up_with(200, 32);
+        h.load.others = others;
+        h.run_until(h.now_ms() + 50, &[]);
+        query(h, 5, 40, Priority::LIVE);
+        assert_eq!((h.sent.is_empty(), !h.reserved.is_empty()), (is_reserved, is_reserved));
+    }
+}

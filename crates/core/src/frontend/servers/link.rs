@@ -469,6 +469,12 @@ impl Link {
             - SPEAKS_SOON * f32::from(self.speaks_soon(turn, now))
     }
 
+    /// How likely another frontend is to take a free lane before our row gets there, roughly.
+    pub fn race_risk(&self) -> f32 {
+        let Pace { turn, round_trip } = self.pace;
+        if turn.is_zero() { 0.0 } else { self.shared * round_trip.div_duration_f32(turn) }
+    }
+
     /// The most that chance adds to its fullness, so that frontends do not all favour one server.
     /// Where all hear the same reports at the same moment, that is nearly a job's worth.
     pub fn noise(&self) -> f32 {

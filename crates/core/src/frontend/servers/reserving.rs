@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use super::link::Link;
 use super::{Needs, Servers};
-use crate::Digest;
 use crate::protocol::{LinkId, Priority, Reservation};
+use crate::{Digest, Time};
 
-/// Reservations cover this many lanes, besides one for each job that waits. The first of so many
-/// comes free very soon.
-const ENOUGH_LANES: usize = 32;
+/// Reservations cover enough lanes for the first to come free within about a round trip, as one that
+/// is granted in vain stands idle for that long. That is within these bounds, and one more for each
+/// job that waits.
+const ENOUGH_LANES: (f32, f32) = (2.0, 32.0);
+/// See [`Link::race_risk`]. Beyond this, a free lane is reserved before a row is sent to it.
+const RISK_BORNE: f32 = 0.02;
 /// A reservation is sent again when its slack is out by this share of a job's time, or of itself.
 const TOLERANCE: f32 = 0.25;
 
@@ -30,15 +33,13 @@ impl Reserved {
 impl Link {
     /// A server that we have a reservation with will grant us any lane that it has free. Jobs that
     /// yield always ask first, since reports do not count each other's.
-    pub(super) fn has_lane_for(&self, priority: Priority) -> bool {
+    pub(super) fn has_lane_for(&self, priority: Priority, can_ask_first: bool) -> bool {
         let Reserved { standing, granted } = self.reserved;
         let covers = |ours: Priority| !ours.yields() || priority.yields();
-        let may_take = || {
-            !priority.yields()
-                && !standing.is_some_and(|it| covers(it.priority))
-                && self.has_free_lane()
-        };
-        (granted.is_some_and(covers) || may_take()) && !self.is_suspect()
+        let must_ask = priority.yields()
+            || can_ask_first && self.race_risk() > RISK_BORNE
+            || standing.is_some_and(|it| covers(it.priority));
+        (granted.is_some_and(covers) || !must_ask && self.has_free_lane()) && !self.is_suspect()
     }
 }
 
@@ -48,7 +49,7 @@ impl Servers {
     }
 
     pub fn has_lane_for(&self, priority: Priority) -> bool {
-        self.links.iter().any(|link| link.has_lane_for(priority))
+        self.links.iter().any(|link| link.has_lane_for(priority, false))
     }
 
     pub fn granted(&mut self, id: LinkId) {
@@ -68,11 +69,22 @@ impl Servers {
     pub fn reserve(
         &mut self,
         first: &[(Needs, Reservation)],
-        waiting: usize,
+        (waiting, round_trip): (usize, Duration),
+        now: Time,
         mut send: impl FnMut(LinkId, Reservation),
     ) {
-        let mut lanes_left = first.iter().map(|_| ENOUGH_LANES + waiting).collect::<Vec<_>>();
-        for link in self.links.iter_mut().filter(|link| link.wanted && !link.is_suspect()) {
+        let Some(&(Needs { turn, .. }, _)) = first.first() else { return };
+        let enough =
+            (0.7 * turn.div_duration_f32(round_trip)).clamp(ENOUGH_LANES.0, ENOUGH_LANES.1);
+        let mut lanes_left = vec![enough as usize + waiting; first.len()];
+        let is_usable = |link: &&mut Link| link.wanted && !link.is_suspect();
+        let mut links = Vec::from_iter(self.links.iter_mut().filter(is_usable));
+        links.sort_by_cached_key(|link| {
+            let is_soon = link.reserved.standing.is_some() || link.has_free_lane();
+            let wait = link.wait(link.fullness(turn, now), turn, now);
+            (!is_soon, wait, link.race_risk().to_bits())
+        });
+        for link in links {
             let is_for = |&at: &usize| lanes_left[at] > 0 && first[at].0.allow(link);
             let Some(at) = (0..first.len()).find(is_for) else { continue };
             lanes_left[at] = lanes_left[at].saturating_sub(link.lanes.into());

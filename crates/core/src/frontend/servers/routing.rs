@@ -46,6 +46,8 @@ pub struct LaneNeeds {
     /// The most that it can lose to a server that is slow or far away.
     pub most_lag: Duration,
     pub may_leave_zone: bool,
+    /// Whether it may reserve a lane that seems to be free. A second job has no time for that.
+    pub can_ask_first: bool,
 }
 
 impl Needs<'_> {
@@ -146,7 +148,9 @@ pub fn route(
     let mut best_of = |is_remote: bool| {
         let mut rated = (links.clone())
             .filter(|link| link.remote.is_some() == is_remote)
-            .filter(|link| needs.lane.is_none_or(|it| link.has_lane_for(it.priority)))
+            .filter(|link| {
+                needs.lane.is_none_or(|it| link.has_lane_for(it.priority, it.can_ask_first))
+            })
             .filter(|link| needs.allow(link))
             .map(&mut cost);
         let mut best = rated.next()?;

@@ -155,6 +155,7 @@ impl<C: Code, T> Tasks<C, T> {
         let Task { code, priority, schedule, .. } = &self.table[&id];
         LaneNeeds {
             priority: *priority,
+            can_ask_first: self.flights_of(id).next().is_none(),
             most_lag: ((schedule.expires - schedule.timing.median) - now) / 2,
             may_leave_zone: now >= schedule.began + schedule.safe_wait()
                 || !self.servers.suffice_nearby(code.digest()),
@@ -214,6 +215,8 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     fn reserve_lanes(&mut self, now: Time) {
+        let Some(&(.., most_urgent)) = self.backlog.first().first() else { return };
+        let round_trip = self.table[&most_urgent].schedule.timing.round_trip;
         let first = self.backlog.first().into_iter().map(|(.., id)| (id, self.lane_needs(id, now)));
         let first = SmallVec::<[_; 8]>::from_iter(first).into_iter().map(|(id, lane)| {
             let Task { code, tried, schedule, awaits_a_lane, .. } = &self.table[&id];
@@ -232,8 +235,13 @@ impl<C: Code, T> Tasks<C, T> {
             (needs, Reservation { priority: lane.priority, slack, hold })
         });
         let waiting = self.backlog.queues.values().map(BTreeSet::len).sum();
-        self.servers.reserve(&SmallVec::<[_; 8]>::from_iter(first), waiting, |link, it| {
-            self.actions.push_back(Action::Send { link, message: ToServer::Reserve(it) })
-        });
+        self.servers.reserve(
+            &SmallVec::<[_; 8]>::from_iter(first),
+            (waiting, round_trip),
+            now,
+            |link, it| {
+                self.actions.push_back(Action::Send { link, message: ToServer::Reserve(it) })
+            },
+        );
     }
 }
