@@ -252,6 +252,7 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1540](1540-one-decoder-for-baseline-jpegs.md) One decoder for baseline JPEGs, at every scale
 - [1541](1541-several-models-and-heic.md) Several models for one upload, and HEIC in a child process
 - [1542](1542-tagging-a-folder.md) Tagging a folder
+- [1560](1560-late-binding-and-the-rewrites-checked.md) Late binding and the rewrites, checked
 - [1580](1580-a-shorter-manual.md) A shorter manual
 
 ## Bugs: lost data
