@@ -383,7 +383,10 @@ impl Driver {
             LinkError::Closed | LinkError::Io(_) => tracing::debug!("lost server {address}: {why}"),
             _ => self.reporter.unreadable(&address, why),
         }
-        let timed_out = matches!(why, LinkError::Io(it) if it.kind() == io::ErrorKind::TimedOut);
+        // If it had no route meanwhile, the kernel names that in place of the timeout.
+        use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+        let timed_out = matches!(why, LinkError::Io(it)
+            if matches!(it.kind(), TimedOut | HostUnreachable | NetworkUnreachable));
         self.handle(
             if timed_out { Event::Unreachable(link) } else { Event::LinkDown(link) },
             now(),
