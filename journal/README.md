@@ -670,3 +670,4 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1150](1150-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
 - [1151](1151-what-the-last-mends-cost.md) What the last mends cost
 - [1441](1441-damage-inside-a-heic.md) Damage inside a HEIC or an AVIF
+- [1442](1442-three-failures-of-the-suite.md) Three failures of the whole suite

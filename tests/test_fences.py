@@ -141,7 +141,7 @@ def test_so_it_does_if_the_input_has_over_4_mb(nodes, deployed, images):
     model = nodes.folder / "large.onnx"
     model.write_bytes(export(helper.make_graph(steps, "large", *ports), {}))
     nodes.run("deploy", model, "--mean=0,0,0", "--std=255,255,255", "--resize=crop")
-    wrong, _ = start(nodes, "bad", meddler := MendedByALoad(by=99)), start_sound(nodes, 2)
+    wrong, sound = start(nodes, "bad", meddler := MendedByALoad(by=99)), start_sound(nodes, 2)
 
     # These floats are no pixels, so they cannot be packed into bytes.
     frontend, floats = nodes.frontend(), np.random.default_rng(0).random(shape, np.float32).data
@@ -161,9 +161,23 @@ def test_so_it_does_if_the_input_has_over_4_mb(nodes, deployed, images):
         return meddler.by == 0
 
     wait_until(is_rechecked, "a recheck")
-    enough = runs(wrong) + 120
-    wait_until(lambda: not is_right() or runs(wrong) > enough, "the server to get queries")
-    assert runs(wrong) > enough and not fences(nodes)
+
+    def is_back() -> bool:
+        assert is_right()
+        return "serves again" in wrong.log.read_text()
+
+    def is_trusted() -> bool:
+        status, answer = request(frontend, "/v2/models/large/infer", body, headers)
+        assert max(answer["outputs"][0]["data"]) < 1 if status == 200 else status == 503
+        return status == 200
+
+    wait_until(is_back, "the server to offer the model")
+    # The meddler makes it slower than the others, which an idle frontend would go on preferring.
+    stop(*sound)
+    wait_until(is_trusted, "the server to get queries")
+    before = runs(wrong)
+    assert all(is_right() for _ in range(20))
+    assert runs(wrong) >= before + 20 and not fences(nodes)
 
 
 def test_no_majority_that_is_wrong_alike_lets_a_server_back(nodes, deployed):

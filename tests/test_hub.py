@@ -19,6 +19,11 @@ from tailcut.train import train
 NAMES = ["cat", "dog", "owl"]
 
 
+def export_apart(folder):
+    """As the commands do, since a process that exports and runs autograd cannot fork workers."""
+    subprocess.run([sys.executable, "-m", "tailcut.export", folder], check=True)
+
+
 @pytest.fixture(autouse=True)
 def offline(nodes, tmp_path, monkeypatch):
     places = {"XDG_CACHE_HOME": tmp_path / "cache", "HF_HUB_CACHE": tmp_path / "hub"}
@@ -64,7 +69,7 @@ def answer_for(nodes, photo, route: str) -> dict:
 def test_a_name_on_the_hub_gives_the_models_own_embedding(nodes, tmp_path, photo):
     own = saved_dino(folder := in_hub_cache(tmp_path, "owner/dino.small"), "Dinov2Model")
     # Each test exports here, where PyTorch has been imported already.
-    exported(folder)
+    export_apart(folder)
     for revision in ["", "@main"]:
         assert "exporting" not in nodes.run("deploy", f"hf://owner/dino.small{revision}").stderr
     answer = answer_for(nodes, photo, "/v2/models/dino.small/embed")
@@ -75,7 +80,7 @@ def test_a_name_on_the_hub_gives_the_models_own_embedding(nodes, tmp_path, photo
 @pytest.mark.parametrize("problem", [None, "multi_label_classification"])
 def test_a_transformers_folder_gives_its_own_labels_or_tags(nodes, tmp_path, photo, problem):
     own = saved_dino(tmp_path / "pets", "Dinov2ForImageClassification", problem_type=problem)
-    exported(tmp_path / "pets")
+    export_apart(tmp_path / "pets")
     nodes.run("deploy", tmp_path / "pets")
     answer, logits = answer_for(nodes, photo, "/v2/models/pets/classify"), own(photo).logits[0]
     expected = (logits.sigmoid() if problem else logits.softmax(0)).tolist()
@@ -92,7 +97,7 @@ def test_a_timm_folder_is_trained_and_gets_imagenets_labels(nodes, tmp_path, pho
     small, folder = {"input_size": (3, 16, 16)}, tmp_path / "tiny.in1k"
     model = timm.create_model("test_resnet", pretrained_cfg_overlay=small).eval()
     timm.models._hub.save_for_hf(model, folder, safe_serialization=True)
-    exported(folder)
+    export_apart(folder)
     (data := tmp_path / "data").mkdir()
     for number, colour in enumerate(np.random.default_rng(0).integers(0, 256, (120, 3))):
         Image.new("RGB", (8, 8), tuple(colour)).save(data / f"{number}.png")
