@@ -237,6 +237,8 @@ The rest of this index lists every entry: design and measurement by topic, then 
 
 ## Late binding, zones and large fleets
 - [1440](1440-late-binding.md) Late binding on CPUs
+- [1441](1441-damage-inside-a-heic.md) Damage inside a HEIC or an AVIF
+- [1442](1442-three-failures-of-the-suite.md) Three failures of the whole suite
 - [1460](1460-reading-the-seal-at-the-speed-of-memory.md) Reading the seal at the speed of memory
 - [1461](1461-rollouts-at-80-percent.md) Rollouts at 80% busy
 - [1462](1462-a-loads-peak-of-memory.md) A load's peak of memory
@@ -669,5 +671,3 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1113](1113-the-changed-checks-read-again.md) The changed checks, read again
 - [1150](1150-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
 - [1151](1151-what-the-last-mends-cost.md) What the last mends cost
-- [1441](1441-damage-inside-a-heic.md) Damage inside a HEIC or an AVIF
-- [1442](1442-three-failures-of-the-suite.md) Three failures of the whole suite

@@ -125,7 +125,10 @@ def test_a_server_that_a_fresh_load_mends_needs_no_operator_and_no_accuser(nodes
 
 def test_so_it_does_if_the_input_has_over_4_mb(nodes, deployed, images):
     class MendedByALoad(Meddler):
+        checks = 0
+
         def to_server(self, frame):
+            self.checks += self.by == 0 and frame[0] != RECHECK and len(frame) > 4_200_000
             if frame[0] == RECHECK and len(frame) > 4_200_000:
                 self.by = 0
             return frame
@@ -164,14 +167,14 @@ def test_so_it_does_if_the_input_has_over_4_mb(nodes, deployed, images):
 
     def is_back() -> bool:
         assert is_right()
-        return "serves again" in wrong.log.read_text()
+        return meddler.checks >= 100
 
     def is_trusted() -> bool:
         status, answer = request(frontend, "/v2/models/large/infer", body, headers)
         assert max(answer["outputs"][0]["data"]) < 1 if status == 200 else status == 503
         return status == 200
 
-    wait_until(is_back, "the server to offer the model")
+    wait_until(is_back, "the frontend's hundred checks of it")
     # The meddler makes it slower than the others, which an idle frontend would go on preferring.
     stop(*sound)
     wait_until(is_trusted, "the server to get queries")
