@@ -1,6 +1,6 @@
 # Release 0.3 on real machines
 
-[benchmarks/kestrel.md](../benchmarks/kestrel.md) has the final series, at `d8c89ed`. This is what came before it and what we learned from it.
+[Entry 1571](1571-kestrel-at-release-0.3.md) has the final series, at `d8c89ed`. This is what came before it and what we learned from it.
 [168-real-machines.jsonl](168-real-machines.jsonl) has the rows of the trials. Figures are missed %, on real machines unless they say otherwise.
 
 **Problem.** The first runs at full size, at `6dea871`, were far worse than one machine had led us to expect. Three to five frontend machines lost 5% to 16% of their CPU time.
