@@ -258,6 +258,7 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1580](1580-a-shorter-manual.md) A shorter manual
 - [1570](1570-late-binding-and-kestrel-on-real-machines.md) Late binding and Kestrel on real machines, and a power cut
 - [1571](1571-kestrel-at-release-0.3.md) Kestrel at full size, as published with release 0.3
+- [1590](1590-the-real-job-after-late-binding.md) The real job after late binding
 
 ## Bugs: lost data
 - [201](201-train-destroyed-files.md) `train` destroyed files in `--out`
