@@ -246,8 +246,8 @@ def test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary(no
     """The old version's best time would do, but both now run on a slower server."""
     quick, fleet = timed_on_a_quick_server(nodes, images)
     slow_down(nodes, quick, "--inject-median-ms=500", "--inject-sigma=0.5")
-    # One canary in forty is spared by chance, so each version has two turns.
-    for version in "2121":
+    # About two canaries in three are spared by chance, so each version has twelve turns.
+    for version in "21" * 12:
         nodes.run("rollout", "start", version, "--canary=1", "--manual")
         send_many(fleet, images[:400], timeout=340_000)
         nodes.run("rollout", "promote")
