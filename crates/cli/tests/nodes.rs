@@ -133,6 +133,7 @@ fn job(id: u64, start_within: Duration) -> Job<Bytes> {
         patience: Duration::from_secs(3600),
         heartbeat: None,
         quiet: Duration::ZERO,
+        tenant: 0,
         priority: Default::default(),
         keep: None,
     }

@@ -167,6 +167,8 @@ pub struct Job<I> {
     pub bundle: Digest,
     pub role: Role,
     pub input: I,
+    /// Stands for whose input it is. Version 4 frontends leave it zero.
+    pub tenant: u64,
     pub sent_at: Time,
     /// The job is dropped unless it can start by then.
     pub start_by: Time,
@@ -184,33 +186,20 @@ pub struct Job<I> {
 
 impl<I> Job<I> {
     pub fn map_input<J>(self, map: impl FnOnce(I) -> J) -> Job<J> {
-        let Self {
-            id,
-            bundle,
-            role,
-            input,
-            sent_at,
-            start_by,
-            patience,
-            extra,
-            priority,
-            heartbeat,
-            quiet,
-            keep,
-        } = self;
         Job {
-            id,
-            bundle,
-            role,
-            input: map(input),
-            sent_at,
-            start_by,
-            patience,
-            extra,
-            priority,
-            heartbeat,
-            quiet,
-            keep,
+            id: self.id,
+            bundle: self.bundle,
+            role: self.role,
+            input: map(self.input),
+            tenant: self.tenant,
+            sent_at: self.sent_at,
+            start_by: self.start_by,
+            patience: self.patience,
+            extra: self.extra,
+            priority: self.priority,
+            heartbeat: self.heartbeat,
+            quiet: self.quiet,
+            keep: self.keep,
         }
     }
 }
@@ -413,7 +402,9 @@ pub enum DropReason {
     NotServing,
     /// The model raised an error or gave NaN for this input.
     Failed,
-    /// The model hung, or its backend died, while it had this input.
+    /// This job, and no other, crashed or hung the worker process that ran it.
+    Crashed,
+    /// Its backend died or hung while it had this input, and perhaps others.
     Lost,
     /// Its backend gave no usable answer, though the model has one for this input.
     Faulty,

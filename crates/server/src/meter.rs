@@ -21,7 +21,7 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
             Update::Dropped { why: DropReason::Failed | DropReason::Faulty, .. } => {
                 jobs.failed += 1
             }
-            Update::Dropped { why: DropReason::Lost, .. } => jobs.lost += 1,
+            Update::Dropped { why: DropReason::Lost | DropReason::Crashed, .. } => jobs.lost += 1,
             Update::Serving { .. }
             | Update::Collected { .. }
             | Update::Tolerates(_)

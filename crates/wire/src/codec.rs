@@ -95,6 +95,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 }
                 if version >= Version::V5 {
                     put_duration(out, job.quiet);
+                    out.put_u64_le(job.tenant);
                 }
                 out.put_u8(if version >= Version::V5 { job.priority.0 } else { UNUSED });
                 out.put_u8(job.keep.is_some().into());
@@ -191,6 +192,7 @@ impl Decode for ToServer<Bytes> {
                 extra: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
                 quiet: if version >= Version::V5 { get_duration(rest)? } else { Duration::ZERO },
+                tenant: if version >= Version::V5 { rest.try_get_u64_le()? } else { 0 },
                 priority: Priority(get_unless_unused(rest, version)?),
                 keep: if get_flag(rest)? {
                     Some(Keep {
@@ -292,7 +294,8 @@ impl Encode for ToFrontend<Output> {
                     DropReason::Busy => 0,
                     DropReason::Cancelled => 1,
                     DropReason::NotServing => 2,
-                    DropReason::Lost => 4,
+                    DropReason::Crashed if version >= Version::V5 => 7,
+                    DropReason::Lost | DropReason::Crashed => 4,
                     DropReason::Failed => 3,
                     DropReason::Faulty => 6,
                 });
@@ -370,6 +373,7 @@ impl Decode for ToFrontend<Output> {
                     3 => DropReason::Failed,
                     4 => DropReason::Lost,
                     6 => DropReason::Faulty,
+                    7 if version >= Version::V5 => DropReason::Crashed,
                     _ => return Err(LinkError::Malformed),
                 },
             },

@@ -93,6 +93,7 @@ fn request() -> impl Strategy<Value = Request> {
             patience: heartbeat.unwrap_or_default(),
             heartbeat,
             quiet: heartbeat.unwrap_or_default() / 2,
+            tenant: 9,
             keep: keep.map(|(tag, [until, owner])| Keep {
                 tag,
                 until: Time::from_nanos(until),

@@ -94,6 +94,17 @@ fn replies_keep_their_version_4_bytes() {
     old::<Reply>(HEARTBEAT);
 }
 
+#[test]
+fn an_older_frontend_hears_of_a_crashed_job_as_lost() {
+    let dropped =
+        |why| Reply { load: Default::default(), update: Update::Dropped { job: JobId(7), why } };
+    for (version, why) in [(Version::V4, DropReason::Lost), (Version::V5, DropReason::Crashed)] {
+        let mut bytes = Vec::new();
+        dropped(DropReason::Crashed).encode(version, &mut bytes);
+        assert_eq!(Reply::decode(version, &bytes).unwrap(), dropped(why));
+    }
+}
+
 /// Checks that each message has these bytes, from version `since` on, and is in no version before.
 fn pin<M: Decode + Encode + PartialEq + std::fmt::Debug>(since: Version, messages: &[(&str, M)]) {
     for (text, message) in messages {

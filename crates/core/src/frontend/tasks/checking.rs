@@ -91,6 +91,7 @@ impl<C: Code, T> Tasks<C, T> {
             priority: Priority::LIVE,
             heartbeat: Some(SLOWEST_HEARTBEAT),
             quiet: Duration::ZERO,
+            tenant: 0,
             keep: None,
         };
         let (check, expires) = (job.id, job.start_by + 2 * takes);

@@ -161,6 +161,7 @@ impl<C: Code, T> Tasks<C, T> {
             priority: Priority::LIVE,
             heartbeat: None,
             quiet: Duration::ZERO,
+            tenant: 0,
             keep: None,
         };
         let flight = Flight::of(&job, job.start_by);

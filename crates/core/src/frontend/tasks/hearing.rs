@@ -153,7 +153,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn job_dropped(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
         let id = flight.job;
-        if why == DropReason::Lost {
+        if matches!(why, DropReason::Lost | DropReason::Crashed) {
             let jobs = self.servers.flights(link).iter().chain([flight]);
             self.pen.blame(link, jobs.filter_map(Flight::suspect), now);
             self.strike(link, flight, now);

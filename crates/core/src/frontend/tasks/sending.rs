@@ -262,6 +262,7 @@ impl<C: Code, T> Tasks<C, T> {
             bundle: task.code.digest(),
             role,
             input,
+            tenant: task.owner.0,
             sent_at: now,
             start_by,
             patience,
