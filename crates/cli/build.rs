@@ -1,5 +1,5 @@
 //! ONNX Runtime is loaded as we run, and finds our `operator new` and `operator delete` only if the
-//! executable exports them. `crates/bundle/src/runtime/seal` says what they are for.
+//! executable exports them. `crates/runtime/src/runtime/seal` says what they are for.
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");

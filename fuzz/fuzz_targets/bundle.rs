@@ -37,7 +37,7 @@ fn use_every_part(bundle: &Bundle) {
         return;
     }
     let input = &bundle.manifest().input;
-    match bundle.input_from_photo(include_bytes!("../../demo/photo.jpg")) {
+    match tailcut_photo::decode(bundle, include_bytes!("../../demo/photo.jpg")) {
         Ok(photo) => assert_eq!(input.tensor(&photo).len(), row_bytes),
         Err(error) => assert!(input.tensors_only, "{error}"),
     }

@@ -7,7 +7,8 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use peak_alloc::PeakAlloc;
-use tailcut_bundle::{Bundle, MANIFEST_FILE, MODEL_FILE, Metered, PARITY_FILE, demo_dir};
+use tailcut_bundle::{Bundle, MANIFEST_FILE, MODEL_FILE, PARITY_FILE, demo_dir};
+use tailcut_photo::{Metered};
 
 #[global_allocator]
 static ALLOCATOR: Metered<PeakAlloc> = Metered(PeakAlloc);
@@ -37,7 +38,7 @@ libfuzzer_sys::fuzz_target!(|file: &[u8]| BUNDLES.iter().for_each(|bundle| check
 
 fn check(bundle: &Bundle, file: &[u8]) {
     // Slower ones are valid. One that only claims to be quick shows as a hang.
-    if let Ok(photo) = bundle.photo(file)
+    if let Ok(photo) = tailcut_photo::Photo::of(bundle, file)
         && photo.decoding_time() < Duration::from_millis(1)
     {
         PeakAlloc.reset_peak_usage();

@@ -16,7 +16,7 @@ use crate::answers::KnownAnswers;
 use crate::code::Query;
 use crate::form::{self, Meaning};
 use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE, SizeSpec};
-use crate::{Graph, Photo, PhotoError, onnx, weights};
+use crate::{Graph, onnx, weights};
 
 /// The ONNX metadata key under which a parity model names the model it learned from.
 const TRAINED_FOR: &str = "tailcut.trained_for";
@@ -144,17 +144,6 @@ impl Bundle {
         &self.dir
     }
 
-    /// Reads the header of a JPEG, PNG or WebP file.
-    pub fn photo<'a>(&'a self, file: &'a [u8]) -> Result<Photo<'a>, PhotoError> {
-        Photo::open(file, &self.manifest.input)
-    }
-
-    /// Turns such a file into one row for the model. A large photo takes tens of
-    /// milliseconds, so keep this off any thread that has deadlines.
-    pub fn input_from_photo(&self, file: &[u8]) -> Result<Bytes, PhotoError> {
-        self.photo(file)?.decode()
-    }
-
     /// A copy whose models can still be read if its folder is deleted, as a cache may be.
     pub fn held_open(&self) -> Self {
         let open = |file| Some((file, File::open(self.dir.join(file)).ok()?.into()));
@@ -241,6 +230,6 @@ fn read(path: &Path) -> Result<Vec<u8>, BundleError> {
     fs::read(path).map_err(|error| BundleError::Unreadable { path: path.to_path_buf(), error })
 }
 
-pub(crate) fn sha256(content: &[u8]) -> Digest {
+pub fn sha256(content: &[u8]) -> Digest {
     Digest(Sha256::digest(content).into())
 }

@@ -310,7 +310,7 @@ impl Manifest {
         self.output.validate()
     }
 
-    pub(crate) fn check(&self) -> Result<(), String> {
+    pub fn check(&self) -> Result<(), String> {
         check_name("`model`", &self.model)?;
         check_name("`version`", &self.version)?;
         self.input.validate()?;
@@ -425,7 +425,7 @@ fn check_name(what: &str, name: &str) -> Result<(), String> {
 }
 
 impl InputSpec {
-    pub(crate) fn validate(&self) -> Result<(), String> {
+    pub fn validate(&self) -> Result<(), String> {
         let (shape, channels) = (self.shape, self.size().channels);
         require!(
             shape.iter().all(|side| (1..=MAX_SIDE).contains(side)),

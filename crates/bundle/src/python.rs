@@ -1,11 +1,21 @@
 //! Running the Python package that is installed with this executable.
 
-use std::path::PathBuf;
+use std::env;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::library::python_prefixes;
+/// The Python environments that may belong to this executable, best first: the one that it is
+/// installed in, then the `.venv` of the checkout that it was built in.
+pub fn python_prefixes() -> Vec<PathBuf> {
+    let Ok(executable) = env::current_exe() else { return Vec::new() };
+    let installed = executable.ancestors().nth(2).map(Path::to_path_buf);
+    // Cargo names the crate when it runs a test, whose executable may lie outside the checkout.
+    let source = env::var_os("CARGO_MANIFEST_DIR").map_or_else(|| executable.clone(), Into::into);
+    let checkout = source.ancestors().find(|dir| dir.join("Cargo.lock").is_file());
+    installed.into_iter().chain(checkout.map(|dir| dir.join(".venv"))).collect()
+}
 
 /// Prints the first module that it cannot find, without the cost of importing any.
 const FIND_MISSING: &str = "import sys
@@ -50,7 +60,7 @@ impl Extra {
             );
         }
         let mut command = Command::new(python);
-        command.env("TAILCUT", std::env::current_exe()?).args(["-P", "-m", module]);
+        command.env("TAILCUT", env::current_exe()?).args(["-P", "-m", module]);
         Ok(command)
     }
 }

@@ -55,7 +55,7 @@ pub struct Recipe {
 
 impl Recipe {
     /// What `resize` means by itself, for a model of this height and width.
-    pub(crate) fn implied(resize: Resize, sides: [usize; 2]) -> Self {
+    pub fn implied(resize: Resize, sides: [usize; 2]) -> Self {
         Self {
             resize_to: sides.map(|side| if resize == Resize::Crop { side * 8 / 7 } else { side }),
             interpolation: Interpolation::default(),

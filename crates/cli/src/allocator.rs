@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use mimalloc::MiMalloc;
-use tailcut_bundle::Metered;
+use tailcut_photo::Metered;
 use tailcut_transport::Charging;
 
 /// Its counts are what hold a photo's decoder, and connections, to the memory that they were given.

@@ -42,15 +42,15 @@ enum Command {
     /// Trains the parity model for your model, and writes a bundle.
     Train(train::Args),
     /// Measures a bundle's reconstructions on held-out images.
-    Eval(tailcut_bundle::eval::Args),
+    Eval(tailcut_runtime::eval::Args),
     /// Prints a shell's completion script, as in `source <(tailcut completions bash)`.
     Completions { shell: clap_complete::Shell },
     /// Runs a model for `deploy`, in a process of its own.
     #[command(hide = true)]
-    RecordAnswers(tailcut_bundle::answers::RecorderArgs),
+    RecordAnswers(tailcut_runtime::recorder::RecorderArgs),
     /// Decodes a HEIC or AVIF photo, in a process of its own.
     #[command(hide = true)]
-    DecodeHeif(tailcut_bundle::DecoderArgs),
+    DecodeHeif(tailcut_photo::DecoderArgs),
     #[command(flatten)]
     Lab(lab::Command),
 }
@@ -62,10 +62,10 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Lab(command) => lab::run(command),
         Command::Train(args) => train::run(args),
-        Command::Eval(args) => tailcut_bundle::eval::run(args),
+        Command::Eval(args) => tailcut_runtime::eval::run(args),
         Command::Deploy(args) => commands::deploy::run(args),
-        Command::RecordAnswers(args) => tailcut_bundle::answers::run_recorder(args),
-        Command::DecodeHeif(args) => tailcut_bundle::run_decoder(args),
+        Command::RecordAnswers(args) => tailcut_runtime::recorder::run_recorder(args),
+        Command::DecodeHeif(args) => tailcut_photo::run_decoder(args),
         Command::Undeploy(args) => commands::undeploy::run(args),
         Command::Unfence(args) => commands::unfence::run(args),
         Command::Configure(args) => commands::configure::run(args),

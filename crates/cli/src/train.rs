@@ -4,8 +4,8 @@ use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 
 use anyhow::Context;
-use tailcut_bundle::bare::training::Step;
 use tailcut_bundle::python::Extra;
+use tailcut_runtime::bare::training::Step;
 
 const TRAIN: Extra = Extra {
     name: "train",

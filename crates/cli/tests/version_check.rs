@@ -14,11 +14,12 @@ use std::{fs, thread};
 
 use bytes::Bytes;
 use serde_json::Value;
-use tailcut_bundle::{Bundle, Runtime};
+use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
 use tailcut_core::protocol::{ToFrontend, ToServer, Update};
 use tailcut_fleet::store::{Address, StoreArgs};
 use tailcut_fleet::{Host, Member, Node, NodeArgs};
+use tailcut_runtime::Runtime;
 use tailcut_wire::Link;
 
 /// Under `parm` the first answer wins, so many are reconstructions.

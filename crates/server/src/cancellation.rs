@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use tailcut_bundle::Interrupter;
+use tailcut_runtime::Interrupter;
 
 /// Each inference has its own, so one that comes late cannot stop the lane's next job.
 #[derive(Clone, Default)]
@@ -42,8 +42,9 @@ impl Cancellation {
 mod tests {
     use std::time::Duration;
 
-    use tailcut_bundle::{Bundle, Device, Runtime};
+    use tailcut_bundle::Bundle;
     use tailcut_core::Role;
+    use tailcut_runtime::{Device, Runtime};
 
     use super::*;
 

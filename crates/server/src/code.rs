@@ -3,8 +3,9 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use tailcut_bundle::{Bundle, CodeSeal, Runtime};
+use tailcut_bundle::Bundle;
 use tailcut_core::Role;
+use tailcut_runtime::{CodeSeal, Runtime};
 
 use crate::priority::Priority;
 use crate::watchdog;

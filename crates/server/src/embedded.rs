@@ -8,9 +8,10 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
-use tailcut_bundle::{Bundle, Damaged, Device, NumericClass, Provider, Runtime};
+use tailcut_bundle::Bundle;
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
+use tailcut_runtime::{Damaged, Device, Provider, Runtime};
 
 use crate::cancellation::Cancellation;
 use crate::code;
@@ -112,7 +113,7 @@ impl Embedded {
         }
 
         let threads = if is_inline { 1 } else { settings.workers() };
-        let (is_shared, class) = (first.share().is_some(), NumericClass::of(device)?);
+        let (is_shared, class) = (first.share().is_some(), device.numeric_class()?);
         let copies = if is_shared { 1 } else { threads };
         // A seal cannot show that a copy was damaged while it loaded. Another copy can, or exact answers.
         let needs_second_copy =

@@ -15,9 +15,10 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Error, Result};
-use tailcut_bundle::{Bundle, Damaged, return_freed_memory};
+use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
 use tailcut_core::protocol::{Recheck, RecheckId};
+use tailcut_runtime::{Damaged, return_freed_memory};
 use tailcut_wire::Vital;
 
 use crate::code;

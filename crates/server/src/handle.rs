@@ -4,10 +4,11 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::Context;
-use tailcut_bundle::{Bundle, MODEL_FILE, Provider, return_freed_memory};
+use tailcut_bundle::{Bundle, MODEL_FILE};
 use tailcut_core::protocol::Class;
 use tailcut_fleet::{Announcement, Findings, Partners, Pushes};
 use tailcut_observe::metrics::ServerSnapshot;
+use tailcut_runtime::{Provider, return_freed_memory};
 use tailcut_secure::{Acceptor, serve_strangers};
 use tailcut_wire::{Links, prepare_socket};
 use tokio::net::{TcpListener, TcpStream};

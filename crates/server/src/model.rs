@@ -5,9 +5,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tailcut_bundle::{Bundle, Damaged};
+use tailcut_bundle::Bundle;
 use tailcut_core::protocol::{Dispute, DropReason, Job};
 use tailcut_core::{Digest, Output, Role};
+use tailcut_runtime::Damaged;
 
 use crate::cancellation::Cancellation;
 use crate::engine::{Engine, Mishap};

@@ -4,9 +4,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use tailcut_bundle::Bundle;
 use tailcut_bundle::answers::{self, Answer, Outcome};
-use tailcut_bundle::{Bundle, NumericClass, Runtime};
 use tailcut_core::{Code, Output, Role};
+use tailcut_runtime::Runtime;
 
 use crate::draws::Middle;
 use crate::priority::Priority;
@@ -57,7 +58,7 @@ pub fn record(
     );
     if let Some(known) = bundle.answers() {
         let tolerated = settings.tolerance().between_servers().unwrap_or_default();
-        known.check(bundle, &ours, &NumericClass::of(device)?, tolerated)?;
+        known.check(bundle, &ours, &device.numeric_class()?, tolerated)?;
     } else {
         let (model, version) = (&bundle.manifest().model, &bundle.manifest().version);
         tracing::warn!(

@@ -6,7 +6,7 @@
 use std::sync::{Arc, LazyLock, Mutex};
 use std::thread::{self, Thread};
 
-use tailcut_bundle::Reading;
+use tailcut_runtime::Reading;
 
 use crate::idle_time::enter_idle_class;
 

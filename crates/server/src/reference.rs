@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use tailcut_bundle::{Bundle, Device, Runtime};
+use tailcut_bundle::Bundle;
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, ROUNDING, Role};
+use tailcut_runtime::{Device, Runtime};
 
 use crate::code;
 use crate::embedded::{self, LEAST_TIMEOUT_IN_RUNS};

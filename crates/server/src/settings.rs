@@ -4,7 +4,8 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tailcut_bundle::{Device, NumericClass, Provider};
+use tailcut_bundle::NumericClass;
+use tailcut_runtime::{Device, Provider};
 
 use crate::label_budget;
 use crate::tolerance::Tolerance;
@@ -123,7 +124,7 @@ impl Settings {
         let backend = self.backend.backend.as_ref().map(|_| "a backend".to_owned());
         let tolerance = self.tolerance.map(|share| format!("tolerance {share}"));
         let settings = backend.into_iter().chain(tolerance);
-        Ok(settings.fold(NumericClass::of(self.device)?, NumericClass::with))
+        Ok(settings.fold(self.device.numeric_class()?, NumericClass::with))
     }
 
     /// Whether sound servers of its class give the same bits.

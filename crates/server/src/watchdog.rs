@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{io, thread};
 
-use tailcut_bundle::{Interrupter, Runtime};
+use tailcut_runtime::{Interrupter, Runtime};
 use tailcut_wire::Vital;
 
 /// Time is counted in the watchdog's own ticks, so that a freeze of the whole process is no hang.

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tailcut_bundle::{Bundle, Runtime};
+use tailcut_bundle::Bundle;
 use tailcut_core::protocol::{
     Dispute, DropReason, Job, JobId, Recheck, RecheckId, ToFrontend, ToServer, Update,
 };
 use tailcut_core::{Digest, Output, Role, Time};
+use tailcut_runtime::Runtime;
 use tailcut_server::{Gate, Handle, Inference, Open, Outcome, Priority, Settings};
 use tailcut_wire::{Link, now};
 
@@ -28,7 +29,7 @@ fn one_lane() -> Settings {
         label_budget: 0.0,
         lanes: Some(1),
         inline_below_us: 500,
-        device: tailcut_bundle::Device::ONE_CORE,
+        device: tailcut_runtime::Device::ONE_CORE,
         tolerance: Some(0.0),
         trust_draws: Vec::new(),
         inference_timeout_ms: 60_000.try_into().ok(),

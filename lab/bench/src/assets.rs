@@ -8,7 +8,8 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
-use tailcut_bundle::{Bundle, Dataset, Manifest, Size, demo_dir};
+use tailcut_bundle::{Bundle, Manifest, Size, demo_dir};
+use tailcut_photo::Dataset;
 use tailcut_workload::Workload;
 
 use crate::stamp::{JpegStamp, Stamp, TensorStamp};
@@ -87,7 +88,7 @@ impl Images {
     /// Each image as `bundle` should run it.
     pub fn rows(&self, bundle: &Bundle) -> Result<Vec<Bytes>> {
         let row = |image: &Bytes| {
-            Ok(if self.are_photos { bundle.input_from_photo(image)? } else { image.clone() })
+            Ok(if self.are_photos { tailcut_photo::decode(bundle, image)? } else { image.clone() })
         };
         self.each.iter().map(row).collect()
     }

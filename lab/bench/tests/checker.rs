@@ -8,8 +8,9 @@ use serde_json::{Value, json};
 use tailcut_bench::assets::{self, BundleArgs};
 use tailcut_bench::check::{Verdict, Violation, Violation::*, check};
 use tailcut_bench::record::{Entry, LogWriter, QueryId, Record, Response};
-use tailcut_bundle::{Bundle, Input, Runtime, top_class};
+use tailcut_bundle::{Bundle, Input, top_class};
 use tailcut_core::{Code, Output, Rebuilt, Role};
+use tailcut_runtime::Runtime;
 use tailcut_workload::{Change, FaultEvent, Node};
 
 const WORKLOAD: &str = "

@@ -1,6 +1,6 @@
 """From a timm or transformers model, on the Hugging Face hub or in a folder, to an ONNX file.
 
-The executable runs this package: see `crates/bundle/src/bare/source.rs`.
+The executable runs this package: see `crates/runtime/src/bare/source.rs`.
 """
 
 

@@ -1,5 +1,5 @@
 """Flags, configurations, labels and photos are read by the `tailcut` executable, with the code that
-`deploy` and a frontend use. Its side is `crates/bundle/src/bare/training.rs`."""
+`deploy` and a frontend use. Its side is `crates/runtime/src/bare/training.rs`."""
 
 import json
 import math

@@ -4,22 +4,31 @@
 //! They are stored beside the bundle and are no part of its digest, since another machine would
 //! record other bits for the same files.
 
+mod class;
 mod comparing;
-mod recorder;
 mod stored;
+
+use std::time::Duration;
 
 use anyhow::Result;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use tailcut_core::{Code, Role};
 
-pub use self::recorder::{Args, DEFAULT_TIMEOUT, RecorderArgs, record_apart, run_recorder};
-pub use self::stored::KnownAnswers;
-use crate::{Bundle, Endless, Output};
+pub use self::class::NumericClass;
+pub use self::stored::{Known, KnownAnswers};
+use crate::{Bundle, Output};
 
 /// Of the model, and at least of the parity model. It is a prime, so that copies which take turns
 /// all meet every probe.
-const COUNT: usize = 7;
+pub const COUNT: usize = 7;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the model was still running after {0:.0?}, and was stopped\n\
+     hint: see that its loops end for every input, or give servers a longer `--inference-timeout-ms`"
+)]
+pub struct Endless(pub Duration);
 
 pub struct Answer {
     pub role: Role,
@@ -81,7 +90,7 @@ impl Outcome {
 }
 
 /// Each probe's role, and the number of its stripes.
-fn probes(bundle: &Bundle) -> impl Iterator<Item = (Role, usize)> {
+pub fn probes(bundle: &Bundle) -> impl Iterator<Item = (Role, usize)> {
     let sizes = Vec::from_iter(bundle.roles().filter(|role| role.is_parity()));
     let count = sizes.len().max(COUNT);
     let roles = [Role::Model; COUNT].into_iter().chain(sizes.into_iter().cycle().take(count));
@@ -90,7 +99,7 @@ fn probes(bundle: &Bundle) -> impl Iterator<Item = (Role, usize)> {
 
 /// Stripes of `2^index` pixels: pure noise looks alike to most models. Stored answers are for these
 /// very bytes, so they must never change.
-fn stripes(bundle: &Bundle, role: Role, index: usize) -> Vec<u8> {
+pub fn stripes(bundle: &Bundle, role: Role, index: usize) -> Vec<u8> {
     let (spec, mut random) = (&bundle.manifest().input, Pcg64::seed_from_u64(index as u64));
     let stripe = || std::iter::repeat_n(random.random::<u8>(), 1 << index);
     let pixels = std::iter::repeat_with(stripe).flatten().take(pixel_count(bundle, role));
@@ -104,9 +113,6 @@ fn stripes(bundle: &Bundle, role: Role, index: usize) -> Vec<u8> {
 }
 
 /// How many of an input's first bytes are pixels.
-fn pixel_count(bundle: &Bundle, role: Role) -> usize {
+pub fn pixel_count(bundle: &Bundle, role: Role) -> usize {
     role.size().map_or(bundle.manifest().input.size().values(), |size| bundle.parity_pixels(size))
 }
-
-#[cfg(test)]
-mod tests;

@@ -8,17 +8,17 @@ use crate::{Bundle, NumericClass, Output};
 #[derive(Clone, PartialEq, Message)]
 pub struct KnownAnswers {
     #[prost(string, tag = 1)]
-    pub(super) digest: String,
+    pub digest: String,
     /// Of the process that recorded them.
     #[prost(message, required, tag = 2)]
-    pub(super) class: NumericClass,
+    pub class: NumericClass,
     /// One for each probe.
     #[prost(message, repeated, tag = 3)]
-    pub(super) answers: Vec<Known>,
+    pub answers: Vec<Known>,
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct Known {
+pub struct Known {
     /// If not, the probe gave no output, or another each time.
     #[prost(bool, tag = 1)]
     has_output: bool,

@@ -6,7 +6,7 @@ use serde_json::json;
 use tailcut_bundle::{Bundle, Input, InputError};
 use tailcut_core::{Code, Output};
 
-use crate::{Scratch, assert_refused, bytes_of};
+use crate::support::{Scratch, assert_refused, bytes_of};
 
 /// In a manifest that lists no sizes, the first is for a full group, and all decode alike.
 const FULL: tailcut_core::SizeId = tailcut_core::SizeId(0);

@@ -6,7 +6,7 @@ use serde_json::json;
 use sha2::{Digest, Sha256};
 use tailcut_bundle::{Bundle, MANIFEST_FILE, MODEL_FILE, PARITY_FILE};
 
-use crate::{Scratch, assert_refused, demo};
+use crate::support::{Scratch, assert_refused, demo};
 
 /// A bundle with one file swapped and the manifest put right, so that every hash matches.
 fn with_file(file: &str, content: &[u8]) -> Scratch {

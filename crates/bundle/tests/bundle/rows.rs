@@ -6,7 +6,7 @@ use serde_json::json;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Code;
 
-use crate::{Scratch, bytes_of};
+use crate::support::{Scratch, bytes_of};
 
 const MEAN: [f32; 3] = [0.485, 0.456, 0.406];
 const STD: [f32; 3] = [0.229, 0.224, 0.225];

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tailcut_bundle::Input;
 use tailcut_core::{Code, Output};
 
-use crate::Scratch;
+use crate::support::Scratch;
 
 #[derive(Deserialize)]
 struct Case {

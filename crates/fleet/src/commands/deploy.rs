@@ -3,8 +3,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use tailcut_bundle::{Bundle, Manifest, PARITY_FILE, answers, bare};
+use tailcut_bundle::{Bundle, Manifest, PARITY_FILE};
 use tailcut_core::frontend::Config;
+use tailcut_runtime::{bare, recorder};
 
 use crate::bundles::{self, BundleStore};
 use crate::files::create_dir_durably;
@@ -37,7 +38,7 @@ pub struct Args {
     #[arg(long)]
     refill: bool,
     #[command(flatten)]
-    answers: answers::Args,
+    answers: recorder::Args,
     #[command(flatten)]
     bare: bare::Args,
 }

@@ -175,12 +175,14 @@ impl Mirror {
 
     /// It never waits for memory, and takes none of what tenants' photos wait for.
     fn row_from_photo(&self, new: &Bundle, file: &[u8]) -> Result<Option<Bytes>, Error> {
-        let Some(need) = new.photo(file).ok().and_then(|it| Need::of(&it, &self.settings).ok())
+        let Some(need) = tailcut_photo::Photo::of(new, file)
+            .ok()
+            .and_then(|it| Need::of(&it, &self.settings).ok())
         else {
             return Ok(None);
         };
         let _lease = need.lease(&self.memory).ok_or_else(busy)?;
-        Ok(new.input_from_photo(file).ok())
+        Ok(tailcut_photo::decode(new, file).ok())
     }
 }
 

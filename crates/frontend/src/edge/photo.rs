@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tailcut_bundle::{Bundle, Photo, PhotoError};
+use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
 use tailcut_core::frontend::{Cause, Priority, Refusal, Tenant};
+use tailcut_photo::{Photo, PhotoError};
 use tailcut_transport::MAX_TIMEOUT;
 use tailcut_transport::error::{Error, Reason};
 use tokio::sync::OnceCell;
@@ -69,7 +70,7 @@ impl Shared {
         bundle: &Bundle,
         file: &[u8],
     ) -> Result<(Bundles, Option<&Rows>), Error> {
-        let own = bundle.photo(file).map_err(describe)?;
+        let own = Photo::of(bundle, file).map_err(describe)?;
         let is_alike = |it: &&(Arc<Bundle>, _)| {
             own.view(&it.0.manifest().input).is_ok_and(|it| it.decodes_like(&own))
         };
@@ -79,7 +80,7 @@ impl Shared {
 }
 
 fn views<'a>(bundles: &'a [Arc<Bundle>], file: &'a [u8]) -> Result<Vec<Photo<'a>>, PhotoError> {
-    let photo = bundles[0].photo(file)?;
+    let photo = Photo::of(&bundles[0], file)?;
     bundles.iter().map(|bundle| photo.view(&bundle.manifest().input)).collect()
 }
 

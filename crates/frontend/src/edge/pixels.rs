@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tailcut_bundle::Photo;
 use tailcut_core::frontend::Tenant;
+use tailcut_photo::Photo;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::{Memory, OtherLease};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};

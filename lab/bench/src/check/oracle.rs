@@ -5,9 +5,10 @@ use std::thread;
 use anyhow::Result;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use tailcut_bundle::Bundle;
 use tailcut_bundle::others::{Element, Tensor, TensorSpec};
-use tailcut_bundle::{Bundle, Runtime};
 use tailcut_core::{Output, Role};
+use tailcut_runtime::Runtime;
 
 use crate::assets::Images;
 use crate::record::QueryId;
@@ -59,7 +60,11 @@ impl<'a> Version<'a> {
         };
         let mut sent = self.images.each[image].to_vec();
         stamp.apply(query, &mut sent);
-        Ok(if self.images.are_photos { self.bundle.input_from_photo(&sent)? } else { sent.into() })
+        Ok(if self.images.are_photos {
+            tailcut_photo::decode(self.bundle, &sent)?
+        } else {
+            sent.into()
+        })
     }
 
     /// The model's output for one of the uploads that it was made with.

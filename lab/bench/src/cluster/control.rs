@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::process::Signal;
-use tailcut_bundle::answers;
 use tailcut_fleet::commands::deploy::deploy_to;
 use tailcut_fleet::store::{Address, LocalEtcd};
 use tailcut_fleet::{Kind, Model, Report, Settings};
+use tailcut_runtime::recorder;
 use tailcut_workload::{Change, FaultEvent, Node};
 use tokio::runtime::Runtime;
 
@@ -69,7 +69,7 @@ impl ControlPlane {
 
         let bundle_store = bundle_store.as_ref().and_then(|dir| dir.to_str());
         for bundle in setup.bundles {
-            let bundle = &answers::record_apart(bundle, answers::DEFAULT_TIMEOUT)?;
+            let bundle = &recorder::record_apart(bundle, recorder::DEFAULT_TIMEOUT)?;
             // Each host of a split run has a bundle store of its own to fill.
             let (address, refill) = (&control.address, setup.split.is_some());
             let deploy =

@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tailcut_bundle::{Bundle, Runtime, bare, demo_dir};
+use tailcut_bundle::{Bundle, demo_dir};
 use tailcut_core::Role;
 use tailcut_core::frontend::Policy;
 use tailcut_fleet::Model;
 use tailcut_fleet::store::Address;
 use tailcut_fleet::timing::{Timing, in_int8};
+use tailcut_runtime::{Runtime, bare};
 use tailcut_workload::Workload;
 
 use super::check_unused;

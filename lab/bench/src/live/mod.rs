@@ -13,10 +13,11 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tailcut_bundle::{Bundle, Runtime};
+use tailcut_bundle::Bundle;
 use tailcut_core::Role;
 use tailcut_observe::live::{Page, refuse_foreign_host};
 use tailcut_observe::web::{self, Request};
+use tailcut_runtime::Runtime;
 use tailcut_workload::Workload;
 use tokio::net::TcpListener;
 

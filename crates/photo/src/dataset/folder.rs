@@ -1,0 +1,61 @@
+//! A folder of photos. Subfolders, if all photos are in them, name the classes.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use tailcut_bundle::manifest::OutputSpec;
+
+use super::{Found, Image, Labels, entries, name};
+
+const EXTENSIONS: [&str; 7] = ["jpg", "jpeg", "png", "webp", "heic", "heif", "avif"];
+
+pub(super) fn open(dir: &Path, output: &OutputSpec) -> Result<Found> {
+    let mut photos = Vec::new();
+    let mut folders = Vec::new();
+    for path in entries(&test_part(dir))? {
+        let before = photos.len();
+        collect_photos(&path, &mut photos)?;
+        if path.is_dir() && photos.len() > before {
+            folders.push((path, photos.len() - before));
+        }
+    }
+
+    let names: Vec<&str> = folders.iter().map(|(path, _)| name(path)).collect();
+    let counts = || folders.iter().map(|(_, count)| *count);
+    let is_all_in_folders = counts().sum::<usize>() == photos.len();
+    let labels = classes(&names, output).filter(|_| is_all_in_folders).map(|folders| {
+        let classes = folders.classes.iter().zip(counts()).flat_map(|(&class, n)| vec![class; n]);
+        Labels { classes: classes.collect(), ..folders }
+    });
+    Ok((photos, labels))
+}
+
+/// All of a folder, unless it is divided into `train` and `test` (or `val`).
+fn test_part(dir: &Path) -> PathBuf {
+    let test = ["test", "val"].into_iter().map(|name| dir.join(name)).find(|path| path.is_dir());
+    test.filter(|_| dir.join("train").is_dir()).unwrap_or(dir.to_path_buf())
+}
+
+fn collect_photos(path: &Path, photos: &mut Vec<Image>) -> Result<()> {
+    if path.is_dir() {
+        return entries(path)?.iter().try_for_each(|entry| collect_photos(entry, photos));
+    }
+    let extension = path.extension().unwrap_or_default();
+    if EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known)) {
+        photos.push(Image::File(path.to_path_buf()));
+    }
+    Ok(())
+}
+
+/// Each folder's class: by the model's labels, else by number, else by alphabetical order (as in
+/// torchvision) if there is a folder for every class. Otherwise the folders are not classes.
+fn classes(folders: &[&str], output: &OutputSpec) -> Option<Labels> {
+    let by_label = |folder: &&str| output.labels.as_ref()?.iter().position(|label| label == folder);
+    let by_number = |folder: &&str| folder.parse().ok().filter(|&class| class < output.classes);
+    let labelled: Option<Vec<usize>> = folders.iter().map(by_label).collect();
+    match labelled.or_else(|| folders.iter().map(by_number).collect()) {
+        Some(classes) => Some(Labels { classes, are_guessed: false }),
+        None => (folders.len() == output.classes)
+            .then(|| Labels { classes: (0..output.classes).collect(), are_guessed: true }),
+    }
+}

@@ -1,0 +1,127 @@
+//! Images on disk, as inputs for one bundle's model. Of a data set that has parts, it is the test set.
+
+mod folder;
+mod idx;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Error, Result, anyhow};
+use bytes::Bytes;
+use image::DynamicImage;
+use image::metadata::Orientation;
+use tailcut_bundle::Bundle;
+use tailcut_bundle::manifest::InputSpec;
+
+use crate::Photo;
+
+/// A folder of IDX files, or of photos with or without a subfolder for each class. Photos are read
+/// when they are asked for, so a data set may be larger than memory.
+pub struct Dataset {
+    input: InputSpec,
+    images: Vec<Image>,
+    labels: Option<Labels>,
+}
+
+struct Labels {
+    classes: Vec<usize>,
+    /// From the alphabetical order of their folders.
+    are_guessed: bool,
+}
+
+enum Image {
+    Pixels(DynamicImage),
+    File(PathBuf),
+}
+
+/// The images, and their classes if those are known.
+type Found = (Vec<Image>, Option<Labels>);
+
+fn unusable(path: &Path, problem: impl Display) -> Error {
+    anyhow!("cannot use `{}`: {problem}", path.display())
+}
+
+impl Dataset {
+    /// Fails unless `dir` holds at least one image.
+    pub fn open(dir: impl AsRef<Path>, bundle: &Bundle) -> Result<Self> {
+        let (dir, manifest) = (dir.as_ref(), bundle.manifest());
+        // A label gives a photo one class, which is no measure of a tagger or an embedding.
+        let has_classes = !manifest.output.is_absent() && !manifest.output.form.is_tags();
+        let classes = has_classes.then_some(manifest.output.classes);
+        let (images, labels) = match idx::open(dir, classes)? {
+            Some(found) => found,
+            None => folder::open(dir, &manifest.output)?,
+        };
+        if images.is_empty() {
+            let problem = "it holds no images\nhint: pass a folder of JPEG, PNG or WebP files, \
+                           or of IDX files such as `t10k-images-idx3-ubyte.gz`";
+            return Err(unusable(dir, problem));
+        }
+        Ok(Self { input: manifest.input.clone(), images, labels: labels.filter(|_| has_classes) })
+    }
+
+    pub fn len(&self) -> usize {
+        self.images.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Image `index` as one row for the model, prepared just as a frontend prepares a photo.
+    pub fn input(&self, index: usize) -> Result<Bytes> {
+        match &self.images[index] {
+            Image::Pixels(image) => {
+                let size = (image.width(), image.height());
+                let fit = crate::Fit::new(size.into(), 1, Orientation::NoTransforms, &self.input);
+                Ok(crate::Fit::apply_all(&[fit], image.clone()).remove(0))
+            }
+            Image::File(path) => {
+                let file = fs::read(path).map_err(|error| unusable(path, error))?;
+                let row = Photo::open(&file, &self.input).and_then(|photo| photo.decode());
+                row.map_err(|error| unusable(path, error))
+            }
+        }
+    }
+
+    /// The file that holds image `index` alone, unless this is a folder of IDX files.
+    pub fn path(&self, index: usize) -> Option<&Path> {
+        match &self.images[index] {
+            Image::Pixels(_) => None,
+            Image::File(path) => Some(path),
+        }
+    }
+
+    /// The true class of image `index`, if the data set has labels.
+    pub fn label(&self, index: usize) -> Option<usize> {
+        self.labels.as_ref().map(|labels| labels.classes[index])
+    }
+
+    /// Whether it has labels to go by, given the model's class for some of the images. Labels that
+    /// are guessed count only if the model gives most images of every folder that folder's class.
+    pub fn is_labelled(&self, given: impl Iterator<Item = (usize, usize)>) -> bool {
+        let Some(labels) = &self.labels else { return false };
+        let mut leads = BTreeMap::<usize, isize>::new();
+        for (image, class) in given {
+            let guess = labels.classes[image];
+            *leads.entry(guess).or_default() += if class == guess { 1 } else { -1 };
+        }
+        !labels.are_guessed || leads.values().all(|&lead| lead > 0)
+    }
+}
+
+/// What `dir` holds, in order of name and without hidden entries.
+fn entries(dir: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths: Vec<PathBuf> = fs::read_dir(dir)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+        .map_err(|error| unusable(dir, error))?;
+    paths.retain(|path| !name(path).starts_with('.'));
+    paths.sort();
+    Ok(paths)
+}
+
+fn name(path: &Path) -> &str {
+    path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
+}

@@ -1,0 +1,275 @@
+//! From decoded pixels to a model's input: alpha is dropped, and the photo is brought to size.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use fast_image_resize::images::{Image, ImageRef};
+use fast_image_resize::{FilterType, PixelType, ResizeAlg, ResizeOptions, Resizer};
+use image::metadata::Orientation;
+use image::{DynamicImage, GrayImage, RgbImage};
+use tailcut_bundle::manifest::{InputSpec, Interpolation, Recipe, Resize, Rounding};
+
+/// Along one axis: `length` pixels from `start` become `count`.
+#[derive(Clone, Copy)]
+struct Span {
+    start: f64,
+    length: f64,
+    count: u32,
+}
+
+impl Span {
+    fn unchanged(start: u32, end: u32) -> Self {
+        Self { start: start.into(), length: (end - start).into(), count: end - start }
+    }
+
+    /// The pixels that resampling reads of a `side`, and this span as it lies in those.
+    fn narrowed(self, side: u32, interpolation: Interpolation) -> (Range<u32>, Self) {
+        let Self { start, length, count } = self;
+        let reach = filter(interpolation).1 * (length / f64::from(count)).max(1.0);
+        let low = (start - reach).floor().max(0.0) as u32;
+        let high = ((start + length + reach).ceil() as u32).min(side);
+        let start = start - f64::from(low);
+        (low..high, Self { start, length: length.min(f64::from(high - low) - start), count })
+    }
+}
+
+/// How one photo becomes a model's input.
+pub struct Fit<'a> {
+    spec: &'a InputSpec,
+    recipe: Recipe,
+    orientation: Orientation,
+    is_sideways: bool,
+    /// The decoded image's sides are the photo's, divided by this and rounded up.
+    reduction: u32,
+    sides: [u32; 2],
+    spans: [Span; 2],
+}
+
+impl<'a> Fit<'a> {
+    /// For a photo of this width and height, which is not empty.
+    pub fn new(
+        original: [u32; 2],
+        reduction: u32,
+        orientation: Orientation,
+        spec: &'a InputSpec,
+    ) -> Self {
+        use Orientation::*;
+
+        let size = spec.size();
+        let recipe = spec.recipe.unwrap_or(Recipe::implied(spec.resize, [size.height, size.width]));
+        // Turning comes last, when there are the fewest pixels to move. Until then a pair is across and
+        // down in the file, and an axis may run backwards.
+        let is_sideways =
+            matches!(orientation, Rotate90 | Rotate270 | Rotate90FlipH | Rotate270FlipH);
+        let is_reversed = [
+            matches!(orientation, FlipHorizontal | Rotate180 | Rotate270 | Rotate270FlipH),
+            matches!(orientation, FlipVertical | Rotate180 | Rotate90 | Rotate270FlipH),
+        ];
+        let as_stored = |[height, width]: [usize; 2]| {
+            if is_sideways { [height, width] } else { [width, height] }.map(|side| side as f64)
+        };
+        let (from, to) = (original.map(f64::from), as_stored([size.height, size.width]));
+        let resized = resized_sides(from, as_stored(recipe.resize_to), spec);
+        // Resizing just the part that is kept gives the same pixels for less work.
+        let spans = [0, 1].map(|axis| {
+            let (whole, resized) = (from[axis], resized[axis]);
+            let kept = resized.min(to[axis]);
+            let margin = match recipe.rounding {
+                Rounding::Even => ((resized - kept) / 2.0).round_ties_even(),
+                Rounding::Down => ((resized - kept) / 2.0).floor(),
+            };
+            let margin = if is_reversed[axis] { resized - kept - margin } else { margin };
+            let start = margin * whole / resized;
+            let length = (kept * whole / resized).min(whole - start);
+            let [start, length] = [start, length].map(|it| it / f64::from(reduction));
+            Span { start, length, count: kept as u32 }
+        });
+        let sides = original.map(|side| side.div_ceil(reduction));
+        Self { spec, recipe, orientation, is_sideways, reduction, sides, spans }
+    }
+
+    /// The decoded image's columns and rows that are read.
+    pub fn part(&self) -> [Range<usize>; 2] {
+        let read =
+            |axis: usize| self.spans[axis].narrowed(self.sides[axis], self.recipe.interpolation).0;
+        [0, 1].map(read).map(|it| it.start as usize..it.end as usize)
+    }
+
+    /// A row for each: converted, resized and turned upright.
+    pub fn apply_all(fits: &[Self], mut image: DynamicImage) -> Vec<Bytes> {
+        let mut rows = vec![Bytes::new(); fits.len()];
+        // Greys can be made from colours, so they come last.
+        for channels in [3, 1] {
+            for (fit, row) in
+                fits.iter().zip(&mut rows).filter(|it| it.0.spec.size().channels == channels)
+            {
+                image = converted(image, channels);
+                *row = fit.apply(&image);
+            }
+        }
+        rows
+    }
+
+    fn apply(&self, image: &DynamicImage) -> Bytes {
+        let Self { spec, recipe, orientation, is_sideways, reduction, spans, .. } = *self;
+        let mut fitted = match spec.recipe {
+            Some(_) if reduction > 1 => resample_finely(image, spans, recipe.interpolation),
+            Some(_) => resample_in_turn(image, spans, recipe.interpolation, is_sideways.into()),
+            None => resample(image, spans, recipe.interpolation),
+        };
+        fitted.apply_orientation(orientation);
+        match spec.resize {
+            Resize::Pad => spec.row_from_interleaved(&padded(&fitted, spec, recipe.pad_colour)),
+            _ => spec.row_from_interleaved(fitted.as_bytes()),
+        }
+    }
+}
+
+/// The size of the whole photo once it is resized, rounded as the libraries round it.
+fn resized_sides(from: [f64; 2], to: [f64; 2], spec: &InputSpec) -> [f64; 2] {
+    let tightest = usize::from(to[0] * from[1] < to[1] * from[0]);
+    let nearest =
+        |axis: usize| from.map(|side| (side / (from[axis] / to[axis])).round_ties_even().max(1.0));
+    match spec.resize {
+        Resize::Squeeze => to,
+        Resize::Pad => nearest(1 - tightest),
+        // Only timm covers an oblong.
+        Resize::Crop if spec.recipe.is_some() && to[0] != to[1] => nearest(tightest),
+        Resize::Crop => from.map(|side| (to[tightest] * side / from[tightest]).floor()),
+    }
+}
+
+/// Resamples the axis `first` and then the other. Pixels are rounded to 8 bits in between, so the
+/// order shows, and Pillow begins across the upright photo. [`resample`] always begins downwards.
+fn resample_in_turn(
+    image: &DynamicImage,
+    spans: [Span; 2],
+    interpolation: Interpolation,
+    first: usize,
+) -> DynamicImage {
+    let second = 1 - first;
+    // The first pass skips the lines that the second will not read.
+    let (lines, narrowed) =
+        spans[second].narrowed([image.width(), image.height()][second], interpolation);
+
+    let (mut before, mut after) = (spans, spans);
+    before[second] = Span::unchanged(lines.start, lines.end);
+    after[first] = Span::unchanged(0, spans[first].count);
+    after[second] = narrowed;
+    resample(&resample(image, before, interpolation), after, interpolation)
+}
+
+/// Resamples in 16 bits. A reduced photo has too few lines to average out a rounding between the passes.
+fn resample_finely(
+    image: &DynamicImage,
+    [across, down]: [Span; 2],
+    interpolation: Interpolation,
+) -> DynamicImage {
+    let channels = usize::from(image.color().channel_count());
+    let (columns, across) = across.narrowed(image.width(), interpolation);
+    let (rows, down) = down.narrowed(image.height(), interpolation);
+    let mut wide = Vec::with_capacity(columns.len() * rows.len() * channels);
+    for row in rows.clone() {
+        let start = (row * image.width() + columns.start) as usize * channels;
+        let values = &image.as_bytes()[start..][..columns.len() * channels];
+        wide.extend(values.iter().map(|&value| u16::from(value) << 8));
+    }
+    let kind = if channels == 1 { PixelType::U16 } else { PixelType::U16x3 };
+    let source =
+        ImageRef::new(columns.len() as u32, rows.len() as u32, bytemuck::cast_slice(&wide), kind);
+    let wide = convolve(&source.expect("the pixels fill the image"), [across, down], interpolation);
+    let narrow = |&value| (u16::from_ne_bytes(value).saturating_add(128) >> 8) as u8;
+    let pixels = wide.as_chunks().0.iter().map(narrow).collect();
+    image_of(across.count, down.count, channels, pixels).expect("they fill it")
+}
+
+fn resample(
+    image: &DynamicImage,
+    [across, down]: [Span; 2],
+    interpolation: Interpolation,
+) -> DynamicImage {
+    let channels = image.color().channel_count().into();
+    let kind = if channels == 1 { PixelType::U8 } else { PixelType::U8x3 };
+    let source = ImageRef::new(image.width(), image.height(), image.as_bytes(), kind)
+        .expect("the pixels fill the image");
+    let pixels = convolve(&source, [across, down], interpolation);
+    image_of(across.count, down.count, channels, pixels).expect("they fill it")
+}
+
+fn convolve(source: &ImageRef, [across, down]: [Span; 2], interpolation: Interpolation) -> Vec<u8> {
+    let options = ResizeOptions::new()
+        .resize_alg(ResizeAlg::Convolution(filter(interpolation).0))
+        .crop(across.start, down.start, across.length, down.length);
+    let mut target = Image::new(across.count, down.count, source.pixel_type());
+    Resizer::new().resize(source, &mut target, &options).expect("the crop lies within the image");
+    target.into_vec()
+}
+
+/// With how many pixels it reaches to each side.
+fn filter(interpolation: Interpolation) -> (FilterType, f64) {
+    match interpolation {
+        Interpolation::Bilinear => (FilterType::Bilinear, 1.0),
+        Interpolation::Bicubic => (FilterType::CatmullRom, 2.0),
+        Interpolation::Lanczos => (FilterType::Lanczos3, 3.0),
+    }
+}
+
+/// In the middle of an image of the model's size. An odd pixel of margin goes right or below.
+fn padded(image: &DynamicImage, spec: &InputSpec, colour: [u8; 3]) -> Vec<u8> {
+    let (size, width, height) = (spec.size(), image.width() as usize, image.height() as usize);
+    let colour = converted(RgbImage::from_pixel(1, 1, colour.into()).into(), size.channels);
+    let mut pixels = colour.as_bytes().repeat(size.plane());
+    let (left, top) = ((size.width - width) / 2, (size.height - height) / 2);
+    let rows = pixels.chunks_exact_mut(size.width * size.channels).skip(top);
+    for (row, given) in rows.zip(image.as_bytes().chunks_exact(width * size.channels)) {
+        row[left * size.channels..][..given.len()].copy_from_slice(given);
+    }
+    pixels
+}
+
+fn converted(image: DynamicImage, channels: usize) -> DynamicImage {
+    let (width, height) = (image.width(), image.height());
+    let pixels = if channels == 1 { grey(image) } else { rgb(image) };
+    image_of(width, height, channels, pixels).expect("the pixels fill the image")
+}
+
+/// Uses BT.601's weights, as Pillow does. The `image` crate's own are BT.709's, which give other greys.
+fn grey(image: DynamicImage) -> Vec<u8> {
+    if !image.color().has_color() {
+        return image.into_luma8().into_raw();
+    }
+    let luma = |pixel: &[u8; 3]| {
+        let [red, green, blue] = pixel.map(u32::from);
+        ((19_595 * red + 38_470 * green + 7_471 * blue + (1 << 15)) >> 16) as u8
+    };
+    rgb(image).as_chunks().0.iter().map(luma).collect()
+}
+
+/// The `image` crate's own conversion takes several times as long as decoding did.
+fn rgb(image: DynamicImage) -> Vec<u8> {
+    match image {
+        DynamicImage::ImageLuma8(greys) => {
+            Vec::from_iter(greys.iter().map(|&grey| [grey; 3])).into_flattened()
+        }
+        // In place, or a phone's photo with alpha would not fit in a frontend's default memory.
+        DynamicImage::ImageRgba8(image) => {
+            let mut pixels = image.into_raw();
+            let count = pixels.len() / 4;
+            for at in 0..count {
+                let pixel: [u8; 3] = *pixels[4 * at..].first_chunk().expect("it has four values");
+                *pixels[3 * at..].first_chunk_mut().expect("that is no further on") = pixel;
+            }
+            pixels.truncate(3 * count);
+            pixels
+        }
+        image => image.into_rgb8().into_raw(),
+    }
+}
+
+/// Of grey or RGB pixels, if there are enough.
+pub fn image_of(width: u32, height: u32, channels: usize, pixels: Vec<u8>) -> Option<DynamicImage> {
+    match channels {
+        1 => GrayImage::from_raw(width, height, pixels).map(DynamicImage::from),
+        _ => RgbImage::from_raw(width, height, pixels).map(DynamicImage::from),
+    }
+}

@@ -1,0 +1,325 @@
+//! From a JPEG, PNG, WebP, GIF, HEIC or AVIF file to a model's input.
+//!
+//! Models are mostly trained on Pillow's output, so these steps follow its `draft`,
+//! `exif_transpose`, `convert` and `resize`. Serving, training and `eval` all read photos here.
+
+mod animation;
+mod dataset;
+mod file;
+mod fit;
+mod heif;
+mod jpeg;
+mod meter;
+mod orientation;
+mod partitions;
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use image::{DynamicImage, ImageFormat, ImageReader, Limits, RgbImage, imageops};
+use tailcut_bundle::Bundle;
+use tailcut_bundle::manifest::InputSpec;
+
+use self::animation::Frame;
+pub use self::dataset::Dataset;
+use self::file::{Encoding, Header};
+pub(crate) use self::fit::{Fit, image_of};
+pub use self::heif::{DecoderArgs, run_decoder};
+pub use self::meter::Metered;
+use self::meter::{Allowance, Rationed};
+
+/// 192 MB as 8-bit colour. Under a recipe a larger JPEG is decoded at an eighth, so it must not change.
+const MAX_PIXELS: u64 = 64_000_000;
+/// For a JPEG that is decoded at a reduced size, and for HEIC and AVIF. It has room for a phone's 200 megapixels.
+const MAX_REDUCED_PIXELS: u64 = 256_000_000;
+const MAX_DECODED_BYTES: u64 = 3 * MAX_PIXELS;
+/// Resizing needs memory for each pixel of a side, however thin the image. JPEG stops here too.
+const MAX_SIDE: u32 = 65_535;
+/// Under a recipe, a JPEG is decoded at a quarter of its size if each side then has this many times the
+/// pixels that it is resized to, and [`AMPLE_SIDE`]. Few labels change then (journal 1361). Stored
+/// bundles' answers depend on this and the next three, so they must never change.
+const AMPLE_TIMES: f32 = 2.5;
+const AMPLE_SIDE: u32 = 512;
+/// So is a JPEG of more pixels than this, which might not fit in a frontend's default memory.
+const MAX_UNREDUCED: u64 = 16 << 20;
+/// The same for one that has several scans, or other channels than the model, and so takes more.
+const MAX_UNREDUCED_COSTLY: u64 = 6 << 20;
+/// For a decoder's tables, and whatever else it needs for even the smallest photo.
+const SPARE_BYTES: usize = 2 << 20;
+/// What it takes to start a process and load libheif.
+const PROCESS_TIME: Duration = Duration::from_millis(11);
+const PROCESS_BYTES: usize = 32 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PhotoError {
+    #[error(
+        "this version does not know how its model scales pixels; send tensors, or deploy a version \
+         with `--mean` and `--std`"
+    )]
+    TensorsOnly,
+    #[error(
+        "this is not a JPEG, PNG, WebP or GIF file, nor HEIC or AVIF; convert it to one of those"
+    )]
+    UnknownFormat,
+    #[error(
+        "HEIC and AVIF photos need libheif and its codecs on the machine that decodes them ({0}); \
+         install Debian's or Ubuntu's `libheif1`, with `libheif-plugin-libde265` and \
+         `libheif-plugin-aomdec` if it has those, or send a JPEG"
+    )]
+    NeedsLibheif(String),
+    #[error("no process could be run to decode the photo ({0}); retry later")]
+    NoProcess(io::Error),
+    /// What the file is, and what to send instead.
+    #[error("{0}")]
+    Unsupported(&'static str),
+    #[error(
+        "the photo is {width}x{height}, too large to decode (the limit is {} megapixels of 8-bit \
+         colour, {} for HEIC, AVIF or a JPEG that the bundle reduces, and {MAX_SIDE} a side); shrink it first",
+        MAX_PIXELS / 1_000_000, MAX_REDUCED_PIXELS / 1_000_000
+    )]
+    TooLarge { width: u32, height: u32 },
+    #[error("the photo takes more memory to decode than any of its size should; save it again")]
+    Bomb,
+    #[error("the photo is damaged or incomplete: {0}")]
+    Damaged(String),
+}
+
+const CUT_OFF: &str = "the file ends before the image does";
+
+fn damaged(problem: impl ToString) -> PhotoError {
+    PhotoError::Damaged(problem.to_string().trim().to_owned())
+}
+
+/// One row for the bundle's model. A large photo takes tens of milliseconds, so keep this off any
+/// thread that has deadlines.
+pub fn decode(bundle: &Bundle, file: &[u8]) -> Result<Bytes, PhotoError> {
+    Photo::of(bundle, file)?.decode()
+}
+
+/// A file of which only the header has been read.
+pub struct Photo<'a> {
+    file: &'a [u8],
+    spec: &'a InputSpec,
+    header: Header,
+}
+
+impl<'a> Photo<'a> {
+    /// Quick whatever the file holds, so it is safe on a thread that must not be held up.
+    pub fn open(file: &'a [u8], spec: &'a InputSpec) -> Result<Self, PhotoError> {
+        Self::with_header(file, Header::read(file), spec)
+    }
+
+    /// The file as this bundle's model takes it.
+    pub fn of(bundle: &'a Bundle, file: &'a [u8]) -> Result<Self, PhotoError> {
+        Self::open(file, &bundle.manifest().input)
+    }
+
+    /// The same file as another model takes it.
+    pub fn view(&self, spec: &'a InputSpec) -> Result<Self, PhotoError> {
+        Self::with_header(self.file, Ok(self.header), spec)
+    }
+
+    fn with_header(
+        file: &'a [u8],
+        header: Result<Header, PhotoError>,
+        spec: &'a InputSpec,
+    ) -> Result<Self, PhotoError> {
+        if spec.tensors_only {
+            return Err(PhotoError::TensorsOnly);
+        }
+        let header @ Header { width, height, .. } = header?;
+        let photo = Self { file, spec, header };
+        let most = if photo.reduction() > 1 || photo.is_decoded_apart() {
+            MAX_REDUCED_PIXELS
+        } else {
+            MAX_PIXELS
+        };
+        if header.pixels() > most || width.max(height) > MAX_SIDE {
+            return Err(PhotoError::TooLarge { width, height });
+        }
+        Ok(photo)
+    }
+
+    /// What [`Photo::decode`] takes on a quick core that has nothing else to do.
+    pub fn decoding_time(&self) -> Duration {
+        // Nanoseconds for each byte, each pixel in the file, and each pixel that comes out.
+        let [byte, coded, decoded] = match self.header.encoding {
+            Encoding::Jpeg => [5.5, 0.35, 1.3],
+            Encoding::ProgressiveJpeg => [30.0, 1.5, 1.3],
+            Encoding::Png => [3.5, 0.0, 2.0],
+            Encoding::Gif => [8.0, 0.0, 4.0],
+            Encoding::WebP => [60.0, 0.0, 8.0],
+            Encoding::LosslessWebP => [10.0, 0.0, 5.0],
+            Encoding::Heic => [150.0, 0.0, 26.0],
+            Encoding::Avif => [150.0, 0.0, 24.0],
+        };
+        let pixel = coded + decoded / f64::from(self.reduction().pow(2));
+        let length = match self.header.encoding {
+            Encoding::Jpeg if self.header.scratch == 0.0 => file::jpeg_length(self.file),
+            Encoding::Heic | Encoding::Avif => heif::coded_length(self.file),
+            _ => None,
+        };
+        let nanos =
+            byte * length.unwrap_or(self.file.len()) as f64 + pixel * self.header.pixels() as f64;
+        Duration::from_nanos(nanos as u64)
+            + if self.is_decoded_apart() { PROCESS_TIME } else { Duration::ZERO }
+    }
+
+    /// About the most memory that [`Photo::decode`] holds at once, in bytes.
+    pub fn decoding_memory(&self) -> usize {
+        let (Header { width, height, depth, scratch, .. }, size) = (self.header, self.spec.size());
+        let [pixels, side, reduction] =
+            [self.header.pixels(), width.max(height).into(), self.reduction().into()]
+                .map(|it| it as usize);
+        // Pixels are copied if they are not the model's kind, and resized one axis at a time.
+        let copy = match usize::from(depth) {
+            same if same == size.channels => 0,
+            ..=3 => size.channels,
+            // Alpha is dropped in place from 8-bit colour, which byte 24 of a PNG shows.
+            4 if self.header.encoding == Encoding::Png && self.file[24] == 8 => 1,
+            _ => 4,
+        };
+        let half_resized = side / reduction * size.width.max(size.height) * size.channels;
+        // A reduced JPEG is first decoded into as many as four planes, and a recipe resizes it in 16 bits.
+        let (planes, half_resized) = match (reduction, self.spec.recipe) {
+            (1, _) => (0, half_resized),
+            (_, None) => (4, half_resized),
+            (_, Some(_)) => (6, 2 * half_resized),
+        };
+        let decoded = pixels / reduction.pow(2) * (usize::from(depth) + copy + planes);
+        // A JPEG's decoder works on whole rows of blocks, and pads the image to fill them.
+        let rows = match self.header.encoding {
+            Encoding::Jpeg | Encoding::ProgressiveJpeg => 256 * side,
+            Encoding::Heic | Encoding::Avif => PROCESS_BYTES + 2 * self.file.len(),
+            _ => 0,
+        };
+        decoded + half_resized + rows + (pixels as f32 * scratch) as usize
+    }
+
+    /// Whether its decoder is a process of its own, whose memory is not ours.
+    pub fn is_decoded_apart(&self) -> bool {
+        matches!(self.header.encoding, Encoding::Heic | Encoding::Avif)
+    }
+
+    /// Whether one decoding serves both of these views of a file.
+    pub fn decodes_like(&self, other: &Self) -> bool {
+        (self.reduction(), self.is_sharp()) == (other.reduction(), other.is_sharp())
+    }
+
+    fn is_sharp(&self) -> bool {
+        self.spec.recipe.is_some() && self.reduction() > 1
+    }
+
+    /// One row for the model.
+    pub fn decode(self) -> Result<Bytes, PhotoError> {
+        Ok(Self::decode_all(&[self])?.remove(0))
+    }
+
+    /// A row for each of these views of one file, which [decode alike](Self::decodes_like). Under a
+    /// [`Metered`] allocator, it fails as soon as the decoder holds much more than [`Photo::decoding_memory`].
+    pub fn decode_all(photos: &[Self]) -> Result<Vec<Bytes>, PhotoError> {
+        let first @ Self { file, header, .. } = &photos[0];
+        if first.is_decoded_apart() {
+            return heif::decode(photos);
+        }
+        let (size, orientation) =
+            ([header.width, header.height], orientation::of(file, header.encoding)?);
+        let fits = photos.iter().map(|it| Fit::new(size, it.reduction(), orientation, it.spec));
+        let fits = Vec::from_iter(fits);
+        let both = |a: Range<usize>, b: Range<usize>| a.start.min(b.start)..a.end.max(b.end);
+        let part = fits.iter().map(Fit::part).reduce(|[a, b], [c, d]| [both(a, c), both(b, d)]);
+        Ok(Fit::apply_all(&fits, first.pixels(part.expect("there is one"))?))
+    }
+
+    /// Only those in this `part` need be right.
+    fn pixels(&self, part: [Range<usize>; 2]) -> Result<DynamicImage, PhotoError> {
+        let spare = self.decoding_memory() / 8 + 2 * self.file.len() + SPARE_BYTES;
+        let allowance = Allowance::of(self.decoding_memory() + spare);
+        match self.header.encoding {
+            Encoding::Jpeg | Encoding::ProgressiveJpeg => {
+                let wanted =
+                    jpeg::Wanted { reduction: self.reduction(), is_sharp: self.is_sharp(), part };
+                jpeg::decode(self.file, self.header, &wanted, allowance)
+            }
+            Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance),
+            Encoding::Gif => self.decode_as(ImageFormat::Gif, self.file, allowance),
+            _ => match Frame::first(self.file) {
+                Some(frame) => self.decode_frame(frame, allowance),
+                None => self.decode_webp(allowance),
+            },
+        }
+    }
+
+    /// How many times shorter each side comes out of the decoder.
+    fn reduction(&self) -> u32 {
+        let Header { encoding, width, height, depth, scratch, .. } = self.header;
+        // A half is no quicker than the whole, whose transform the decoder vectorises.
+        let leaving = |least| {
+            [8, 4].into_iter().find(|times| width.min(height) / times >= least).unwrap_or(1)
+        };
+        match (encoding, self.spec.reduce_to, self.spec.recipe) {
+            (Encoding::Jpeg | Encoding::ProgressiveJpeg, Some(least), _) => leaving(least),
+            (Encoding::Jpeg | Encoding::ProgressiveJpeg, None, Some(recipe)) => {
+                let is_costly = scratch > 0.0 || usize::from(depth) != self.spec.size().channels;
+                let most = if is_costly { MAX_UNREDUCED_COSTLY } else { MAX_UNREDUCED };
+                let least = recipe.resize_to[0].max(recipe.resize_to[1]) as u32;
+                let ample = AMPLE_SIDE.max((least as f32 * AMPLE_TIMES) as u32);
+                match self.header.pixels() {
+                    pixels if pixels > MAX_PIXELS => leaving(least),
+                    pixels if pixels > most => leaving(least).min(4),
+                    _ => leaving(ample).min(4),
+                }
+            }
+            _ => 1,
+        }
+    }
+
+    /// Black shows where the frame does not reach.
+    fn decode_frame(&self, frame: Frame, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
+        let file = frame.still().ok_or_else(|| damaged(CUT_OFF))?;
+        let still = Photo::open(&file, self.spec)?.decode_webp(allowance)?.into_rgb8();
+        let mut canvas = RgbImage::new(self.header.width, self.header.height);
+        imageops::replace(&mut canvas, &still, frame.corner[0].into(), frame.corner[1].into());
+        Ok(canvas.into())
+    }
+
+    fn decode_webp(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
+        let decode = |file| self.decode_as(ImageFormat::WebP, file, allowance);
+        if file::webp_begins_again(self.file)
+            || !partitions::are_there(self.file)
+            || file::webp_with_fewer(self.file).is_some_and(|shorter| decode(shorter).is_ok())
+        {
+            return Err(damaged(CUT_OFF));
+        }
+        decode(self.file)
+    }
+
+    fn decode_as(
+        &self,
+        format: ImageFormat,
+        file: &[u8],
+        allowance: Allowance,
+    ) -> Result<DynamicImage, PhotoError> {
+        let Header { width, height, depth, .. } = self.header;
+        let mut limits = Limits::default();
+        // A PNG's colour profile is inflated up to this limit, and then ignored. So allow no more
+        // than the pixels and the file can need, or a tiny photo could take as long as a huge one.
+        let needed =
+            u64::from(depth) * self.header.pixels() + 2 * self.file.len() as u64 + (1 << 20);
+        let frames = if format == ImageFormat::Gif { 2 } else { 1 };
+        limits.max_alloc = Some((frames * needed).min(MAX_DECODED_BYTES));
+        (limits.max_image_width, limits.max_image_height) = (Some(width), Some(height));
+        let mut file = Rationed::new(file, allowance);
+        let mut reader = ImageReader::with_format(&mut file, format);
+        reader.limits(limits);
+        match reader.decode() {
+            _ if file.was_cut_off => Err(PhotoError::Bomb),
+            Ok(image) if (image.width(), image.height()) == (width, height) => Ok(image),
+            Ok(_) => Err(damaged("its headers disagree about its size")),
+            Err(image::ImageError::Limits(_)) => Err(PhotoError::TooLarge { width, height }),
+            Err(error) => Err(damaged(error)),
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! The crate as its users see it.
+
+mod datasets;
+mod photos;
+#[path = "../../../bundle/tests/bundle/support.rs"]
+mod support;

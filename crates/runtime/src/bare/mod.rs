@@ -1,0 +1,200 @@
+//! A bundle of a model alone, made from its ONNX file with no training and no Python. It has no
+//! parity model, so it gives exact answers only.
+
+mod config;
+mod input;
+mod labels;
+mod outputs;
+mod ports;
+mod recipe;
+mod source;
+pub mod training;
+mod triton;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::ValueEnum;
+use prost::Message;
+use tailcut_bundle::{Bundle, Form, MANIFEST_FILE, MODEL_FILE, Manifest};
+use tailcut_bundle::{MAX_INPUT_BYTES, onnx, sha256, weights};
+
+use self::input::Port;
+use crate::library;
+use crate::{Device, Runtime};
+
+/// What an ONNX file does not say.
+#[derive(Debug, Default, PartialEq, clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "For an ONNX file")]
+pub struct Args {
+    /// The name that clients ask for [default: that of the file, the folder or the hub's model]
+    #[arg(long)]
+    name: Option<String>,
+    /// The version's name [default: 1, or its Triton version folder's]
+    #[arg(long)]
+    version: Option<String>,
+    #[command(flatten)]
+    input: input::Flags,
+    /// The output that holds the class scores, if several could. With `--form embedding`, the only
+    /// one to serve
+    #[arg(long, value_name = "NAME")]
+    output: Option<String>,
+    /// What that output means: logits, probabilities, tag-logits, tag-probabilities or embedding
+    #[arg(long, value_parser = FormFlag::parse)]
+    form: Option<FormFlag>,
+    /// The probability at which a photo has a tag [default: 0.5]
+    #[arg(long)]
+    threshold: Option<f32>,
+    /// Class names: one a line, numbered or not, or as JSON [default: the configuration's]
+    #[arg(long, value_name = "FILE")]
+    labels: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FormFlag {
+    Scores(Form),
+    Embedding,
+}
+
+impl FormFlag {
+    fn parse(text: &str) -> Result<Self, &'static str> {
+        match Form::from_str(text, false) {
+            Ok(form) => Ok(Self::Scores(form)),
+            Err(_) if text == "embedding" => Ok(Self::Embedding),
+            Err(_) => Err("pass logits, probabilities, tag-logits, tag-probabilities or embedding"),
+        }
+    }
+}
+
+/// Opens a bundle, or makes one in the folder `scratch` of an ONNX file, a Triton model folder, a
+/// name on the hub or a folder with a configuration.
+/// Also returns what the user should know of how the model was read.
+pub fn open(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec<String>)> {
+    let (bundle, notes) = open_or_make(path, args, scratch)?;
+    check_servable(&bundle).with_context(|| format!("cannot serve `{}`", path.display()))?;
+    Ok((bundle, notes))
+}
+
+/// Nodes do not insist on these, so that a version which is deployed already still loads.
+fn check_servable(bundle: &Bundle) -> Result<()> {
+    let Manifest { model, input, .. } = bundle.manifest();
+    ensure!(
+        model != "stats",
+        "the protocol keeps /v2/models/stats for statistics\nhint: pass another `--name`"
+    );
+    let parity = bundle.roles().filter(|role| role.is_parity()).map(|it| bundle.input_bytes(it));
+    let largest = parity.fold(input.size().values(), usize::max);
+    ensure!(
+        largest <= MAX_INPUT_BYTES,
+        "one query of it takes {largest} bytes, and a server takes at most {MAX_INPUT_BYTES}\n\
+         hint: export it for smaller images, or pass a smaller `--size`"
+    );
+    Ok(())
+}
+
+fn open_or_make(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec<String>)> {
+    if path.is_file() || path.extension().is_some_and(|kind| kind == "onnx") && !path.is_dir() {
+        return write(path, None, args, scratch);
+    }
+    if let Some(file) = triton::model_file(path)? {
+        return write(&file, None, args, scratch);
+    }
+    if let Some(source) = source::find(path)? {
+        return write(&source.file, Some(source.name), args, scratch);
+    }
+    let Args { name, version, .. } = args;
+    ensure!(
+        *args == Args { name: name.clone(), version: version.clone(), ..Args::default() },
+        "`--mean`, `--resize` and the like are for an ONNX file, and a bundle never changes\n\
+         hint: leave them out, or pass them to `tailcut train`"
+    );
+    let bundle = Bundle::open(path)?;
+    let own = bundle.manifest();
+    let name = name.as_ref().unwrap_or(&own.model);
+    let version = version.as_ref().unwrap_or(&own.version);
+    ensure!(
+        (name, version) == (&own.model, &own.version),
+        "`{}` is version `{}` of `{}`, not version `{version}` of `{name}`, and a bundle never \
+         changes\nhint: pass the bundle that you meant, or this one's own name and version",
+        path.display(),
+        own.version,
+        own.model
+    );
+    Ok((bundle, Vec::new()))
+}
+
+/// Writes the bundle into the folder `out`, and proves that it runs. `name` replaces the file's.
+fn write(
+    path: &Path,
+    name: Option<String>,
+    args: &Args,
+    out: &Path,
+) -> Result<(Bundle, Vec<String>)> {
+    let write = || {
+        let (model, files) = weights::as_one_file(fs::read(path)?, path).context(NOT_ONNX)?;
+        let mut notes = Vec::new();
+        let adapted = ports::adapt(&model, args.output.as_deref(), args.form, &mut notes);
+        let model = adapted.context(NOT_ONNX)?.unwrap_or(model);
+        let manifest = describe(path, name, &model, args, &mut notes)?;
+        if !files.is_empty() {
+            notes.push(format!("took in the weights in {:?}", Vec::from_iter(files)));
+        }
+        manifest.check().map_err(|problem| anyhow!(problem))?;
+        fs::write(out.join(MODEL_FILE), model)?;
+        fs::write(out.join(MANIFEST_FILE), serde_json::to_vec_pretty(&manifest)?)?;
+        let bundle = Bundle::open(out)?;
+        Runtime::load(&bundle)?;
+        anyhow::Ok((bundle, notes))
+    };
+    write().with_context(|| format!("cannot serve `{}`", path.display()))
+}
+
+const NOT_ONNX: &str = "it is not a whole ONNX model that ONNX Runtime can run";
+
+fn describe(
+    path: &Path,
+    name: Option<String>,
+    model: &[u8],
+    args: &Args,
+    notes: &mut Vec<String>,
+) -> Result<Manifest> {
+    let mut session = Device::ONE_CORE.open(library::environment()?, model).context(NOT_ONNX)?;
+    let graph = onnx::Model::decode(model)?.graph.context(NOT_ONNX)?;
+    let config = args.input.config(path)?;
+    let input = input::describe(&Port::of(&session)?, &args.input, &config, notes)?;
+    if input.tensors_only {
+        notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
+    }
+    let mut output = outputs::scores(&mut session, &graph, &input, args, notes)?;
+    if !output.is_absent() {
+        output.labels = labels::choose(args.labels.as_deref(), &config, output.classes)?;
+    }
+    let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+    let (name, version) =
+        triton::names(path).unwrap_or_else(|| (name.unwrap_or(stem.into()), "1".into()));
+    Ok(Manifest {
+        format: input.format(),
+        model: args.name.clone().unwrap_or_else(|| model_name(&name)),
+        version: args.version.clone().unwrap_or(version),
+        input,
+        other_outputs: outputs::others(&session, &output, args, notes)?,
+        output,
+        code: Default::default(),
+        files: [(MODEL_FILE.into(), sha256(model).to_string())].into(),
+        measured: Default::default(),
+    })
+}
+
+fn model_name(text: &str) -> String {
+    text.replace(|c: char| !c.is_ascii_alphanumeric() && !"._".contains(c), "-")
+}
+
+/// Without the byte-order mark that Windows editors put first.
+fn read_text(path: &Path) -> Result<String> {
+    let text = fs::read_to_string(path)?;
+    // English in UTF-16 is valid UTF-8 too, unless it has a byte-order mark.
+    ensure!(!text.contains('\0'), "it is not UTF-8 text");
+    Ok(text.trim_start_matches('\u{feff}').into())
+}

@@ -1,0 +1,96 @@
+//! What the trainer asks of this executable, so that it reads flags, configurations, labels and
+//! photos just as `deploy` and a frontend do. Its side is `python/tailcut/train/executable.py`.
+
+use std::fs;
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+
+use anyhow::{Result, anyhow};
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tailcut_bundle::manifest::InputSpec;
+use tailcut_photo::Photo;
+
+use super::input::{self, Port};
+use super::{FormFlag, labels, ports, source};
+
+#[derive(clap::Subcommand)]
+pub enum Step {
+    /// Prints the ONNX file and the name of a model on the hub or in a folder, and otherwise null.
+    #[command(hide = true)]
+    FindModel { model: PathBuf },
+    /// Reads a model. If it needs other ports, writes a line of notes and then the model with those.
+    #[command(hide = true)]
+    AdaptPorts {
+        #[arg(long)]
+        output: Option<String>,
+        #[arg(long, value_parser = FormFlag::parse)]
+        form: Option<FormFlag>,
+    },
+    /// Prints the manifest's `input` and `format`, and notes for the user.
+    #[command(hide = true)]
+    ReadInput {
+        model: PathBuf,
+        #[arg(long, value_parser = from_json::<Port>)]
+        port: Port,
+        #[command(flatten)]
+        flags: input::Flags,
+    },
+    /// Prints the manifest's `output.labels`.
+    #[command(hide = true)]
+    ReadLabels {
+        model: PathBuf,
+        #[arg(long)]
+        classes: usize,
+        #[arg(long)]
+        labels: Option<PathBuf>,
+        #[command(flatten)]
+        flags: input::Flags,
+    },
+    /// Writes a 1 and a row for each photo that a frontend would take, and a 0 for each other.
+    #[command(hide = true)]
+    ReadPhotos {
+        files: Vec<PathBuf>,
+        #[arg(long, value_parser = from_json::<InputSpec>)]
+        input: InputSpec,
+    },
+}
+
+fn from_json<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
+    serde_json::from_str(text)
+}
+
+impl Step {
+    pub fn run(self) -> Result<()> {
+        let mut out = io::stdout().lock();
+        match self {
+            Self::FindModel { model } => serde_json::to_writer(&mut out, &source::find(&model)?)?,
+            Self::AdaptPorts { output, form } => {
+                let (mut model, mut notes) = (Vec::new(), Vec::new());
+                io::stdin().read_to_end(&mut model)?;
+                if let Some(model) = ports::adapt(&model, output.as_deref(), form, &mut notes)? {
+                    writeln!(out, "{}", json!(notes))?;
+                    out.write_all(&model)?;
+                }
+            }
+            Self::ReadInput { model, port, flags } => {
+                let mut notes = Vec::new();
+                let input = input::describe(&port, &flags, &flags.config(&model)?, &mut notes)?;
+                serde_json::to_writer(&mut out, &(&input, input.format(), notes))?;
+            }
+            Self::ReadLabels { model, classes, labels, flags } => {
+                let names = labels::choose(labels.as_deref(), &flags.config(&model)?, classes)?;
+                write!(out, "{}", json!(names))?;
+            }
+            Self::ReadPhotos { files, input } => {
+                input.validate().map_err(|problem| anyhow!(problem))?;
+                let row = |path| Photo::open(&fs::read(path).ok()?, &input).ok()?.decode().ok();
+                for row in files.into_iter().map(row) {
+                    out.write_all(&[row.is_some().into()])?;
+                    out.write_all(&row.unwrap_or_default())?;
+                }
+            }
+        }
+        Ok(out.flush()?)
+    }
+}

@@ -1,0 +1,137 @@
+//! `tailcut eval`: how good a bundle's reconstructions are, measured with the very encoder, decoder
+//! and runtime that serve.
+
+mod summary;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_pcg::Pcg64;
+use tailcut_bundle::{Bundle, Input};
+use tailcut_core::{Code, Role, SizeId};
+use tailcut_photo::Dataset;
+
+use crate::Runtime;
+pub use summary::{SizeSummary, Summary};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The bundle's folder.
+    bundle: PathBuf,
+    /// Images that training did not see: a folder of photos (class subfolders are optional), or of
+    /// IDX files, of which the test set is read.
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Print one JSON object instead of a table.
+    // Gives output that a program can parse. Off, as people read the usual form more easily: use it
+    // in scripts. Nothing was measured, and it has no journal entry.
+    #[arg(long)]
+    json: bool,
+    /// Decides which images share a group.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Each thread loads its own copy of the models. [default: one for each core, at most 16]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let bundle = Bundle::open(&args.bundle)?;
+    if let Some(why) = bundle.why_exact_only(0.0) {
+        bail!("there are no reconstructions to measure in `{}`: {why}", args.bundle.display());
+    }
+    let data = Dataset::open(&args.data, &bundle)?;
+    let cores = || thread::available_parallelism().map_or(1, |cores| cores.get().min(16));
+    let summary = evaluate(&bundle, &data, args.seed, args.threads.map_or_else(cores, Into::into))?;
+    if args.json {
+        println!("{}", serde_json::to_string(&summary)?);
+    } else {
+        print!("{summary}");
+    }
+    Ok(())
+}
+
+/// Holds only one group's images for each thread. Apart from times, the result does not depend
+/// on the number of threads.
+pub fn evaluate(
+    bundle: &Bundle,
+    data: &Dataset,
+    seed: u64,
+    threads: usize,
+) -> anyhow::Result<Summary> {
+    let k = bundle.group_size();
+    let full = bundle.best_size(k).context("it has no parity model")?;
+    let sizes: Vec<_> = (0..=u8::MAX).map(SizeId).take(bundle.sizes().len()).collect();
+    let measure = |groups: Vec<&[usize]>, sizes: &[SizeId]| {
+        thread::scope(|scope| {
+            let shares = groups.chunks(groups.len().div_ceil(threads).max(1));
+            let start = |groups| scope.spawn(move || worker::measure(bundle, data, groups, sizes));
+            let running = Vec::from_iter(shares.map(start)).into_iter();
+            running.map(|it| it.join().expect("a worker panicked")).collect::<Result<Vec<_>, _>>()
+        })
+        .map(|shares| Vec::from_iter(shares.into_iter().flatten()))
+    };
+
+    let mut order: Vec<usize> = (0..data.len()).collect();
+    order.shuffle(&mut Pcg64::seed_from_u64(seed));
+    let random = measure(order.chunks(k).collect(), &sizes)?;
+    ensure!(
+        random.iter().flat_map(|sample| &sample.losses).any(|loss| loss.size == full),
+        "the data fills no group of {k}: it has {} readable images\nhint: use a few hundred or more",
+        random.len()
+    );
+
+    // An album is mostly one kind of photo, and a parity model can do much worse on such groups.
+    let mut classes = BTreeMap::<usize, Vec<usize>>::new();
+    for sample in &random {
+        let class = data.label(sample.image).unwrap_or(sample.label);
+        classes.entry(class).or_default().push(sample.image);
+    }
+    let albums = classes.values().flat_map(|images| images.chunks_exact(k)).collect();
+    let one_class = measure(albums, &[full])?;
+
+    let (mut runtime, query) = (Runtime::load(bundle)?, data.input(random[0].image)?.into());
+    let times = sizes.iter().map(|&size| time(bundle, &mut runtime, size, &query));
+    let times = times.collect::<Result<Vec<_>, _>>()?;
+    Ok(Summary::new(bundle, data, &random, &one_class, &times))
+}
+
+/// One parity inference's time over one base inference's. The two take turns, so that a busy machine
+/// slows both alike, and the fastest tenth leaves out the runs that were disturbed.
+fn time(
+    bundle: &Bundle,
+    runtime: &mut Runtime,
+    size: SizeId,
+    query: &Input,
+) -> anyhow::Result<f64> {
+    const ROUNDS: std::ops::Range<usize> = 9..500;
+    const ENOUGH: Duration = Duration::from_secs(1);
+
+    let parity = bundle.encode(size, &vec![query.clone(); bundle.sizes()[size.index()].members]);
+    let mut time = |role, input: &Input| {
+        let start = Instant::now();
+        runtime.run(role, input.as_ref()).map(|_| start.elapsed())
+    };
+    let (mut base_times, mut parity_times) = (Vec::new(), Vec::new());
+    let start = Instant::now();
+    for round in 0..ROUNDS.end {
+        if round >= ROUNDS.start && start.elapsed() > ENOUGH {
+            break;
+        }
+        base_times.push(time(Role::Model, query)?);
+        parity_times.push(time(Role::Parity(size), &parity)?);
+    }
+    Ok(lowest_decile(parity_times).div_duration_f64(lowest_decile(base_times)))
+}
+
+fn lowest_decile(mut times: Vec<Duration>) -> Duration {
+    times.sort();
+    times[times.len() / 10]
+}

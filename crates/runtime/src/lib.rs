@@ -1,0 +1,11 @@
+//! ONNX Runtime, and what needs it to run a model: the seal, recording known answers, making a bundle
+//! of a bare model, and `tailcut eval`.
+
+pub mod bare;
+pub mod eval;
+mod library;
+pub mod recorder;
+mod runtime;
+
+pub use library::return_freed_memory;
+pub use runtime::{CodeSeal, Damaged, Device, Interrupter, Provider, Reading, Runtime};
