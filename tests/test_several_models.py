@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pytest
+import tritonclient.grpc as grpc
 from PIL import Image
 
 from clients import request
@@ -108,6 +109,56 @@ def test_another_frontend_collects_every_models_output(served):
         second.post(path, PHOTO, receipt=receipt)
         assert second.response() == json.loads(frame[1])
         assert counter(served[1].http, "tailcut_collected_total") == before + 3
+
+
+def over_grpc(door, models: str, file=PHOTO, outputs=(), shape=(1,), **options):
+    photo = grpc.InferInput("image", shape, "BYTES")
+    photo.set_data_from_numpy(np.array([file] * shape[0], object))
+    outputs = [grpc.InferRequestedOutput(name, count) for name, count in outputs]
+    with grpc.InferenceServerClient(door.grpc) as client:
+        return client.infer(models, [photo], outputs=outputs, **options)
+
+
+def marks_of(result) -> dict:
+    return {name: it.string_param for name, it in result.get_response().parameters.items()}
+
+
+def test_over_grpc_each_model_has_its_own_outputs_and_marks(served):
+    with running_proxy([served[0].http]) as proxy:
+        for door in (served[0], proxy):
+            result = over_grpc(door, "fashion/1,vector,crop", timeout=20_000_000, request_id="a")
+            assert (result.get_response().id, marks_of(result)["kind"]) == ("a", "exact")
+            for name, output in [("fashion/1", "scores"), ("vector", "embedding")]:
+                own = over_grpc(door, name.split("/")[0], timeout=20_000_000)
+                assert np.array_equal(result.as_numpy(f"{name}:{output}"), own.as_numpy(output))
+                assert {it: marks_of(result)[f"{name}:{it}"] for it in marks_of(own)} == marks_of(
+                    own
+                )
+
+            result = over_grpc(door, "hasty,fashion", outputs=[("fashion:scores", 1)])
+            marks = marks_of(result)
+            assert (marks["kind"], marks["hasty:kind"]) == ("partial", "refused")
+            assert marks["hasty:reason"] in ("deadline", "overloaded")
+            assert [output.name for output in result.get_response().outputs] == ["fashion:scores"]
+            assert result.as_numpy("fashion:scores")[0, 0].endswith(b"Ankle boot")
+
+
+@pytest.mark.parametrize(
+    "models, options, phrase",
+    [
+        ("fashion,none", {}, "no model `none`"),
+        ("crop,crop", {}, "different ones"),
+        ("crop,fashion", {"model_version": "1"}, "MODEL/VERSION"),
+        ("crop,fashion", {"shape": [2]}, "send one photo"),
+        ("crop,fashion", {"outputs": [("scores", 0)]}, "MODEL:OUTPUT"),
+        ("crop,fashion", {"outputs": [("fashion:none", 0)]}, "no output `none`"),
+        ("crop,fashion", {"file": PHOTO[:-300]}, "damaged"),
+        ("crop,fashion", {"timeout": 1}, "deadline|overloaded"),
+    ],
+)
+def test_over_grpc_a_mistake_or_no_answer_fails_the_call(served, models, options, phrase):
+    with pytest.raises(grpc.InferenceServerException, match=phrase):
+        over_grpc(served[0], models, **options)
 
 
 def test_python_gets_a_result_for_each_model(served):

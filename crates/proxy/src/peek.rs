@@ -10,6 +10,7 @@ use hyper::http::request::Parts;
 use tailcut_transport::body::Encoding;
 use tailcut_transport::grpc::{self, Peeked};
 use tailcut_transport::memory::SMALL_BYTES;
+use tailcut_transport::models::{longest_timeout, models_in};
 use tailcut_transport::{MAX_TIMEOUT, Protocol, http, json};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
@@ -61,7 +62,17 @@ impl Proxy {
             Protocol::Http => self.peek_http(head, body).await?,
             Protocol::Grpc => self.peek_grpc(head, body).await?,
         };
-        peeked.timeout = peeked.timeout.or_else(|| self.client.deadline_of(&peeked.model));
+        let usual = || longest_timeout(&peeked.model, |model| self.client.deadline_of(model));
+        peeked.timeout = peeked.timeout.or_else(usual);
+        if peeked.model.contains([',', '/']) {
+            // If a frontend says that one of a list is unknown, this is the likeliest.
+            let listed = models_in(&peeked.model).map(|it| (it.model, it.version.unwrap_or("")));
+            let (model, version) = listed.min_by_key(|(model, version)| {
+                let is_held = self.client.holder_of(model, version).is_some();
+                (is_held, self.client.deadline_of(model).is_some())
+            })?;
+            (peeked.model, peeked.version) = (model.into(), version.into());
+        }
         Some(peeked)
     }
 
@@ -74,18 +85,7 @@ impl Proxy {
             None => http::peek_timeout(head, &body),
         };
         if let Some(list) = http::listed_models(head) {
-            let usual = || http::longest_timeout(head, "", |model| self.client.deadline_of(model));
-            // If a frontend says that one is unknown, this is the likeliest.
-            let listed =
-                http::models_in(&list).map(|(model, version)| (model, version.unwrap_or_default()));
-            let (model, version) = listed.min_by_key(|(model, version)| {
-                (
-                    self.client.holder_of(model, version).is_some(),
-                    self.client.deadline_of(model).is_some(),
-                )
-            })?;
-            let (model, version, timeout) = (model.into(), version.into(), timeout.or_else(usual));
-            return Some(Peeked { model, version, timeout, id: String::new() });
+            return Some(Peeked { model: list.into(), timeout, ..Peeked::default() });
         }
         let mut parts = head.uri.path().strip_prefix("/v2/models/").unwrap_or_default().split('/');
         let model = parts.next().unwrap_or_default().into();

@@ -17,9 +17,6 @@ use crate::limits::timeout_of;
 
 pub type Response = hyper::Response<Full<Bytes>>;
 
-/// For one upload.
-pub const MOST_MODELS: usize = 8;
-
 /// In Triton's binary tensor extension: how much of the body is JSON. Raw tensors follow it.
 pub static JSON_LENGTH: HeaderName = HeaderName::from_static("inference-header-content-length");
 
@@ -82,12 +79,6 @@ pub fn listed_models(head: &Parts) -> Option<Cow<'_, str>> {
     parameters.find(|(name, _)| name == "models").map(|(_, list)| list)
 }
 
-/// Each model in such a list, and its version if that is named.
-pub fn models_in(list: &str) -> impl Iterator<Item = (&str, Option<&str>)> {
-    let names = list.split(',').map(str::trim).take(MOST_MODELS);
-    names.map(|name| name.split_once('/').map_or((name, None), |it| (it.0, Some(it.1))))
-}
-
 /// The `usual` timeout of the `model` in a request's path, or else the longest of those in its list.
 pub fn longest_timeout(
     head: &Parts,
@@ -95,7 +86,7 @@ pub fn longest_timeout(
     usual: impl Fn(&str) -> Option<Duration>,
 ) -> Option<Duration> {
     match listed_models(head).filter(|_| model.is_empty()) {
-        Some(list) => models_in(&list).filter_map(|(model, _)| usual(model)).max(),
+        Some(list) => crate::models::longest_timeout(&list, usual),
         None => usual(model),
     }
 }

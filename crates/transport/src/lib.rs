@@ -36,6 +36,7 @@ mod http2;
 pub mod json;
 mod limits;
 pub mod memory;
+pub mod models;
 mod origin;
 pub mod patience;
 mod records;

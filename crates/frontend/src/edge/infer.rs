@@ -23,6 +23,14 @@ const SMALL_WRITING: Duration = Duration::from_millis(5);
 pub(super) const PARTIAL_MARGIN: u32 = 32;
 
 impl Caller {
+    /// A photo may take longer to upload than the whole deadline, so that does not count. But a
+    /// call's own deadline counts from its start, as its client counts it.
+    pub(super) fn count_from_upload(&mut self) {
+        if self.timeout.is_none() {
+            self.arrived = self.uploaded;
+        }
+    }
+
     /// Counts the `rows` of a response. An answer is counted only as it leaves, since it may yet be late.
     fn count<T>(
         &self,
@@ -55,13 +63,10 @@ impl Edge {
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let _intake = request.intake.take();
-        // A photo may take longer to upload than the whole deadline, so that does not count. But a
-        // call's own deadline counts from its start, as its client counts it.
-        if request.is_photos && caller.timeout.is_none() {
-            caller.arrived = caller.uploaded;
+        if request.is_photos {
+            caller.count_from_upload();
         }
-        let timeout = request.options.timeout().into_iter().chain(caller.timeout).min();
-        let deadline = caller.arrived + timeout.unwrap_or_else(|| self.timeout_of(&request.bundle));
+        let deadline = caller.arrived + self.timeout_for(&request, &caller);
         caller.due.set(deadline);
         let is_hopeless = deadline <= Instant::now() + TIMER_SLACK;
         request.ballot.iter_mut().for_each(|ballot| ballot.is_hopeless = is_hopeless);
@@ -172,6 +177,11 @@ impl Edge {
             rows.push(row.await);
         }
         rows
+    }
+
+    pub(super) fn timeout_for(&self, request: &Request, caller: &Caller) -> Duration {
+        let named = request.options.timeout().into_iter().chain(caller.timeout).min();
+        named.unwrap_or_else(|| self.timeout_of(&request.bundle))
     }
 
     /// For a request that names none.

@@ -32,6 +32,7 @@ mod request;
 mod retrial;
 mod selection;
 mod settings;
+mod several;
 mod tensors;
 mod trial;
 mod unsupported;

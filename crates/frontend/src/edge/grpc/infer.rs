@@ -1,6 +1,7 @@
 //! Converts `ModelInfer`'s messages to a request and from a reply.
 
 use bytes::Bytes;
+use futures::future::Either;
 use tailcut_bundle::Datatype;
 use tailcut_transport::error::Error;
 use tailcut_transport::grpc::proto::infer_parameter::Choice;
@@ -8,8 +9,10 @@ use tailcut_transport::grpc::proto::{
     InferParameter, ModelInferRequest, ModelInferResponse, RequestedOutput, Tensor,
 };
 use tailcut_transport::grpc::{Peeked, peek};
+use tailcut_transport::memory::Lease;
+use tailcut_transport::models::Listed;
 
-use super::{LIGHT_BYTES, census, decode, given};
+use super::{LIGHT_BYTES, census, decode, given, several, usual_timeout};
 use crate::catalog::Catalog;
 use crate::edge::options::{Options, check_misplaced};
 use crate::edge::reply::{Parameter, Reply};
@@ -23,32 +26,65 @@ use crate::edge::{Caller, Edge};
 /// Up to this size, parsing takes a few milliseconds.
 const SMALL_BYTES: usize = 4 << 20;
 
-/// Gives the response that `write` makes of the request's reply.
-pub(super) async fn answer<T: Send + 'static>(
+/// Frames a response, for a unary call or for a stream.
+pub type Encode = fn(ModelInferResponse) -> Bytes;
+
+pub(super) async fn answer(
     edge: &Edge,
     message: Bytes,
     caller: Caller,
-    write: impl FnOnce(Reply) -> T + Send + 'static,
-) -> Result<T, Error> {
+    encode: Encode,
+) -> Result<Bytes, Error> {
     let size = if message.len() <= SMALL_BYTES { Work::Tensor } else { Work::LargeTensor };
     let work = (message.len() > LIGHT_BYTES).then_some(size);
     let (catalog, whole, max_batch) =
         (edge.catalog_for(&caller), message.clone(), edge.settings.max_batch);
     let sooner = || {
         let Peeked { model, timeout: own, .. } = peek(&message);
-        own.into_iter().chain(caller.timeout).min().or(edge.catalog.defaults_of(&model).deadline())
+        own.into_iter().chain(caller.timeout).min().or(Some(usual_timeout(edge, &model)))
     };
-    let request =
-        edge.parse(work, &caller, sooner, move || request(&catalog, whole, max_batch)).await?;
-    edge.answer(request, message, caller, write).await
+    let parse = move || {
+        census::check(&whole, max_batch as usize)?;
+        let asked: ModelInferRequest = decode(whole)?;
+        if asked.model_name.contains(',') {
+            return Ok(Either::Right(asked));
+        }
+        let (model, version) = (&asked.model_name, given(&asked.model_version));
+        request(&catalog, Listed { name: "", model, version }, &asked, max_batch).map(Either::Left)
+    };
+    match edge.parse(work, &caller, sooner, parse).await? {
+        Either::Left(request) => {
+            let write = move |reply| {
+                let (response, lease) = response(reply);
+                lease.end_with(encode(response))
+            };
+            edge.answer(request, message, caller, write).await
+        }
+        Either::Right(mut asked) => {
+            drop(message);
+            several::check(&asked)?;
+            let (list, id) = (std::mem::take(&mut asked.model_name), asked.id.clone());
+            let prepare = move |catalog: &Catalog, listed| {
+                Ok((request(catalog, listed, &asked, 1)?, response))
+            };
+            let memory = edge.memory_of(caller.tenant);
+            let outcomes = Box::pin(edge.answer_several(&list, caller, prepare)).await?;
+            let outcomes = outcomes.into_iter().map(|(name, it)| (name, it.map(|it| it.0)));
+            Ok(memory.lease().end_with(encode(several::merge(&list, id, outcomes)?)))
+        }
+    }
 }
 
-fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request, Error> {
-    census::check(&message, max_batch as usize)?;
-    let request: ModelInferRequest = decode(message)?;
-    let intake = catalog.intake_of(&request.model_name);
-    let bundle = catalog.resolve(&request.model_name, given(&request.model_version))?;
-    let ballot = Ballot::for_request(catalog, &bundle, given(&request.model_version));
+/// A model that is among several has a `name`. The input's name then means nothing, since each model
+/// may have another.
+fn request(
+    catalog: &Catalog,
+    Listed { name, model, version }: Listed,
+    request: &ModelInferRequest,
+    max_batch: u32,
+) -> Result<Request, Error> {
+    let (intake, bundle) = (catalog.intake_of(model), catalog.resolve(model, version)?);
+    let ballot = Ballot::for_request(catalog, &bundle, version);
     let manifest = bundle.manifest();
 
     let mut options = Options::default();
@@ -65,10 +101,12 @@ fn request(catalog: &Catalog, message: Bytes, max_batch: u32) -> Result<Request,
         return Err(unsupported::error(unsupported::SHARED_MEMORY));
     }
     let asked: Vec<_> = request.outputs.iter().map(asked).collect::<Result<_, _>>()?;
-    let selection = Selection::new(manifest, asked.into_iter(), true)?;
+    let own =
+        asked.iter().filter_map(|it| Some(Asked { name: several::of(name, it.name)?, ..*it }));
+    let selection = Selection::new(manifest, own, true)?;
 
-    let declared =
-        Declared { name: &tensor.name, datatype: &tensor.datatype, shape: &tensor.shape };
+    let input = if name.is_empty() { &tensor.name } else { &manifest.input.name };
+    let declared = Declared { name: input, datatype: &tensor.datatype, shape: &tensor.shape };
     let (rows, raw) =
         (count_rows(&manifest.input, &declared, max_batch)?, &request.raw_input_contents);
     let images = match declared.is_photos() {
@@ -125,8 +163,8 @@ fn data(datatype: Datatype, tensor: &Tensor, raw: &[Bytes]) -> Result<Bytes, Err
     }
 }
 
-/// The message that `encode` makes of a reply. It counts as memory until it has been written.
-pub fn response(reply: Reply, encode: impl FnOnce(ModelInferResponse) -> Bytes) -> Bytes {
+/// The lease counts it as memory until it has been written.
+fn response(reply: Reply) -> (ModelInferResponse, Lease) {
     let manifest = reply.bundle.manifest();
     let parameters = reply.parameters().into_iter().map(|(name, value)| {
         let choice = match value {
@@ -149,5 +187,5 @@ pub fn response(reply: Reply, encode: impl FnOnce(ModelInferResponse) -> Bytes) 
         outputs: outputs.collect(),
         raw_output_contents: reply.tensors.into_iter().map(|tensor| tensor.data.into()).collect(),
     };
-    reply.lease.end_with(encode(response))
+    (response, reply.lease)
 }

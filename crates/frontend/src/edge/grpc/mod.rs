@@ -4,6 +4,7 @@ mod census;
 mod health;
 mod infer;
 mod reflection;
+mod several;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,13 +15,14 @@ use hyper::body::Frame;
 use hyper::header::HeaderValue;
 use prost::Message;
 use tailcut_core::frontend::Tenant;
-use tailcut_transport::Origin;
 use tailcut_transport::digest::ContentDigest;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::grpc::stream::{self, Reader, Received};
 use tailcut_transport::grpc::{
     Peeked, RequestBody, Response, call_timeout, describe, framed, peek, proto, succeed, unframe,
 };
+use tailcut_transport::models::longest_timeout;
+use tailcut_transport::{Origin, Service};
 
 use self::health::Probe;
 use super::body::Allowed;
@@ -96,10 +98,9 @@ async fn respond(
             caller.timeout = call_timeout(&head.headers)?;
             let message = unpack(edge, &head.headers, body, digest, &caller).await?;
             match method {
-                "ModelInfer" => {
-                    let write = |reply| succeed(infer::response(reply, |it| framed(&it)));
-                    Box::pin(infer::answer(edge, message, caller, write)).await
-                }
+                "ModelInfer" => Box::pin(infer::answer(edge, message, caller, |it| framed(&it)))
+                    .await
+                    .map(succeed),
                 _ => Box::pin(inform(edge, method, message)).await,
             }
         }
@@ -131,8 +132,7 @@ async fn answer_message(
         let timeout = peeked.timeout.unwrap_or_else(|| usual_timeout(&edge, &peeked.model));
         caller.shed(caller.arrived + timeout)?;
         let encode = |it| stream::response(String::new(), Ok::<_, Error>(it));
-        let write = move |reply| infer::response(reply, encode);
-        Box::pin(infer::answer(&edge, message, caller, write)).await
+        Box::pin(infer::answer(&edge, message, caller, encode)).await
     };
     Frame::data(outcome.await.unwrap_or_else(|error| {
         let error = origin.due.explain(error);
@@ -208,8 +208,8 @@ async fn unpack(
     edge.decompress(message, encoding, caller, peek).await
 }
 
-fn usual_timeout(edge: &Edge, model: &str) -> Duration {
-    edge.catalog.defaults_of(model).deadline().unwrap_or_else(|| edge.settings.deadline())
+fn usual_timeout(edge: &Edge, models: &str) -> Duration {
+    longest_timeout(models, |model| edge.usual_timeout(model)).unwrap_or(edge.settings.deadline())
 }
 
 fn decode<M: Message + Default>(message: Bytes) -> Result<M, Error> {

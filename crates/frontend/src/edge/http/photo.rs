@@ -6,6 +6,7 @@ use hyper::http::request::Parts;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use tailcut_transport::error::Error;
+use tailcut_transport::models::Listed;
 
 use super::embedding::{self, Embedding};
 use super::labels::{self, Labels};
@@ -43,7 +44,7 @@ struct Marked<'a, T> {
 }
 
 /// What a photo's URL asks for.
-pub struct Upload {
+struct Upload {
     gives: Gives,
     options: Options,
     id: Option<String>,
@@ -99,27 +100,29 @@ pub async fn answer(
     };
     let upload = Upload { gives, options, id, top, output };
     if let Some(list) = list {
-        return Box::pin(models::answer(edge, &list, upload, file, caller)).await;
+        let prepare = move |catalog: &Catalog, Listed { model, version, .. }| {
+            upload.request(catalog, model, version, file.clone(), true)
+        };
+        return Ok(models::response(&Box::pin(edge.answer_several(&list, caller, prepare)).await?));
     }
     let catalog = edge.catalog_for(&caller);
     let model = model.map_or_else(|| catalog.oldest(), |it| Ok(it.into()))?;
-    let (request, gives) = upload.request(&catalog, &model, version, file, false)?;
-    let mut body =
-        String::from(Box::<str>::from(upload.answer(edge, request, gives, caller).await?));
+    let (request, write) = upload.request(&catalog, &model, version, file.clone(), false)?;
+    let mut body = String::from(Box::<str>::from(edge.answer(request, file, caller, write).await?));
     body.push('\n');
     Ok(json_response(StatusCode::OK, body.into()))
 }
 
 impl Upload {
     /// Among several, a model that has no labels gives its embedding.
-    pub fn request(
+    fn request(
         &self,
         catalog: &Catalog,
         model: &str,
         version: Option<&str>,
         file: Bytes,
         is_among_several: bool,
-    ) -> Result<(Request, Gives), Error> {
+    ) -> Result<(Request, impl FnOnce(Reply) -> Box<RawValue> + use<>), Error> {
         let (intake, bundle) = (catalog.intake_of(model), catalog.resolve(model, version)?);
         let (ballot, manifest) =
             (Ballot::for_request(catalog, &bundle, version), bundle.manifest());
@@ -134,23 +137,15 @@ impl Upload {
         };
         let images = Images::Photos(vec![file]);
         let request = Request::new(bundle, self.id.as_deref(), self.options, selection, images)?;
-        Ok((Request { ballot, intake, ..request }, gives))
-    }
-
-    /// The JSON of one model's answer.
-    pub async fn answer(
-        &self,
-        edge: &Edge,
-        request: Request,
-        gives: Gives,
-        caller: Caller,
-    ) -> Result<Box<RawValue>, Error> {
-        let (top, file) = (self.top, request.rows[0].clone());
-        let write = move |reply: Reply| match gives {
-            Gives::Labels => to_raw_value(&Marked::new(&reply, Labels::new(&reply, top))),
-            Gives::Embedding => to_raw_value(&Marked::new(&reply, Embedding::new(&reply))),
+        let top = self.top;
+        let write = move |reply: Reply| {
+            let json = match gives {
+                Gives::Labels => to_raw_value(&Marked::new(&reply, Labels::new(&reply, top))),
+                Gives::Embedding => to_raw_value(&Marked::new(&reply, Embedding::new(&reply))),
+            };
+            json.expect("its keys are strings")
         };
-        Ok(edge.answer(request, file, caller, write).await?.expect("its keys are strings"))
+        Ok((Request { ballot, intake, ..request }, write))
     }
 }
 
