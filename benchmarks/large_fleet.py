@@ -39,6 +39,7 @@ from nodes import Node, Nodes
 MEMBERS = ROOT / "target/release/examples/members"
 PROCESSES = 12
 PATIENCE_S = 300
+STEPS = ["idle", "status", "rollback", "quota", "churn", "restart"]
 Figures = dict[str, Any]
 
 
@@ -365,22 +366,15 @@ def main() -> None:
     parser.add_argument("--hold-s", type=int, default=10)
     parser.add_argument("--idle-s", type=int, default=120)
     parser.add_argument("--rollouts", type=int, default=20, help="to measure the store's growth")
+    parser.add_argument("--steps", nargs="+", choices=STEPS, default=STEPS)
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     figures = vars(args) | {"cores": len(os.sched_getaffinity(0))}
     with tempfile.TemporaryDirectory() as folder, Nodes(Path(folder)) as nodes:
         run = Run(nodes, args)
         threading.Thread(target=run.etcd.narrate, daemon=True).start()
-        for step in [
-            run.boot,
-            run.idle,
-            run.status,
-            run.rollback,
-            run.quota,
-            run.churn,
-            run.restart,
-        ]:
-            measured = step()
+        for step in ["boot", *args.steps]:
+            measured = getattr(run, step)()
             print(measured, dict(run.load.outcomes), file=sys.stderr, flush=True)
             figures |= measured
         run.load.stop.set()
