@@ -15,7 +15,7 @@ pub fn demo(path: &str) -> PathBuf {
 
 /// A bundle as release 0.1 wrote them: one mosaic for any number of members, and no sizes.
 pub fn format_1() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1")
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../bundle/tests/format-1")
 }
 
 /// A copy of a bundle, by default the demo's first, for a test to change.
