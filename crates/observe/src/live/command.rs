@@ -34,7 +34,7 @@ pub fn run(args: Args) -> Result<()> {
     args.exposure.check(args.listen, &[("--public", args.public)])?;
     // It keeps a connection to every node.
     tailcut_wire::raise_open_file_limit();
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))
+    tokio::runtime::Runtime::new()?.block_on(serve(args))
 }
 
 async fn serve(Args { store, listen, .. }: Args) -> Result<()> {

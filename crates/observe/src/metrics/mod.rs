@@ -12,10 +12,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Context;
-use bytes::Bytes;
 use clap::builder::BoolishValueParser;
 pub use frontend::{Agreement, FrontendSnapshot, Outcomes, ServerHealth, ServiceTime, Usage};
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 pub use histogram::Histogram;
 use serde::de::DeserializeOwned;
@@ -62,32 +60,29 @@ pub struct Minute<S> {
 /// The nodes that answered, by name.
 pub type Minutes<S> = BTreeMap<String, Minute<S>>;
 
-/// A request's time runs from when it is made, so more at once would wait for our own thread. With fewer,
-/// a zone that is dark would hold the rest up for long.
-const ASKED_AT_ONCE: usize = 500;
+/// Of each kind. A request's time runs from when it is made, so more at once would wait for our own
+/// threads. With fewer, a zone that is dark would hold the rest up for long.
+const ASKED_AT_ONCE: usize = 400;
 
-/// Asks every node. The replies are parsed on other threads, which keeps this one free to read them.
+/// Asks every node, on all of the runtime's threads.
 pub async fn ask(
     client: &web::Client,
     members: &[Member],
 ) -> (Minutes<FrontendSnapshot>, Minutes<ServerSnapshot>) {
-    let ask = async |member: &Member| {
-        let url = format!("http://{}/snapshot", member.metrics.as_ref()?);
-        let body = client.get(url).send().await.ok()?.bytes().await.ok()?;
-        Some((member.kind, (member.name.clone(), body)))
-    };
-    let replies = stream::iter(members).map(ask).buffer_unordered(ASKED_AT_ONCE);
-    let replies: Vec<_> = replies.filter_map(std::future::ready).collect().await;
-    tokio::join!(parse(&replies, Kind::Frontend), parse(&replies, Kind::Server))
+    tokio::join!(ask_each(client, members, Kind::Frontend), ask_each(client, members, Kind::Server))
 }
 
-async fn parse<S: Snapshot>(replies: &[(Kind, (String, Bytes))], kind: Kind) -> Minutes<S> {
-    let own = Vec::from_iter(replies.iter().filter(|it| it.0 == kind).map(|it| it.1.clone()));
-    let parts = own.chunks(ASKED_AT_ONCE / 2).map(<[_]>::to_vec).map(|some| {
-        let parse = |(name, body): (_, Bytes)| Some((name, serde_json::from_slice(&body).ok()?));
-        tokio::task::spawn_blocking(move || Vec::from_iter(some.into_iter().filter_map(parse)))
+async fn ask_each<S: Snapshot>(client: &web::Client, members: &[Member], kind: Kind) -> Minutes<S> {
+    let requests = members.iter().filter(|it| it.kind == kind).filter_map(|member| {
+        let request = client.get(format!("http://{}/snapshot", member.metrics.as_ref()?));
+        let name = member.name.clone();
+        Some(tokio::spawn(async move {
+            let body = request.send().await.ok()?.bytes().await.ok()?;
+            Some((name, serde_json::from_slice(&body).ok()?))
+        }))
     });
-    join_all(parts).await.into_iter().flatten().flatten().collect()
+    let replies = stream::iter(requests).buffer_unordered(ASKED_AT_ONCE);
+    replies.filter_map(async |reply| reply.ok()?).collect().await
 }
 
 #[derive(Clone, Debug, clap::Args)]

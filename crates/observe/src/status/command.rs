@@ -1,9 +1,9 @@
 //! `tailcut status`
 
+use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use serde_json::Value;
 use tailcut_fleet::store::StoreArgs;
 use tailcut_fleet::{Kind, Member, Report, Status};
 
@@ -37,26 +37,24 @@ pub struct Args {
     check: bool,
 }
 
-/// The nodes are kept apart, as a large fleet's would take seconds to pass through a `Value`.
 #[derive(serde::Serialize)]
 struct Output {
     #[serde(flatten)]
-    status: Value,
+    status: Status,
     #[serde(flatten)]
     zones: Zones,
     traffic: Traffic,
     advice: String,
-    nodes: Vec<Report>,
 }
 
 pub fn run(args: Args) -> Result<()> {
     // It opens a connection to every node.
     tailcut_wire::raise_open_file_limit();
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(show(args))
+    tokio::runtime::Runtime::new()?.block_on(show(args))
 }
 
 async fn show(args: Args) -> Result<()> {
-    let mut status = Status::read(&*args.store.address().open_existing()?).await?;
+    let status = Status::read(&*args.store.address().open_existing()?).await?;
     if args.nodes {
         for Report { member, release, .. } in &status.nodes {
             let Member { kind, name, address, rack, zone, .. } = member;
@@ -79,10 +77,9 @@ async fn show(args: Args) -> Result<()> {
     let zones = Zones::new(&status.nodes, &models, [traffic.servers.busy, traffic.frontends.busy]);
     let fault = args.check.then(|| fault(&status, &traffic)).flatten();
     if args.json {
-        let nodes = std::mem::take(&mut status.nodes);
-        let mut status = serde_json::to_value(&status)?;
-        status.as_object_mut().and_then(|fields| fields.remove("nodes"));
-        println!("{}", serde_json::to_string(&Output { status, zones, traffic, advice, nodes })?);
+        let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+        serde_json::to_writer(&mut out, &Output { status, zones, traffic, advice })?;
+        writeln!(out).and_then(|()| out.flush())?;
     } else {
         println!("{status}{zones}{traffic}\n{advice}");
     }
