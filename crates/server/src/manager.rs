@@ -135,10 +135,14 @@ impl Host for ModelManager {
         self.held.lock().unwrap().fallbacks = to;
     }
 
-    fn wait_for_turn(&self, is_urgent: bool) -> bool {
+    fn wait_for_turn(&self, turn: Option<f64>) -> bool {
         // The new bundle has not been fetched, and is likely to be as large as one that we hold.
         let largest = self.held.lock().unwrap().models.iter().map(|it| it.file_bytes).max();
-        largest.is_some_and(|bytes| turns::wait_for_room(bytes, is_urgent))
+        if let Some((turn, bytes)) = turn.zip(largest) {
+            let runtime = tokio::runtime::Handle::current();
+            turns::wait(turn, bytes, || runtime.block_on(self.server.snapshot()));
+        }
+        largest.is_some() && turns::has_idle_time(turn.is_none())
     }
 
     fn load(&self, bundle: &Arc<Bundle>, gives_way: bool) -> anyhow::Result<()> {

@@ -1,6 +1,7 @@
 //! Getting one version from the bundle store into a node.
 
 use std::collections::BTreeSet;
+use std::f64::consts::GOLDEN_RATIO;
 use std::future::pending;
 use std::path::Path;
 use std::sync::Arc;
@@ -13,26 +14,28 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::Host;
-use crate::Version;
 use crate::backoff::{Backoff, jittered};
 use crate::bundles::{self, BadBundle, BundleStore};
 use crate::cache::{Cache, Pin};
 use crate::report::Problem;
-use crate::store::Address;
+use crate::session::Session;
+use crate::store::{Address, Section};
+use crate::{Kind, Version};
 
 /// Every node hears of a new version at the same moment. If all loaded it then, they would slow
 /// down together, which is the one kind of fault that parity cannot cover.
 const SPREAD: Duration = Duration::from_secs(2);
+/// In a larger fleet, turns that are drawn at random are even enough.
+const MOST_RANKED: usize = 64;
 /// A bad bundle stays bad until someone deploys it again.
 const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
 const LOWEST_PRIORITY: i32 = 19;
 
 pub struct Loader {
-    pub store: Address,
+    pub address: Address,
+    pub session: Arc<Session>,
     pub cache: Cache,
     pub host: Arc<dyn Host>,
-    /// Whether it runs models, and so is held to their known answers.
-    pub needs_answers: bool,
     /// Some load has a new [`Attempt`].
     pub tried: Notify,
 }
@@ -50,12 +53,11 @@ impl Loader {
         attempts: watch::Sender<Attempt>,
     ) {
         let _pin = self.pin(&version).await;
-        if !urgent {
-            sleep(SPREAD.mul_f64(rand::random())).await;
-        }
+        let mut turn = if urgent { None } else { Some(self.turn().await) };
+        sleep(SPREAD.mul_f64(turn.unwrap_or(0.0))).await;
         let mut backoff = Backoff::default();
         loop {
-            let error = match self.try_once(&version, urgent).await {
+            let error = match self.try_once(&version, turn).await {
                 Ok(bundle) => {
                     attempts.send_replace(Some(Ok(bundle)));
                     self.tried.notify_one();
@@ -73,7 +75,21 @@ impl Loader {
                 self.tried.notify_one();
             }
             sleep(wait).await;
+            turn = turn.map(|_| 0.0);
         }
+    }
+
+    /// This node's place among those of its kind, from 0 to 1.
+    async fn turn(&self) -> f64 {
+        let Session { store, me, .. } = &*self.session;
+        if !self.session.layout().is_large()
+            && let Ok(peers) = store.list_some(Section::Members, me.kind.keys(), MOST_RANKED).await
+            && peers.len() < MOST_RANKED
+        {
+            // This spreads any run of neighbouring names evenly, such as those of one placement.
+            return (peers.range(..me.key()).count() as f64 * GOLDEN_RATIO).fract();
+        }
+        rand::random()
     }
 
     /// `None` if the cache cannot be written, which is no matter if it has the bundle already.
@@ -86,7 +102,7 @@ impl Loader {
     /// Clears the cache of what is `retired` or long unused, but never of what is `stored` there.
     pub fn sweep(&self, stored: &[Version], retired: &BTreeSet<String>) -> Result<()> {
         for Version { digest, stored_in, .. } in stored {
-            let location = bundles::location(stored_in.as_deref(), &self.store)?;
+            let location = bundles::location(stored_in.as_deref(), &self.address)?;
             self.cache.spare_if_stored(digest, Path::new(&location))?;
         }
         self.cache.sweep(retired);
@@ -108,8 +124,8 @@ impl Loader {
         gives_way: bool,
     ) -> Result<Bundle> {
         let Version { digest, stored_in, answers, .. } = version.clone();
-        let answers = answers.filter(|_| self.needs_answers);
-        let (dir, store) = (self.cache.dir(&digest), self.store.clone());
+        let answers = answers.filter(|_| self.session.me.kind == Kind::Server);
+        let (dir, store) = (self.cache.dir(&digest), self.address.clone());
         let from = move || BundleStore::open(&bundles::location(stored_in.as_deref(), &store)?);
         let fetch = async move {
             // The store says what to serve. The disk only saves a download, and only if it verifies.
@@ -131,11 +147,11 @@ impl Loader {
         fetch_apart(gives_way, fetch).await
     }
 
-    async fn try_once(&self, version: &Version, urgent: bool) -> Result<Arc<Bundle>> {
+    async fn try_once(&self, version: &Version, turn: Option<f64>) -> Result<Arc<Bundle>> {
         let digest = &version.digest;
         crate::check_name(digest)?;
         let host = self.host.clone();
-        let gives_way = spawn_blocking(move || host.wait_for_turn(urgent)).await?;
+        let gives_way = spawn_blocking(move || host.wait_for_turn(turn)).await?;
         let (bundle, dir) =
             (Arc::new(self.fetch(version, None, gives_way).await?), self.cache.dir(digest));
         let (host, loading) = (self.host.clone(), bundle.clone());
@@ -205,14 +221,15 @@ mod tests {
         });
         let version = serde_json::from_value(version).unwrap();
         for loses_cache in [false, true] {
+            let address = Address::Folder(folder.path().join("store"));
             let loader = Loader {
-                store: Address::Folder(folder.path().into()),
+                session: Session::new(address.open().unwrap(), crate::Member::server("s", "", "")),
+                address,
                 cache: Cache(folder.path().join("cache")),
                 host: Arc::new(Failing { loses_cache }),
-                needs_answers: true,
                 tried: Notify::new(),
             };
-            let error = loader.try_once(&version, true).await.err().unwrap();
+            let error = loader.try_once(&version, None).await.err().unwrap();
             assert_eq!(error.is::<BadBundle>(), !loses_cache, "{error}");
         }
     }

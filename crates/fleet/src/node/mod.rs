@@ -99,8 +99,9 @@ pub trait Host: Send + Sync + 'static {
     fn expect_rollbacks(&self, _to: BTreeSet<String>) {}
 
     /// Blocks until a fetch and a load may begin, and says whether they must give way to queries.
-    fn wait_for_turn(&self, _is_urgent: bool) -> bool {
-        false
+    /// The `turn` is from 0 for the fleet's first node to 1 for its last. An urgent load has none.
+    fn wait_for_turn(&self, turn: Option<f64>) -> bool {
+        turn.is_some()
     }
 
     /// Makes a verified bundle ready for queries. It may block. An error stops the rollout.
@@ -194,9 +195,6 @@ impl Node {
         let store = address.open()?;
         let dialer = Dialer::new(args.store.credentials.cluster_tls.as_deref())?;
         let host: Arc<dyn Host> = Arc::new(host);
-        let (cache, tried) = (Cache(args.cache()), Notify::new());
-        let needs_answers = me.kind == Kind::Server;
-        let loader = Loader { store: address, cache, host: host.clone(), needs_answers, tried };
 
         let (process, needs_store) =
             (format!("{:016x}", rand::random::<u64>()), host.needs_store());
@@ -206,6 +204,8 @@ impl Node {
         host.announce(announced.clone());
 
         let session = Session::new(store.clone(), me.clone());
+        let (cache, tried) = (Cache(args.cache()), Notify::new());
+        let loader = Loader { address, session: session.clone(), cache, host: host.clone(), tried };
         let registration =
             Registration::new(session.clone()).of_process(handles.clone(), needs_store);
         let registered = registration.registered();
