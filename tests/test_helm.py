@@ -365,6 +365,19 @@ def test_the_job_goes_back_to_a_version_with_no_canary(nodes):
     assert "canary at 10%" in nodes.run("status").stdout
 
 
+def test_a_job_that_failed_to_go_back_does_so_when_it_runs_again(nodes):
+    run_job(nodes, 1)
+    server = nodes.server()
+    server.ready()
+    run_job(nodes, 2)
+    server.process.terminate()
+    server.process.wait()
+    with pytest.raises(AssertionError, match="going back was stopped"):
+        run_job(nodes, 1, rolloutFlags={"load-timeout-s": 1})
+    nodes.server().ready()
+    run_job(nodes, 1)
+
+
 def test_helm_test_passes_only_on_a_fleet_that_serves(nodes):
     [container] = only(INSECURE, "Pod")["spec"]["containers"]
 

@@ -31,6 +31,19 @@ pub async fn find_repeat(
     }
 }
 
+/// A way back to `version` that was stopped turned no version down, so its order may be given again.
+pub async fn forget(store: &dyn Store, name: &str, version: &str) -> Result<()> {
+    loop {
+        let mut transaction = Transaction::of(store, name).await?;
+        if !transaction.last_order().is_some_and(|it| it.starts_with(&format!("{version}/"))) {
+            return Ok(());
+        }
+        let model = transaction.model()?.context(GONE)?;
+        transaction.remember_order("");
+        transaction.write_model(model).await?;
+    }
+}
+
 /// Changes nothing, but sees the rollout through if it is still under way.
 pub async fn repeat(
     store: &dyn Store,

@@ -344,6 +344,9 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     // A way back that stops leaves no outcome of its own, and the line tells of the rollout before.
     let is_going_back = model.rollout.as_ref().is_some_and(|rollout| rollout.reverts);
     let why = if is_going_back { "going back was stopped; it can be ordered again" } else { &line };
+    if is_going_back && !is_under_way && current != goal {
+        once::forget(store, &name, goal).await?;
+    }
     ensure!(is_under_way || current == goal, "{why}\nversion {current} is still serving");
     ensure!(
         !(is_under_way && order.must_finish() && rollout.as_ref().is_some_and(Rollout::is_held)),
