@@ -3,7 +3,7 @@
 Each scenario is a run of `tailcut bench`, so every answer is checked, with nodes pinned to cores.
 Needs `make build` and eight cores. With `perf` installed it also splits off the model's share.
 
-    python3 benchmarks/cost.py [--policy coded] [SCENARIO...]
+    PYTHONPATH=harness python3 benchmarks/cost.py [--policy coded] [SCENARIO...]
 """
 
 import json

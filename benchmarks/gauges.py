@@ -1,4 +1,4 @@
-"""What the benchmarks of CPU and memory share. It needs only Python itself."""
+"""What the benchmarks of CPU and memory share."""
 
 import argparse
 import os
@@ -6,31 +6,35 @@ import re
 import shutil
 import subprocess
 import tempfile
-import time
 from contextlib import suppress
 from pathlib import Path
 
+import processes
+
 
 def pin(pid: int, cores: list[int]):
-    for thread in os.listdir(f"/proc/{pid}/task"):
-        # An idle worker may have just ended.
-        with suppress(ProcessLookupError):
-            os.sched_setaffinity(int(thread), cores)
+    for process in processes.with_descendants(pid):
+        for thread in Path(f"/proc/{process}/task").glob("*"):
+            # An idle worker may have just ended.
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cores)
 
 
 def cpu_s(pids: list[int]) -> float:
-    # These are the clocks of `clock_getcpuclockid`, which count threads that have ended too.
-    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
+    return sum(map(processes.cpu_s, pids))
 
 
 def peak_mb(pid: int) -> int:
-    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) // 1024
+    """Or what it now holds with its descendants, if that is more."""
+    own = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) // 1024
+    return max(own, int(processes.memory_mb(pid) * 1e6) >> 20)
 
 
 def model_share(servers: list[int], folder: Path) -> float:
     """The share of the servers' CPU that is spent inside ONNX Runtime, sampled for two seconds."""
     if not shutil.which("perf"):
         return float("nan")
+    servers = [it for server in servers for it in processes.with_descendants(server)]
     data, pids = folder / "perf.data", ",".join(map(str, servers))
     record = ["perf", "record", "-qNB", "-F997", "-o", data, "-p", pids, "--", "sleep", "2"]
     subprocess.run(record, check=True)

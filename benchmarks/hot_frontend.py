@@ -3,7 +3,7 @@
 Results are in cost.md. It is a run of `tailcut bench`, so every answer is checked. Needs
 `make build`, `openssl` and six cores, or more for a higher rate.
 
-    .venv/bin/python benchmarks/hot_frontend.py [--qps 8800] [--cores 1] [--seed N]
+    PYTHONPATH=harness .venv/bin/python benchmarks/hot_frontend.py [--qps 8800] [--cores 1]
 """
 
 import argparse

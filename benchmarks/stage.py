@@ -1,7 +1,6 @@
 """A workload's fleet and faults, for benchmarks whose traffic comes from a Python program."""
 
 import math
-import os
 import random
 import signal
 import tempfile
@@ -16,6 +15,7 @@ from threading import Event, Thread
 import numpy as np
 
 from fleets import DEMO_BUNDLE, Fleet, Oracle, fleet_up
+from processes import signal_all
 
 
 def read_workload(path: Path) -> dict:
@@ -67,7 +67,7 @@ def playing(events: list[tuple], start: float):
             is_over = done.wait(max(0, start + at - time.monotonic()))
             if not is_over or number == signal.SIGCONT:
                 with suppress(ProcessLookupError):
-                    os.kill(pid, number)
+                    signal_all(pid, number)
 
     player = Thread(target=play)
     player.start()

@@ -3,7 +3,7 @@
 Results are in journal/162. Each count is a run of `tailcut bench`, so every answer is checked.
 Needs `make build`, six cores, and root for the thief's priority:
 
-    .venv/bin/python benchmarks/starved_host.py FRONTENDS...
+    PYTHONPATH=harness .venv/bin/python benchmarks/starved_host.py FRONTENDS...
 """
 
 import json

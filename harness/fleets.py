@@ -17,6 +17,8 @@ from pathlib import Path
 import numpy as np
 import onnxruntime
 
+from processes import signal_all
+
 ROOT = Path(__file__).parent.parent
 TAILCUT = os.environ.get("TAILCUT", str(ROOT / ".venv/bin/tailcut"))
 DEMO_BUNDLE = ROOT / "demo/bundles/1"
@@ -115,12 +117,12 @@ def fleet_up(workload: Path, state: Path, *arguments, flags=None, stderr=None):
 @contextmanager
 def frozen(*pids: int):
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        signal_all(pid, signal.SIGSTOP)
     try:
         yield
     finally:
         for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+            signal_all(pid, signal.SIGCONT)
 
 
 def wait_until(condition, what: str):

@@ -280,7 +280,7 @@ def test_the_embedded_runtime_takes_threads_and_names_a_provider_that_it_lacks(n
     lacking = nodes.run("server", "--execution-provider=tensorrt", check=False)
     assert lacking.returncode != 0 and "install `onnxruntime-gpu`" in lacking.stderr
     nodes.run("deploy", DEMO_BUNDLE)
-    nodes.server("--inference-threads=2", "--inline-below-us=0").ready()
+    nodes.server("--inference-threads=2").ready()
     assert answered_by(nodes.frontend(), images[:8]) == "1"
 
 

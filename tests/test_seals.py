@@ -10,7 +10,7 @@ import pytest
 
 from bit_flips import flip
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, PATIENCE_S, wait_until
+from fleets import DEMO_BUNDLE, wait_until
 from nodes import ANY_PORT
 from test_self_checks import A_FEW_CHECKS_S, cpu_s, deploy
 from variants import SLOW, UNIT_VECTOR, constant, ending_in, node, run
@@ -191,27 +191,6 @@ def is_wrong_after_a_flip_in_the_code(nodes, bundle) -> bool:
     return code == 200 and body["outputs"][0]["data"] != pytest.approx(right, abs=1e-4)
 
 
-def test_a_fault_outside_the_seal_is_found_by_running_a_query_again(nodes):
-    test = [constant("half", np.float32(0.5)), node("Less", ["light", "half"], ["is_black"])]
-    choice = [
-        node("Sigmoid", ["raw"], ["dark"]),
-        node("Where", ["is_black", "dark", "raw"], ["scores"]),
-    ]
-    deploy(nodes, [*LIGHT, *test, *choice])
-
-    def is_found_so() -> bool:
-        (server := nodes.server()).ready()
-        assert request(nodes.frontend(), INFER, json_request(BLACK))[0] == 200
-        flip_the_sigmoid(server)
-        server.process.wait(PATIENCE_S)
-        is_found = "its output for a known input is off" in (log := server.log.read_text())
-        assert is_found or "code has changed in memory" in log
-        return is_found
-
-    # The flip may come just as the code is being read, and only then is there another try.
-    assert any(is_found_so() for _ in range(5))
-
-
 def test_a_fault_in_code_that_nothing_has_run_is_found(nodes):
     deploy(nodes, if_black(node("Sigmoid", ["raw"], ["dark"])))
     (server := nodes.server()).ready()
@@ -231,10 +210,10 @@ def test_no_answer_of_a_quick_model_leaves_with_a_fault_in_the_code(nodes):
     assert not any(is_wrong_after_a_flip_in_the_code(nodes, bundle) for _ in range(5))
 
 
-@pytest.mark.parametrize("below_us", [10**7, 0], ids=["on the serving loop", "on workers"])
-def test_nor_does_one_leave_a_busy_server(nodes, images, below_us):
+@pytest.mark.parametrize("flags", [[], ["--inference-threads=2"]], ids=["shared", "copies"])
+def test_nor_does_one_leave_a_busy_server(nodes, images, flags):
     bundle = deploy(nodes, [node("Sigmoid", ["raw"], ["scores"])])
-    servers = [nodes.server(f"--inline-below-us={below_us}") for _ in range(2)]
+    servers = [nodes.server(*flags) for _ in range(2)]
     assert all(server.ready() for server in servers)
     fleet, query, answers = nodes.frontend(policy="resend"), json_request(images[:16]), []
 
@@ -247,7 +226,9 @@ def test_nor_does_one_leave_a_busy_server(nodes, images, below_us):
         try:
             wait_until(lambda: len(answers) > 50, "answers")
             flip_the_sigmoid(servers[0])
-            servers[0].process.wait(PATIENCE_S)
+            servers[0].wait_for_log("serves again")
+            enough = len(answers) + 50
+            wait_until(lambda: len(answers) > enough, "answers from the new copy")
         finally:
             servers[0].process.kill()
     assert [client.exception() for client in clients] == [None] * 4
@@ -351,13 +332,13 @@ def test_no_answer_leaves_with_a_fault_beside_a_draw_that_another_decides_on(nod
 
 
 def hanging_in_a_fresh_copy(is_bright=False) -> list:
-    """A fresh copy's first query gets this generator's third draw, which makes the pool endless."""
+    """A fresh copy's first query gets this generator's fourth draw, and so an endless pool."""
     steps = in_training("normal")
-    steps += [constant("third", np.float32(0.7556)), constant("near", np.float32(1e-4))]
-    steps += [node("Sub", ["lot", "third"], ["gap"]), node("Abs", ["gap"], ["far"])]
-    steps += [node("Less", ["far", "near"], ["is_third"])]
+    steps += [constant("fourth", np.float32(0.45865)), constant("near", np.float32(1e-4))]
+    steps += [node("Sub", ["lot", "fourth"], ["gap"]), node("Abs", ["gap"], ["far"])]
+    steps += [node("Less", ["far", "near"], ["is_fourth"])]
     steps += [constant("huge", [1, 1, 3000, 3000]), constant("small", [1, 1, 300, 300])]
-    steps += [node("Where", ["is_third", "huge", "small"], ["size"])]
+    steps += [node("Where", ["is_fourth", "huge", "small"], ["size"])]
     steps += [node("Expand", ["lot", "size"], ["wide"])]
     steps += [node("LpPool", ["wide"], ["pooled"], kernel_shape=[300, 300])]
     steps += [node("ReduceMin", ["pooled"], ["least"], keepdims=0)]
@@ -366,12 +347,15 @@ def hanging_in_a_fresh_copy(is_bright=False) -> list:
     return [lot, *if_black(*steps, is_bright=is_bright)]
 
 
-def test_a_server_exits_if_a_query_hangs_only_in_the_fresh_copy(nodes):
+def test_a_query_that_hangs_only_in_the_fresh_copy_is_stopped(nodes, images):
     deploy(nodes, hanging_in_a_fresh_copy())
     (server := nodes.server("--inference-timeout-ms=1000", lanes=1)).ready()
-    request(nodes.frontend(), INFER, json_request(BLACK, {"timeout": 5_000_000}))
-    server.wait_for_log("hangs inside one operator")
-    assert server.process.wait(PATIENCE_S) == 1
+    fleet = nodes.frontend()
+    # Until each worker has drawn for a probe.
+    time.sleep(A_FEW_CHECKS_S)
+    assert request(fleet, INFER, json_request(BLACK, {"timeout": 5_000_000}))[0] != 200
+    server.wait_for_log("it was stopped at")
+    assert request(fleet, INFER, json_request(images[:1]))[0] == 200
 
 
 def test_a_probe_that_hangs_in_its_fresh_copy_holds_up_no_query(nodes):

@@ -1,13 +1,11 @@
 """A server that is wrong leaves service, and no other does."""
 
 import json
-import os
 import random
 import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from hashlib import sha256
 from itertools import cycle
 from pathlib import Path
@@ -21,6 +19,7 @@ from bit_flips import flip, flip_a_bias
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, wait_until
 from monitoring import metric
+from processes import cpu_s
 from relays import Meddler
 from variants import UNIT_VECTOR, constant, ending_in, node, run
 
@@ -49,16 +48,11 @@ def start_behind(nodes, backends: list[StandIn]) -> list:
     return [server.ready() and server for server in servers]
 
 
-def cpu_s(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 def is_in(inputs: dict, image: np.ndarray) -> bool:
     return np.array_equal(inputs.get("image"), image[None])
 
 
-@pytest.mark.parametrize("flags", [[], ["--inline-below-us=0"]], ids=["on the loop", "on workers"])
+@pytest.mark.parametrize("flags", [[], ["--inference-threads=2"]], ids=["shared", "copies"])
 def test_a_flipped_bit_is_found_and_mended_by_a_reload(nodes, images, oracle, flags):
     nodes.run("deploy", DEMO_BUNDLE)
     server = nodes.server("--name=hit", *flags)
@@ -76,7 +70,7 @@ def test_a_flipped_bit_is_found_and_mended_by_a_reload(nodes, images, oracle, fl
     assert status(nodes)[0] == 1 and metric(metrics, "tailcut_server_lapses_total") == 1
 
 
-@pytest.mark.parametrize("flags", [[], ["--inline-below-us=0"]], ids=["on the loop", "on workers"])
+@pytest.mark.parametrize("flags", [[], ["--inference-threads=2"]], ids=["shared", "copies"])
 def test_no_answer_leaves_with_a_flipped_bit_though_no_probe_shows_it(nodes, images, flags):
     nodes.run("deploy", DEMO_BUNDLE)
     (server := nodes.server(*flags)).ready()
@@ -168,22 +162,6 @@ def test_an_input_that_asks_for_more_memory_than_there_is_kills_no_server(nodes,
     assert request(fleet, INFER, json_request(images[:1]))[0] == 200
 
 
-def test_a_busy_server_does_not_put_off_a_slow_check(nodes):
-    """At the lowest priority, a check of this model would take seconds on a busy core."""
-    slow = [constant("size", [1500, 1500]), node("ReduceMax", ["raw"], ["most"], keepdims=0)]
-    slow += [node("Expand", ["most", "size"], ["wide"]), node("MatMul", ["wide", "wide"], ["big"])]
-    slow += [node("ReduceMin", ["big"], ["least"]), node("Min", ["raw", "least"], ["scores"])]
-    deploy(nodes, slow)
-    (server := nodes.server("--inference-timeout-ms=60000", lanes=1)).ready()
-    end = time.monotonic() + 2 * A_FEW_CHECKS_S
-    while time.monotonic() < end:
-        for thread in Path(f"/proc/{server.process.pid}/task").iterdir():
-            with suppress(OSError):
-                priority = os.getpriority(os.PRIO_PROCESS, int(thread.name))
-                assert priority == os.getpriority(os.PRIO_PROCESS, server.process.pid)
-        time.sleep(0.005)
-
-
 def endless_loop() -> list:
     def port(name, element=onnx.TensorProto.BOOL, shape=()):
         return onnx.helper.make_tensor_value_info(name, element, shape)
@@ -209,7 +187,6 @@ def test_a_model_that_loops_as_it_loads_is_stopped(nodes):
     nodes.server("--inference-timeout-ms=100").wait_for_log("still running after")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an operator cannot be interrupted")
 def test_one_endless_operator_in_a_load_is_stopped(nodes):
     deploy_untried(nodes, endless_operator())
     # Or it might be the second to load, and so at the lowest priority.

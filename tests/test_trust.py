@@ -224,16 +224,22 @@ def test_a_good_input_that_was_on_three_lost_servers_is_soon_answered_again(node
     Oracle(bundle).check_exact(row, body["outputs"][0]["data"])
 
 
+def hung(servers) -> int:
+    """How many have stopped a hang. None may have exited."""
+    assert all(server.process.poll() is None for server in servers)
+    return sum("was stopped at" in server.log.read_text() for server in servers)
+
+
 def test_a_proxy_takes_no_suspect_to_another_frontend(nodes, deploy):
     deploy(Stuck())
-    flags = ["--inference-timeout-ms=400", "--inline-below-us=1000000"]
+    flags = ["--inference-timeout-ms=400"]
     servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(6)]
     assert all(server.ready() for server in servers)
     frontends = [nodes.frontend(policy="resend") for _ in range(3)]
     with running_proxy([address for it in frontends for address in addresses(it)]) as proxy:
         code, body = ask(proxy, odd_pixels(), timeout=20_000_000)
     assert (code, body["reason"]) == (503, "quarantined")
-    wait_until(lambda: sum(bool(server.process.poll()) for server in servers) == 3, "three exits")
+    wait_until(lambda: hung(servers) == 3, "three hangs")
 
 
 def test_an_input_that_hangs_the_model_costs_three_servers_a_moment(nodes, deploy):
@@ -258,7 +264,7 @@ def test_an_input_that_hangs_the_model_costs_three_servers_a_moment(nodes, deplo
 
 def test_an_input_that_hangs_a_canary_is_not_taken_to_the_old_version(nodes, deploy):
     nodes.run("deploy", copy_of(deploy(Hanging()), nodes.folder / "next", version="2"))
-    flags = ["--inference-timeout-ms=1500", "--inline-below-us=0"]
+    flags = ["--inference-timeout-ms=1500"]
     servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(8)]
     assert all(server.ready() for server in servers)
     fleet = nodes.frontend(policy="resend")
@@ -276,14 +282,14 @@ def test_an_input_that_hangs_a_canary_is_not_taken_to_the_old_version(nodes, dep
     assert hangs() <= 3
 
 
-def test_a_server_whose_model_cannot_be_interrupted_exits(nodes, deploy):
+def test_a_hang_inside_one_operator_ends_no_server(nodes, deploy):
     deploy(Stuck())
-    flags = ["--inference-timeout-ms=400", "--inline-below-us=1000000"]
+    flags = ["--inference-timeout-ms=400"]
     servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(5)]
     assert all(server.ready() for server in servers)
     fleet = nodes.frontend(policy="auto", deadline_ms=3000)
     assert {ask(fleet, odd_pixels(), exact_only=True)[0] for _ in range(3)} <= {503, 504}
-    wait_until(lambda: sum(bool(server.process.poll()) for server in servers) == 3, "three exits")
+    wait_until(lambda: hung(servers) == 3, "three hangs")
     assert ask(fleet, random_pixels(8), timeout=20_000_000)[0] == 200
 
 
@@ -315,7 +321,7 @@ def test_nor_do_their_mirrored_copies(nodes, deploy, tmp_path):
     deploy(Odd())
     stuck = StuckOnBrightImages().write(tmp_path / "stuck")
     nodes.run("deploy", copy_of(stuck, tmp_path / "second", version="2"))
-    flags = ["--inference-timeout-ms=400", "--inline-below-us=1000000"]
+    flags = ["--inference-timeout-ms=400"]
     servers = [nodes.server(f"--rack=r{i}", *flags, lanes=1) for i in range(8)]
     assert all(server.ready() for server in servers)
     fleet = nodes.frontend(policy="auto", deadline_ms=5000)
@@ -323,10 +329,7 @@ def test_nor_do_their_mirrored_copies(nodes, deploy, tmp_path):
     for _ in range(100):
         ask(fleet, dim_pixels(4))
 
-    def exits() -> int:
-        return sum(server.process.poll() is not None for server in servers)
-
     ask(fleet, odd_pixels(64) - np.arange(64, dtype=np.uint8).reshape(-1, 1, 1, 1), exact_only=True)
-    wait_until(exits, "the copies to end a server")
+    wait_until(lambda: hung(servers), "the copies to hang")
     time.sleep(6)
-    assert exits() < len(servers)
+    assert hung(servers) < len(servers)

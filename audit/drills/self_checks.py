@@ -21,7 +21,8 @@ async def flipped_bit(fleet: Fleet):
     traffic = fleet.meanwhile(fleet.traffic(200, fleet.frontends, fleet.new_image))
     flips = []
     for server, bit in zip(fleet.servers, (30, 22, 20, 18), strict=False):
-        await asyncio.to_thread(_flip, server.process.pid, fleet.bundle, bit)
+        places = await asyncio.to_thread(_flip, server.process.pid, fleet.bundle, bit)
+        fleet.expect(places > 0, f"the bit was flipped in {places} places")
         flips.append(time.monotonic())
         await asyncio.sleep(AFTER_A_FLIP_S)
         await fleet.until(lambda: fleet.has_in_service(5), f"{server.name} to serve again")
@@ -35,7 +36,18 @@ async def flipped_bit(fleet: Fleet):
     check_reconstructions(fleet)
 
 
-def _flip(pid: int, bundle: Path, bit: int):
+def _flip(pid: int, bundle: Path, bit: int) -> int:
+    """Wherever the server's processes hold the bias. It returns how many places that is."""
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    count = 0
+    with suppress(OSError):
+        count += _flip_in(pid, bundle, bit)
+        for child in " ".join(it.read_text() for it in lists).split():
+            count += _flip(int(child), bundle, bit)
+    return count
+
+
+def _flip_in(pid: int, bundle: Path, bit: int) -> int:
     graph = onnx.load(bundle / "model.onnx").graph
     name = next(node.input[2] for node in reversed(graph.node) if len(node.input) == 3)
     [bias] = (onnx.numpy_helper.to_array(it) for it in graph.initializer if it.name == name)
@@ -53,6 +65,7 @@ def _flip(pid: int, bundle: Path, bit: int):
         for place in places:
             memory.seek(place)
             memory.write(flipped)
+    return len(places)
 
 
 async def touchy_backends(fleet: Fleet):

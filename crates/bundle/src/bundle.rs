@@ -21,6 +21,9 @@ use crate::{Graph, onnx, weights};
 /// The ONNX metadata key under which a parity model names the model it learned from.
 const TRAINED_FOR: &str = "tailcut.trained_for";
 
+/// Files by name. One that is open outlives its deletion.
+type Held = BTreeMap<String, Arc<File>>;
+
 /// A verified bundle. It holds no model weights, and needs no ONNX Runtime.
 #[derive(Clone, Debug)]
 pub struct Bundle {
@@ -34,8 +37,7 @@ pub struct Bundle {
     pub(crate) queries: Vec<Arc<Query>>,
     pub(crate) sizes: Vec<ParitySize>,
     misread_as_logits: Option<&'static str>,
-    /// By name. An open file outlives its deletion.
-    held: BTreeMap<&'static str, Arc<File>>,
+    held: Held,
     answers: Option<Arc<KnownAnswers>>,
 }
 
@@ -68,9 +70,13 @@ pub enum BundleError {
 impl Bundle {
     /// Checks the manifest, every file's content, and that the models are whole and belong together.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self, BundleError> {
-        let dir = dir.as_ref().to_path_buf();
+        Self::open_held(dir.as_ref().into(), Held::new())
+    }
+
+    /// The same, with the [files](Self::held) that another process has held open.
+    pub fn open_held(dir: PathBuf, held: Held) -> Result<Self, BundleError> {
         let path = dir.join(MANIFEST_FILE);
-        let json = read(&path)?;
+        let json = read(&path, held.get(MANIFEST_FILE))?;
         let invalid = |problem| BundleError::Invalid { path: path.clone(), problem };
         let manifest = Manifest::parse(&json).map_err(invalid)?;
         let specs = &manifest.code.sizes;
@@ -85,7 +91,7 @@ impl Bundle {
             queries: queries.collect::<Result<_, _>>().map_err(invalid)?,
             sizes: specs.iter().map(size).collect(),
             misread_as_logits: None,
-            held: BTreeMap::new(),
+            held,
             answers: None,
             manifest,
         };
@@ -145,24 +151,24 @@ impl Bundle {
     }
 
     /// A copy whose models can still be read if its folder is deleted, as a cache may be.
-    pub fn held_open(&self) -> Self {
-        let open = |file| Some((file, File::open(self.dir.join(file)).ok()?.into()));
-        Self {
-            held: [MODEL_FILE, PARITY_FILE].into_iter().filter_map(open).collect(),
-            ..self.clone()
-        }
+    pub fn held_open(&self) -> Result<Self, BundleError> {
+        let open = |file: &str| match File::open(self.dir.join(file)) {
+            Ok(open) => Ok((file.into(), open.into())),
+            Err(error) => Err(BundleError::Unreadable { path: self.dir.join(file), error }),
+        };
+        let files = self.manifest.files.keys().map(String::as_str).chain([MANIFEST_FILE]);
+        Ok(Self { held: files.map(open).collect::<Result<_, _>>()?, ..self.clone() })
+    }
+
+    pub fn held(&self) -> &Held {
+        &self.held
     }
 
     /// Reads a file that the manifest lists. It is checked on every read, because the disk can
     /// change after the bundle is opened.
     pub fn read_verified(&self, file: &str) -> Result<Vec<u8>, BundleError> {
         let path = self.dir.join(file);
-        let held = || {
-            let held = self.held.get(file)?;
-            let mut content = vec![0; held.metadata().ok()?.len().try_into().ok()?];
-            held.read_exact_at(&mut content, 0).ok().map(|()| content)
-        };
-        let content = read(&path).or_else(|error| held().ok_or(error))?;
+        let content = read(&path, self.held.get(file))?;
         let (expected, found) = (&self.manifest.files[file], sha256(&content));
         if found.to_string() != *expected {
             return Err(BundleError::Damaged { path, expected: expected.clone(), found });
@@ -226,8 +232,13 @@ impl Bundle {
     }
 }
 
-fn read(path: &Path) -> Result<Vec<u8>, BundleError> {
-    fs::read(path).map_err(|error| BundleError::Unreadable { path: path.to_path_buf(), error })
+fn read(path: &Path, held: Option<&Arc<File>>) -> Result<Vec<u8>, BundleError> {
+    let held = || {
+        let mut content = vec![0; held?.metadata().ok()?.len().try_into().ok()?];
+        held?.read_exact_at(&mut content, 0).ok().map(|()| content)
+    };
+    fs::read(path)
+        .or_else(|error| held().ok_or(BundleError::Unreadable { path: path.into(), error }))
 }
 
 pub fn sha256(content: &[u8]) -> Digest {

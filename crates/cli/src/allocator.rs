@@ -36,8 +36,14 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(25);
 /// Other threads give back only what has been free for this long.
 const AN_HOUR_MS: std::ffi::c_long = 3_600_000;
 
+/// Whether pages that are freed from now on stay with the process.
+pub fn keep_freed_memory(keeps: bool) {
+    mimalloc::collect(true);
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, if keeps { AN_HOUR_MS } else { 0 });
+}
+
 pub fn start() -> io::Result<()> {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, AN_HOUR_MS);
+    keep_freed_memory(true);
     let giver = thread::Builder::new().name("allocator".into()).spawn(|| {
         let (mut given_at, mut kept) = (Instant::now(), 0);
         loop {

@@ -48,6 +48,9 @@ enum Command {
     /// Runs a model for `deploy`, in a process of its own.
     #[command(hide = true)]
     RecordAnswers(tailcut_runtime::recorder::RecorderArgs),
+    /// Loads a model for a server, and starts its workers.
+    #[command(hide = true)]
+    LoadModel,
     /// Decodes a HEIC or AVIF photo, in a process of its own.
     #[command(hide = true)]
     DecodeHeif(tailcut_photo::DecoderArgs),
@@ -56,7 +59,8 @@ enum Command {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
-    if !matches!(command, Command::Lab(_)) {
+    // A loader forks, and so must have no other thread.
+    if !matches!(command, Command::Lab(_) | Command::LoadModel) {
         allocator::start()?;
     }
     match command {
@@ -65,6 +69,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Eval(args) => tailcut_runtime::eval::run(args),
         Command::Deploy(args) => commands::deploy::run(args),
         Command::RecordAnswers(args) => tailcut_runtime::recorder::run_recorder(args),
+        Command::LoadModel => tailcut_server::run_loader(allocator::keep_freed_memory),
         Command::DecodeHeif(args) => tailcut_photo::run_decoder(args),
         Command::Undeploy(args) => commands::undeploy::run(args),
         Command::Unfence(args) => commands::unfence::run(args),
@@ -102,6 +107,12 @@ fn parse() -> anyhow::Result<Command> {
 }
 
 fn main() -> ExitCode {
+    // Or ONNX Runtime starts a thread to upload telemetry, which may hold a lock as a loader forks.
+    #[expect(unsafe_code, reason = "the runtime takes this setting in no other way")]
+    // SAFETY: there is no other thread yet.
+    unsafe {
+        std::env::set_var("ORT_DISABLE_TELEMETRY", "1");
+    }
     let command = parse();
     let is_server = matches!(command, Ok(Command::Server(_)));
     let serves_queries =

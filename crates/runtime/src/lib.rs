@@ -7,5 +7,4 @@ mod library;
 pub mod recorder;
 mod runtime;
 
-pub use library::return_freed_memory;
-pub use runtime::{CodeSeal, Damaged, Device, Interrupter, Provider, Reading, Runtime};
+pub use runtime::{CodeSeal, Device, Interrupter, Provider, Runtime};

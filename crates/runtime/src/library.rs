@@ -37,7 +37,7 @@ fn load() -> Result<Environment, String> {
     Ok(environment)
 }
 
-/// Left to itself it writes to stderr, and so could block the thread that serves queries.
+/// Left to itself it writes to stderr, in a format of its own.
 pub(crate) fn log(level: LogLevel, _: &str, _: &str, _: &str, text: &str) {
     match level {
         LogLevel::Error | LogLevel::Fatal => tracing::warn!("ONNX Runtime: {text}"),
@@ -85,9 +85,8 @@ pub(crate) fn keeping_no_freed_weights<T>(load: impl FnOnce() -> T) -> T {
     loaded
 }
 
-/// glibc keeps the pages that a dropped session leaves between live ones, so that without this a
-/// server grows with every load.
-pub fn return_freed_memory() {
+/// glibc keeps the pages that a dropped session leaves between live ones.
+pub(crate) fn return_freed_memory() {
     #[cfg(target_env = "gnu")]
     #[expect(unsafe_code, reason = "the C library has no safe binding for it")]
     // SAFETY: it takes no pointers, and holds the allocator's own locks.

@@ -4,7 +4,6 @@
 mod support;
 
 use std::fs;
-use std::time::Duration;
 
 use serde_json::json;
 use tailcut_bundle::{Bundle, MODEL_FILE, PARITY_FILE};
@@ -34,35 +33,14 @@ fn a_wrong_length_is_rejected_and_harms_no_later_query() {
 fn a_seal_takes_in_the_weights_and_changes_no_output() {
     let bundle = Bundle::open(demo("bundles/1")).unwrap();
     let mut plain = Runtime::load(&bundle).unwrap();
-    let mut sealed = Runtime::load_on(&bundle, Device::ONE_CORE, Duration::from_secs(60)).unwrap();
+    let mut sealed = Runtime::open(&bundle, Device::ONE_CORE).unwrap().warm(Runtime::run).unwrap();
     for (role, file) in bundle.roles().zip([MODEL_FILE, PARITY_FILE]) {
         let input = Vec::from_iter((0..bundle.input_bytes(role)).map(|at| (at * at) as u8));
         assert_eq!(sealed.run(role, &input).unwrap(), plain.run(role, &input).unwrap());
-        assert!(sealed.verify(role, &input, None).is_ok());
+        assert!(sealed.take_changes(role).is_empty());
         // The rest of a file is its graph.
-        assert!(
-            sealed.reading(role).bytes() > bundle.read_verified(file).unwrap().len() * 95 / 100
-        );
+        assert!(sealed.sealed_bytes(role) > bundle.read_verified(file).unwrap().len() * 95 / 100);
     }
-}
-
-#[test]
-fn threads_that_share_a_model_get_its_own_outputs_and_raise_no_alarm() {
-    let bundle = &Bundle::open(demo("bundles/1")).unwrap();
-    let first = Runtime::load_on(bundle, Device::ONE_CORE, Duration::from_secs(60)).unwrap();
-    std::thread::scope(|scope| {
-        for thread in 0..8 {
-            let (mut shared, mut alone) = (first.share().unwrap(), Runtime::load(bundle).unwrap());
-            scope.spawn(move || {
-                for (turn, role) in (0..50).flat_map(|_| bundle.roles()).enumerate() {
-                    let pixel = |at: usize| (at * turn + thread) as u8;
-                    let input = Vec::from_iter((0..bundle.input_bytes(role)).map(pixel));
-                    assert_eq!(shared.run(role, &input).unwrap(), alone.run(role, &input).unwrap());
-                    shared.verify(role, &input, None).unwrap();
-                }
-            });
-        }
-    });
 }
 
 #[test]

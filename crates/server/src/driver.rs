@@ -1,12 +1,12 @@
 //! The serving loop: hands the core what happened, and does what it asks.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, Sender};
-use std::time::{Duration, Instant};
+use std::sync::mpsc::Receiver;
+use std::time::Instant;
 
 use bytes::Bytes;
 use tailcut_bundle::others::MAX_OUTPUT_BYTES;
@@ -19,20 +19,15 @@ use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
 use tokio::sync::watch;
 
-use crate::cancellation::Cancellation;
-use crate::code::Unverified;
 use crate::examiner::News;
 use crate::fences::Fences;
 use crate::gate::Gate;
+use crate::jobs::Jobs;
 use crate::mailbox::Command;
 use crate::meter;
 use crate::model::{Inference, Model, Outcome};
 use crate::send_queue::SendQueue;
 use crate::settings::Settings;
-
-/// Jobs that run on the loop share one look at the sockets, and one write to each frontend, for this
-/// long. Any longer, and a burst would delay every message.
-const TURN: Duration = Duration::from_micros(250);
 
 /// A job's input, and the model that it named if we had it. Holding the model keeps a bundle loaded
 /// for exactly as long as queued jobs need it.
@@ -54,12 +49,7 @@ pub struct Driver {
     addresses: BTreeMap<u64, SocketAddr>,
     /// By link, as in [`Notice::ClosesWith`].
     processes: BTreeMap<u64, Option<String>>,
-    /// Started, and waiting for their turn on this thread.
-    inline: VecDeque<Inference>,
-    unverified: Unverified,
-    workers: Sender<Inference>,
-    /// Of each lane's latest job.
-    cancellations: Vec<Cancellation>,
+    jobs: Jobs,
     gate: Box<dyn Gate>,
     started: Instant,
     counts: ServerSnapshot,
@@ -78,7 +68,7 @@ impl Driver {
         class: Class,
         links: Links<ToServer<Bytes>, Stream>,
         commands: Receiver<Command>,
-        workers: Sender<Inference>,
+        jobs: Jobs,
         gate: Box<dyn Gate>,
     ) -> Self {
         let (lanes, room) = (settings.lanes(), settings.max_queued_bytes);
@@ -97,10 +87,7 @@ impl Driver {
             announcement: None,
             addresses: BTreeMap::new(),
             processes: BTreeMap::new(),
-            inline: VecDeque::new(),
-            unverified: Unverified::default(),
-            workers,
-            cancellations: vec![Cancellation::default(); lanes.into()],
+            jobs,
             gate,
             started: Instant::now(),
             counts: ServerSnapshot { lanes, ..ServerSnapshot::default() },
@@ -119,16 +106,10 @@ impl Driver {
 
     pub fn run(mut self) -> io::Result<()> {
         while !(self.stopping && self.core.is_idle()) {
-            if self.inline.is_empty() && !self.send_queue.can_release(|it| self.links.backlog(it.0))
-            {
-                self.links.wait()?;
-            } else {
-                let until = now() + TURN;
-                while let Some(inference) = self.inline.pop_front_if(|_| now() < until) {
-                    self.unverified.add(inference.lane);
-                    self.gate.finish(inference.run(0), now());
-                }
-                self.links.check()?;
+            let can_send = self.send_queue.can_release(|it| self.links.backlog(it.0));
+            match can_send || !self.jobs.outcomes.is_empty() {
+                true => self.links.check()?,
+                false => self.links.wait()?,
             }
             self.hear();
             // After a freeze, the cancellations of what is queued are still on the sockets.
@@ -146,8 +127,13 @@ impl Driver {
         while let Ok(command) = self.commands.try_recv() {
             self.execute(command);
         }
+        self.jobs.collect(self.core.has_several_tenants(now()));
+        self.jobs
+            .overruns
+            .drain(..)
+            .for_each(|lane| self.core.handle(Event::Overran { lane }, now()));
+        self.jobs.outcomes.drain(..).for_each(|outcome| self.gate.finish(outcome, now()));
         while let Some(Outcome { lane, mut result }) = self.gate.release(now()) {
-            self.unverified.verify(lane);
             // Its model may have left service while it waited.
             let model = result.as_ref().ok().and_then(|(bundle, _)| self.model(*bundle));
             if model.is_some_and(|it| it.examiner.trouble().is_some()) {
@@ -355,19 +341,11 @@ impl Driver {
                     }
                 }
                 Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
-                    let cancellation = Cancellation::default();
-                    self.cancellations[lane] = cancellation.clone();
-                    let inference = Inference { lane, model, role, input, cancellation };
+                    let inference = Inference::new(lane, model, role, input);
                     self.gate.start(&inference, now());
-                    if inference.model.engine.is_inline() {
-                        self.inline.push_back(inference);
-                    } else if self.workers.send(inference).is_err() {
-                        return Err(io::Error::other("every worker thread has crashed"));
-                    }
+                    self.jobs.add(inference);
                 }
-                Action::Stop { lane } if self.gate.allows_stops() => {
-                    self.cancellations[lane].cancel()
-                }
+                Action::Stop { lane } if self.gate.allows_stops() => self.jobs.cancel(lane),
                 Action::Stop { .. } => {}
                 Action::Start { lane, .. } => {
                     self.core.handle(
@@ -377,11 +355,12 @@ impl Driver {
                 }
             }
         }
+        self.jobs.start(|socket| self.links.wake_on(socket));
         while let Some((peer, message)) = self.send_queue.release(|peer| self.links.backlog(peer.0))
         {
             self.links.send(peer.0, &message);
         }
-        let wake_at = self.core.next_tick().into_iter().chain(self.gate.end_turn()?).min();
-        self.links.end_turn(wake_at)
+        let wake_at = [self.core.next_tick(), self.gate.end_turn()?, self.jobs.next_look()];
+        self.links.end_turn(wake_at.into_iter().flatten().min())
     }
 }

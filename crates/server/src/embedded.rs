@@ -1,76 +1,50 @@
-//! A bundle on this process's own ONNX Runtime.
+//! A bundle on our own ONNX Runtime, in worker processes.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::mpsc::RecvTimeoutError::Timeout;
-use std::sync::{Arc, Mutex, mpsc};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
 use tailcut_bundle::Bundle;
-use tailcut_core::protocol::DropReason;
-use tailcut_core::{Code, Output, Role};
-use tailcut_runtime::{Damaged, Device, Provider, Runtime};
+use tailcut_core::{Output, Role};
+use tailcut_runtime::Provider;
 
-use crate::cancellation::Cancellation;
-use crate::code;
 use crate::engine::{Engine, Mishap};
-use crate::idle_time::IdleThread;
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
-use crate::readers;
+use crate::process::{Failure, Lease, Limits, Pool, Reply, Runner, Wake, exit_to_restart};
 use crate::settings::Settings;
 use crate::tolerance::Tolerance;
-use crate::watchdog::{self, Hung, Watchdog};
 
-/// However short the timeout, an inference has this many times what it took at first.
-pub const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 /// A check gives way to other programs for this long.
 const YIELD: Duration = Duration::from_secs(1);
-/// To our own jobs it gives way this many times more, so it slows them only in a lasting overload.
-const YIELDS_TO_JOBS: usize = 5;
-/// A check of so quick a model delays no job much. It holds the session's locks for much of its time,
-/// so if it starved in idle time, every lane would wait with it.
+/// To our own jobs it gives way for longer, so it slows them only in a lasting overload.
+const YIELD_TO_JOBS: Duration = Duration::from_secs(6);
+/// A check of so quick a model delays no job much.
 const TOO_QUICK_TO_YIELD: Duration = Duration::from_millis(1);
 /// With no jobs, checks are this many runs of each copy apart. That is about 0.2% of a core.
 const REST_IN_RUNS: u32 = 1500;
-
-impl Settings {
-    /// How far an output may be from an earlier one.
-    pub(crate) fn drift_on(&self, device: Device) -> Tolerance {
-        if device == Device::ONE_CORE { Tolerance::None } else { self.tolerance() }
-    }
-
-    /// Other devices keep threads of their own, which would inherit a low priority.
-    fn loading(&self, priority: Priority) -> Priority {
-        if self.device == Device::ONE_CORE { priority } else { Priority::normal() }
-    }
-}
+/// A run that has ended before has every reason to end again, so it has this many times a load's limit.
+const PATIENCE_WITH_PROBES: u32 = 20;
 
 pub struct Embedded {
     bundle: Arc<Bundle>,
     settings: Arc<Settings>,
-    /// One for each thread that may run the model. They share a copy of it if they can.
-    runtimes: Vec<Mutex<Runtime>>,
-    /// The one that is being checked, so that no job waits for a probe. Each has its turn.
-    spare: Mutex<Runtime>,
-    idle_thread: IdleThread,
+    pool: Mutex<Arc<Pool>>,
+    /// It has a worker of its own, so that no job waits for a probe.
+    checker: Mutex<Runner>,
+    wake: Wake,
     probes: Vec<Probe>,
-    /// Probes miss most of a model, and a seal has only its weights. So checks repeat a recent
+    /// Probes miss most of a model and all of another worker's own memory. So checks repeat a recent
     /// query too: the older of these two, which was answered before the last check.
     samples: Mutex<VecDeque<Arc<Probe>>>,
     takes_samples: bool,
     wants_sample: AtomicBool,
-    /// How many have begun, and how many had as the last check did.
-    jobs: AtomicU64,
-    jobs_at_check: AtomicU64,
-    watchdog: Watchdog,
+    has_had_jobs_since_check: AtomicBool,
     /// Of the slowest kind of job.
     cost: Duration,
-    /// Between checks, while there are no jobs.
-    rest: Duration,
-    is_inline: bool,
     reloads: AtomicU64,
 }
 
@@ -81,201 +55,110 @@ impl Embedded {
         settings: Arc<Settings>,
         known: &[Probe],
         priority: Priority,
+        wake: Wake,
     ) -> Result<Self> {
-        let (priority, limit) = (settings.loading(priority), settings.loading_limit());
         let device = settings.device;
-        let load = || priority.run_or_hurry(|| Runtime::load_on(bundle, device, limit));
-        let mut first = load()?;
-        code::verify();
-        let is_cpu = settings.device.execution_provider == Provider::Cpu;
+        let mut runner = Runner::load(bundle, device, &settings, priority)?;
         // A reconstruction is approximate anyway, so the parity model may round as it likes.
-        for probe in known.iter().filter(|probe| probe.role == Role::Model) {
-            probe
-                .check(bundle, settings.tolerance(), || first.run(probe.role, &probe.input))
-                .context(
-                    "the execution provider does not answer as the CPU does (see `--tolerance`)",
-                )?;
-        }
-        let probes = probes::record(bundle, &mut first, &settings, priority)?;
-        let mut sizes = Vec::from_iter(bundle.roles().skip(1).zip(bundle.sizes()));
-        sizes.sort_by(|a, b| a.1.time.total_cmp(&b.1.time));
-        let [quickest, slowest] = [sizes.first(), sizes.last()].map(|size| size.map(|it| it.0));
-        let model_cost = cost(&mut first, bundle, Role::Model, limit, priority)?;
-        let parity_cost = slowest.map(|role| cost(&mut first, bundle, role, limit, priority));
-        let cost = model_cost.max(parity_cost.transpose()?.unwrap_or_default());
-        // A hang on the loop would stop our heartbeats too, and pass for a freeze.
-        let may_hang = !is_cpu || bundle.roles().any(|role| bundle.graph(role).may_hang);
-        let is_inline = cost < Duration::from_micros(settings.inline_below_us) && !may_hang;
-        tracing::debug!(bundle = %bundle.dir().display(), ?cost, is_inline, may_hang, "loaded");
-        if is_cpu {
-            let roles = Vec::from_iter([Role::Model].into_iter().chain(quickest));
-            code::learn_used_pages(bundle, &roles, &mut first, limit, priority);
-        }
+        let known = Vec::from_iter(known.iter().filter(|probe| probe.role == Role::Model));
+        check(bundle, &mut runner, settings.tolerance(), &known).context(
+            "the execution provider does not answer as the CPU does (see `--tolerance`)",
+        )?;
+        let probes = probes::record(bundle, &mut runner, &settings)?;
+        let cost = runner.cost(bundle.roles());
+        tracing::debug!(bundle = %bundle.dir().display(), ?cost, "loaded");
 
-        let threads = if is_inline { 1 } else { settings.workers() };
-        let (is_shared, class) = (first.share().is_some(), device.numeric_class()?);
-        let copies = if is_shared { 1 } else { threads };
         // A seal cannot show that a copy was damaged while it loaded. Another copy can, or exact answers.
-        let needs_second_copy =
-            is_shared && !bundle.answers().is_some_and(|it| it.are_exact_for(&class));
-        if needs_second_copy {
+        let (forks, class) = (runner.source.forks(), device.numeric_class()?);
+        let is_proven = forks && bundle.answers().is_some_and(|it| it.are_exact_for(&class));
+        if forks && !is_proven {
+            let priority = runner.priority;
             // So that the two are never in memory together.
-            drop(first);
-            first = load()?;
+            drop(runner);
+            runner = Runner::load(bundle, device, &settings, priority)?;
         }
-        let runtimes = (0..threads).map(|_| first.share().map_or_else(load, Ok).map(Mutex::new));
-        let (runtimes, spare) = (runtimes.collect::<Result<_>>()?, Mutex::new(first));
-        let watchdog =
-            Watchdog::start(threads, settings.timeout().max(cost * LEAST_TIMEOUT_IN_RUNS))?;
         // Other devices have a reference for their queries.
-        let takes_samples = is_cpu && probes::is_repeatable(bundle, &probes);
+        let takes_samples =
+            device.execution_provider == Provider::Cpu && probes::is_repeatable(bundle, &probes);
         let embedded = Self {
-            bundle: Arc::clone(bundle),
+            bundle: bundle.clone(),
+            pool: start_pool(&mut runner, &settings, cost, &wake)?.into(),
             settings,
-            runtimes,
-            spare,
-            idle_thread: IdleThread::default(),
+            checker: runner.into(),
+            wake,
             probes,
             samples: Mutex::default(),
             takes_samples,
             wants_sample: takes_samples.into(),
-            jobs: 0.into(),
-            jobs_at_check: 0.into(),
-            watchdog,
+            has_had_jobs_since_check: false.into(),
             cost,
-            rest: cost * REST_IN_RUNS * copies as u32,
-            is_inline,
             reloads: 0.into(),
         };
-        let one_of_each = Vec::from_iter([false, true].iter().filter_map(|is_parity| {
-            embedded.probes.iter().find(|probe| probe.role.is_parity() == *is_parity)
-        }));
-        for mut copy in embedded.runtimes.iter().map(|it| it.lock().unwrap()) {
-            if !copy.shares_with(&embedded.spare.lock().unwrap()) {
-                embedded.check_copy(&mut copy, &one_of_each, priority)?;
-            }
+        if !is_proven {
+            let first =
+                |is_parity| embedded.probes.iter().find(|it| it.role.is_parity() == is_parity);
+            let one_of_each = Vec::from_iter([false, true].into_iter().filter_map(first));
+            embedded.check_copies(&mut embedded.checker.lock().unwrap(), &one_of_each)?;
         }
-        if needs_second_copy {
-            embedded.check_copy(&mut embedded.spare.lock().unwrap(), &one_of_each, priority)?;
-        }
-        code::shorten_readings();
-        readers::start();
         Ok(embedded)
     }
 
-    fn check_copy(
-        &self,
-        runtime: &mut Runtime,
-        probes: &[&Probe],
-        priority: Priority,
-    ) -> Result<()> {
-        let (tolerance, limit) = (self.settings.drift_on(runtime.device()), self.limit());
-        let checked = priority.run_or_hurry(|| {
-            probes.iter().try_for_each(|probe @ Probe { role, input, .. }| {
-                probe.check(&self.bundle, tolerance, || runtime.run_within(limit, *role, input))?;
-                Ok(runtime.verify(*role, input, None)?)
-            })
-        });
-        checked.map_err(as_fault)
+    /// Hands a job to a worker, unless none is free yet.
+    pub fn start(&self, role: Role, input: &[u8]) -> Result<Option<Lease>, Mishap> {
+        self.has_had_jobs_since_check.store(true, Relaxed);
+        self.pool().start_job(role, input).map_err(|failure| self.mishap(role, failure))
     }
 
-    /// Runs the probes in the time that queries leave, and returns those that have not passed by the
-    /// time that a check must stop giving way.
-    fn check_in_idle_time<'a>(
+    /// It may wait for another run, if the reply lists changes.
+    pub fn finish(
         &self,
-        mut share: Runtime,
-        probes: &'a [&'a Probe],
-    ) -> Result<&'a [&'a Probe]> {
-        let (bundle, tolerance) = (self.bundle.clone(), self.settings.drift_on(share.device()));
-        let (copies, interrupter) =
-            (Vec::from_iter(probes.iter().copied().cloned()), share.interrupter());
-        let (report, results) = mpsc::channel();
-        self.idle_thread.start(move || {
-            for probe @ Probe { role, input, .. } in &copies {
-                let result = probe.check(&bundle, tolerance, || share.run(*role, input));
-                let is_settled = result.is_err() || share.reading(*role).finds_no_change();
-                if !is_settled || report.send(result).is_err() {
-                    return;
-                }
-            }
-        });
-        let mut yields = 0..YIELDS_TO_JOBS;
-        let next = || loop {
-            let jobs = self.jobs.load(Relaxed);
-            match results.recv_timeout(YIELD) {
-                Err(Timeout) if self.jobs.load(Relaxed) > jobs && yields.next().is_some() => {}
-                result => return result.ok(),
-            }
-        };
-        let passed = std::iter::from_fn(next).collect::<Result<Vec<()>>>();
-        interrupter.interrupt();
-        Ok(&probes[passed.map_err(as_fault)?.len()..])
-    }
-
-    fn offer_sample(&self, role: Role, input: &[u8], output: &Output, began: Instant) {
+        mut lease: Lease,
+        (role, input): (Role, &[u8]),
+        reply: Result<Reply, Failure>,
+    ) -> Result<Output, Mishap> {
+        let (pool, mishap) = (lease.pool.clone(), |failure| self.mishap(role, failure));
+        let reply = reply.map_err(mishap)?;
         // No client may choose how long a check takes.
-        let is_quick = || !self.bundle.graph(role).may_hang || began.elapsed() < 4 * self.cost;
-        if role == Role::Model && is_quick() && self.wants_sample.swap(false, Relaxed) {
-            self.samples.lock().unwrap().push_back(Probe::of_query(input, output).into());
+        let is_quick = !self.bundle.graph(role).may_hang || reply.took < 4 * self.cost;
+        let output =
+            pool.source.accept(&mut lease, (role, input), reply, pool.limits).map_err(mishap)?;
+        if role == Role::Model && is_quick && self.wants_sample.swap(false, Relaxed) {
+            self.samples.lock().unwrap().push_back(Probe::of_query(input, &output).into());
         }
+        Ok(output)
     }
 
-    /// For a run that has ended before, and so has every reason to end again.
-    fn limit(&self) -> Duration {
-        self.settings.loading_limit() * LEAST_TIMEOUT_IN_RUNS
+    fn mishap(&self, role: Role, failure: Failure) -> Mishap {
+        if let Failure::Damaged(damaged, _) = failure {
+            return Mishap::Wrong(damaged.into());
+        }
+        tracing::warn!(bundle = %self.bundle.digest(), ?role, "the model failed: {failure}");
+        Mishap::Dropped(failure.drop_reason())
+    }
+
+    fn pool(&self) -> Arc<Pool> {
+        self.pool.lock().unwrap().clone()
+    }
+
+    fn copies(&self) -> u32 {
+        if self.pool().source.forks() { 1 } else { self.settings.workers() as u32 }
+    }
+
+    /// A copy is checked just before its turn in service, so one that is wrong never has another.
+    fn check_copies(&self, checker: &mut Runner, probes: &[&Probe]) -> Result<()> {
+        checker.source.check()?;
+        (0..self.copies()).try_for_each(|_| {
+            check(&self.bundle, checker, self.settings.drift_on(self.settings.device), probes)
+                .map(|()| self.pool().exchange_with(checker))
+        })
     }
 }
 
 impl Engine for Embedded {
-    fn run(
-        &self,
-        thread: usize,
-        role: Role,
-        input: &[u8],
-        cancellation: &Cancellation,
-    ) -> Result<Output, Mishap> {
-        let mut runtime = self.runtimes[thread].lock().unwrap();
-        self.jobs.fetch_add(1, Relaxed);
-        let began = Instant::now();
-        let ran = self.watchdog.over(thread, &mut runtime, |it| {
-            // Only a loop that reaches its limit shows an input to be harmful.
-            match self.bundle.graph(role).is_opaque {
-                true => Some(it.run(role, input)),
-                false => cancellation.over(it.interrupter(), || it.run(role, input)),
-            }
-        });
-        let Some(ran) = ran.transpose() else {
-            runtime
-                .verify_later(role, input, watchdog::stuck)
-                .map_err(|it| Mishap::Wrong(it.into()))?;
-            return Err(Mishap::Dropped(DropReason::Cancelled));
-        };
-        // After the run, since only that shows that they were whole all through it. The serving
-        // loop reads the code once for all the outputs that it has made.
-        let reading = Arc::new(runtime.reading(role));
-        if !self.is_inline {
-            readers::ask_for_help(&reading);
-            code::verify();
-        }
-        runtime
-            .verify_by(&reading, role, input, Some(watchdog::stuck))
-            .map_err(|it| Mishap::Wrong(it.into()))?;
-        let (why, problem) = match ran {
-            // A frontend would take any other for a broken server, so one odd query could cut off many.
-            Ok(Ok(output)) if self.bundle.is_plausible(role, &output) => {
-                self.offer_sample(role, input, &output, began);
-                return Ok(output);
-            }
-            Ok(Ok(_)) => (DropReason::Failed, "its output is NaN or infinite".into()),
-            Ok(Err(error)) => (DropReason::Failed, error.to_string()),
-            Err(Hung) => (DropReason::Lost, "it was stopped at `--inference-timeout-ms`".into()),
-        };
-        tracing::warn!(bundle = %self.bundle.digest(), ?role, "the model failed: {problem}");
-        Err(Mishap::Dropped(why))
-    }
-
-    fn is_inline(&self) -> bool {
-        self.is_inline
+    fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
+        let checker = &mut *self.checker.lock().unwrap();
+        checker.priority = Priority::normal();
+        checker.run(role, input).map_err(|failure| self.mishap(role, failure))
     }
 
     fn loads(&self) -> u64 {
@@ -288,84 +171,87 @@ impl Engine for Embedded {
 
     /// No answer can be wrong while no job runs.
     fn is_at_rest(&self, since_check: Duration) -> bool {
-        self.jobs.load(Relaxed) == self.jobs_at_check.load(Relaxed) && since_check < self.rest
+        !self.has_had_jobs_since_check.load(Relaxed)
+            && since_check < self.cost * REST_IN_RUNS * self.copies()
+            && self.pool().source.check().is_ok()
     }
 
-    /// A copy is checked just before its turn in service, so one that is wrong never has another.
     fn check(&self, probes: &[&Probe]) -> Result<()> {
-        self.jobs_at_check.store(self.jobs.load(Relaxed), Relaxed);
+        let has_jobs = self.has_had_jobs_since_check.swap(false, Relaxed);
         let sample = self.samples.lock().unwrap().front().cloned();
-        let probes = &Vec::from_iter(probes.iter().copied().chain(sample.as_deref()));
-        let step = self.cost * probes.len() as u32;
-        let priority = Priority::low_within(YIELD, step);
-        let spare = &mut *self.spare.lock().unwrap();
-        let mut is_checked = false;
-        for runtime in &self.runtimes {
-            if !is_checked {
-                let (probes, priority) = match spare.share() {
-                    Some(_) if self.cost < TOO_QUICK_TO_YIELD => (&probes[..], Priority::normal()),
-                    Some(share) => (self.check_in_idle_time(share, probes)?, Priority::normal()),
-                    None => (&probes[..], priority),
-                };
-                self.check_copy(spare, probes, priority)?;
-            }
-            let runtime = &mut *runtime.lock().unwrap();
-            is_checked = runtime.shares_with(spare);
-            if !is_checked {
-                std::mem::swap(spare, runtime);
-            }
-        }
+        let checker = &mut *self.checker.lock().unwrap();
+        checker.priority = match checker.source.forks() && self.cost >= TOO_QUICK_TO_YIELD {
+            true => Priority::low_for(if has_jobs { YIELD_TO_JOBS } else { YIELD }),
+            false => Priority::normal(),
+        };
+        self.check_copies(
+            checker,
+            &Vec::from_iter(probes.iter().copied().chain(sample.as_deref())),
+        )?;
         let mut samples = self.samples.lock().unwrap();
         *samples = samples.pop_back().into_iter().collect();
         self.wants_sample.store(self.takes_samples, Relaxed);
         Ok(())
     }
 
-    /// One copy at a time, with the probes dealt out among them.
     fn reload(&self, probes: &[&Probe], priority: Priority) -> Result<()> {
-        let priority = self.settings.loading(priority);
-        let mut hands = probes.chunks(probes.len() / self.runtimes.len() + 1).cycle();
-        let all = || self.runtimes.iter().chain([&self.spare]);
-        for runtime in all() {
-            let mut fresh = priority
-                .run(|| Runtime::load_on(&self.bundle, self.settings.device, self.limit()))?;
-            if let Some(shares) = all().map(|_| fresh.share()).collect::<Option<Vec<_>>>() {
-                self.check_copy(&mut fresh, probes, priority)?;
-                all().zip(shares).for_each(|(old, share)| *old.lock().unwrap() = share);
-                break;
-            }
-            let hand = hands.next().unwrap_or_default();
-            self.check_copy(&mut fresh, hand, priority)?;
-            std::mem::swap(&mut fresh, &mut runtime.lock().unwrap());
+        let Self { bundle, settings, .. } = self;
+        let mut fresh = Runner::load(bundle, settings.device, settings, priority)?;
+        let pool = start_pool(&mut fresh, settings, self.cost, &self.wake)?;
+        for _ in 0..self.copies() {
+            check(bundle, &mut fresh, settings.drift_on(settings.device), probes)?;
+            pool.exchange_with(&mut fresh);
         }
+        // The old one is let go of outside the lock, which the serving loop takes.
+        let _old = std::mem::replace(&mut *self.pool.lock().unwrap(), pool);
+        *self.checker.lock().unwrap() = fresh;
         // They may be the answers of a copy that was wrong.
         self.samples.lock().unwrap().clear();
         self.reloads.fetch_add(1, Relaxed);
-        code::shorten_readings();
+        (self.wake)();
         Ok(())
     }
 
     fn give_up(&self, why: &Error) {
-        watchdog::give_up(&format!("its model is wrong, and a reload did not mend it: {why:#}"));
+        exit_to_restart(&format!("its model is wrong, and a reload did not mend it: {why:#}"));
     }
+}
+
+/// The runner stays on as its checker.
+fn start_pool(
+    runner: &mut Runner,
+    settings: &Settings,
+    cost: Duration,
+    wake: &Wake,
+) -> Result<Arc<Pool>> {
+    runner.limits = Limits::for_runs_of(cost, settings.loading_limit() * PATIENCE_WITH_PROBES);
+    let limits = Limits::for_runs_of(cost, settings.timeout());
+    Pool::start(runner.source.clone(), settings.workers(), limits, wake.clone())
 }
 
 /// A model ran all of its probes when it was loaded, so to fail on one is to be wrong too.
-fn as_fault(error: Error) -> Error {
-    match error.is::<Wrong>() || error.is::<Damaged>() {
-        true => error,
-        false => Wrong { how: format!("{error:#}"), is_steady: true }.into(),
-    }
-}
-
-pub fn cost(
-    runtime: &mut Runtime,
+fn check(
     bundle: &Bundle,
-    role: Role,
-    limit: Duration,
-    priority: Priority,
-) -> Result<Duration> {
-    let input = vec![1; bundle.input_bytes(role)];
-    // For a large table or forest, the seal's reading is most of a job.
-    priority.time(|| runtime.run_verified(limit, role, &input).map(drop))
+    runner: &mut Runner,
+    tolerance: Tolerance,
+    probes: &[&Probe],
+) -> Result<()> {
+    probes.iter().try_for_each(|probe @ Probe { role, input, .. }| {
+        probe.check(bundle, tolerance, || {
+            // Anyone may kill a worker, but hardly two in a row.
+            let result = match runner.run(*role, input) {
+                Err(Failure::Crashed) => runner.run(*role, input),
+                result => result,
+            };
+            match result {
+                // If the output is off, that tells more than the seal does.
+                Ok(output) | Err(Failure::Damaged(_, Some(output))) => Ok(output),
+                Err(failure @ (Failure::Failed(_) | Failure::Crashed | Failure::Endless(_))) => {
+                    Err(Wrong { how: failure.to_string(), is_steady: true }.into())
+                }
+                Err(failure) => Err(failure.into_error()),
+            }
+        })
+    })?;
+    runner.source.check()
 }

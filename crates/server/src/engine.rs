@@ -6,7 +6,6 @@ use anyhow::{Error, Result};
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Output, Role};
 
-use crate::cancellation::Cancellation;
 use crate::priority::Priority;
 use crate::probes::Probe;
 
@@ -18,17 +17,8 @@ pub enum Mishap {
 }
 
 pub trait Engine: Send + Sync {
-    /// `thread` is the worker's number, or 0 on the serving loop. It may ignore a cancellation.
-    fn run(
-        &self,
-        thread: usize,
-        role: Role,
-        input: &[u8],
-        cancellation: &Cancellation,
-    ) -> Result<Output, Mishap>;
-
-    /// Whether it is cheap enough to run on the serving loop.
-    fn is_inline(&self) -> bool;
+    /// It waits for the output, so the serving loop must not call it.
+    fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap>;
 
     /// How often whatever runs the jobs may have been replaced behind our back.
     fn doubts(&self) -> u64 {

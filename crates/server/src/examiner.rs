@@ -18,13 +18,12 @@ use anyhow::{Error, Result};
 use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
 use tailcut_core::protocol::{Recheck, RecheckId};
-use tailcut_runtime::{Damaged, return_freed_memory};
 use tailcut_wire::Vital;
 
-use crate::code;
 use crate::engine::Engine;
 use crate::priority::Priority;
 use crate::probes::{NoRoom, Probe, Wrong};
+use crate::process::{Damaged, LoaderEnded};
 use crate::reference::Reference;
 use crate::tolerance::Tolerance;
 
@@ -103,7 +102,6 @@ impl Examiner {
         thread::Builder::new().name("examiner".into()).spawn(move || {
             let _vital = Vital::default();
             exam.run(&woken);
-            return_freed_memory();
         })?;
         Ok(Self { shared, wake })
     }
@@ -192,7 +190,6 @@ impl Exam {
             }
             if !is_asked_for && self.is_in_service() && engine.is_at_rest(began.elapsed()) {
                 due = Instant::now() + self.period;
-                code::verify_if_due();
                 continue;
             }
             let round = rounds.next().expect("they have no end");
@@ -209,7 +206,6 @@ impl Exam {
             let share = if round == 0 { rand::random() } else { 1.0 };
             due = Instant::now() + self.period.mul_f64(share);
             self.judge(result, probes);
-            code::verify_if_due();
             self.audit(&all);
             if self.shared.is_doubted.swap(false, Relaxed) && self.is_in_service() {
                 self.reload_in_service(probes);
@@ -258,7 +254,12 @@ impl Exam {
             Err(error) => error,
         };
         self.shared.withdraw(&mut self.standing(), &error);
-        if !is_a_fault(&error) {
+        if error.is::<LoaderEnded>() {
+            return match self.reload_all() {
+                Ok(()) => self.pass(),
+                Err(error) => self.shared.withdraw(&mut self.standing(), error),
+            };
+        } else if !is_a_fault(&error) {
             return;
         } else if std::mem::replace(&mut self.is_wrong, true) {
             return self.lapses.start_again();
@@ -278,10 +279,7 @@ impl Exam {
     }
 
     fn reload_all(&self) -> Result<()> {
-        let reloaded =
-            self.engine.reload(&Vec::from_iter(self.engine.probes()), Priority::normal());
-        return_freed_memory();
-        reloaded
+        self.engine.reload(&Vec::from_iter(self.engine.probes()), Priority::normal())
     }
 
     fn reload_to_serve(&mut self) {
@@ -315,7 +313,6 @@ impl Exam {
             Err(error) if error.is::<Wrong>() => self.judge(Err(error), probes),
             Err(error) => tracing::warn!("cannot reload {name}: {error:#}"),
         }
-        return_freed_memory();
     }
 }
 

@@ -8,7 +8,7 @@ use tailcut_bundle::{Bundle, MODEL_FILE};
 use tailcut_core::protocol::Class;
 use tailcut_fleet::{Announcement, Findings, Partners, Pushes};
 use tailcut_observe::metrics::ServerSnapshot;
-use tailcut_runtime::{Provider, return_freed_memory};
+use tailcut_runtime::Provider;
 use tailcut_secure::{Acceptor, serve_strangers};
 use tailcut_wire::{Links, prepare_socket};
 use tokio::net::{TcpListener, TcpStream};
@@ -20,13 +20,13 @@ use crate::embedded::Embedded;
 use crate::engine::Engine;
 use crate::examiner::Examiner;
 use crate::gate::Gate;
+use crate::jobs::Jobs;
 use crate::mailbox::{Command, Mailbox};
 use crate::model::Model;
 use crate::priority::Priority;
 use crate::probes::{Probe, was_seen_to_draw};
 use crate::reference::Reference;
 use crate::settings::Settings;
-use crate::workers;
 
 /// Each that is unfinished can hold 64 kB.
 const MOST_HANDSHAKES: usize = 512;
@@ -39,9 +39,9 @@ pub fn start<G: Gate + 'static>(
     let (backend, links) = (Backend::new(settings)?, Links::new()?);
     let (sender, commands) = mpsc::channel();
     let mailbox = Mailbox { commands: sender, waker: links.waker()?.into() };
-    let workers = workers::start(settings.workers(), &mailbox)?;
+    let jobs = Jobs::new(settings.workers(), &mailbox)?;
     let class = Class { id: settings.class()?.id(), is_bit_exact: settings.is_bit_exact() };
-    let driver = Driver::new(settings, class, links, commands, workers, Box::new(gate));
+    let driver = Driver::new(settings, class, links, commands, jobs, Box::new(gate));
     let (findings, pushes) = (driver.findings.clone(), driver.pushes.clone());
     let partners = driver.partners.clone();
     let (stop, stopped) = oneshot::channel();
@@ -65,17 +65,20 @@ pub struct Handle {
 impl Handle {
     /// Loads and warms a bundle. It blocks the caller, but not the server.
     pub fn load(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
-        let (bundle, settings) = (&Arc::new(bundle.held_open()), &self.settings);
+        let (bundle, settings) = (&Arc::new(bundle.held_open()?), &self.settings);
         let (reference, known) = self.reference_for(bundle, priority)?.unzip();
         let (reference, known) = (reference.map(Arc::new), known.unwrap_or_default());
-        let engine: Arc<dyn Engine> = match (&self.backend, &reference) {
-            (Some(backend), Some(_)) => Arc::new(backend.load(bundle, known)?),
-            (None, Some(_)) => {
-                Arc::new(Embedded::load(bundle, settings.clone(), &known, priority)?)
+        let (engine, embedded): (Arc<dyn Engine>, _) = match (&self.backend, &reference) {
+            (Some(backend), Some(_)) => (Arc::new(backend.load(bundle, known)?), None),
+            _ => {
+                let settings =
+                    if reference.is_some() { settings.clone() } else { settings.on_cpu().into() };
+                let mailbox = self.mailbox.clone();
+                let wake = Arc::new(move || mailbox.wake());
+                let embedded = Arc::new(Embedded::load(bundle, settings, &known, priority, wake)?);
+                (embedded.clone(), Some(embedded))
             }
-            (_, None) => Arc::new(Embedded::load(bundle, settings.on_cpu().into(), &[], priority)?),
         };
-        priority.run(return_freed_memory);
         let mailbox = self.mailbox.clone();
         let tell = move |news| mailbox.post(Command::Examined(news));
         let examiner =
@@ -88,6 +91,7 @@ impl Handle {
             used: false.into(),
             tolerance,
             engine,
+            embedded,
             reference,
             examiner,
         }))

@@ -7,6 +7,8 @@ use std::thread::{self, JoinHandle};
 
 use tailcut_wire::Vital;
 
+use crate::process::enter_idle_class;
+
 #[derive(Default)]
 pub struct IdleThread(Mutex<Option<JoinHandle<()>>>);
 
@@ -17,17 +19,11 @@ impl IdleThread {
         if last.as_ref().is_none_or(JoinHandle::is_finished) {
             let lowered = || {
                 let _vital = Vital::default();
-                if enter_idle_class() {
+                if enter_idle_class(None) {
                     work();
                 }
             };
             *last = thread::Builder::new().name("idle-time".into()).spawn(lowered).ok();
         }
     }
-}
-
-#[expect(unsafe_code, reason = "the C library has no safe binding for it")]
-pub fn enter_idle_class() -> bool {
-    // SAFETY: zeros are valid parameters, and they outlive the call. It acts on this thread alone.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) == 0 }
 }

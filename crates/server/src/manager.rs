@@ -168,12 +168,19 @@ mod tests {
     use super::*;
     use crate::{Open, Settings};
 
+    #[test]
+    #[ignore = "the other tests' servers start it"]
+    fn as_loader() {
+        crate::run_loader(drop).unwrap();
+    }
+
     /// It holds the demo's two versions.
     fn manager() -> (ModelManager, [Arc<Bundle>; 2]) {
         let args = <Settings as clap::Args>::augment_args(clap::Command::new("server"));
         let settings = clap::FromArgMatches::from_arg_matches(&args.get_matches_from(["server"]));
-        let manager =
-            ModelManager::new(crate::start(&settings.unwrap(), Open::new(false)).unwrap().0);
+        let settings =
+            Settings { loader_arguments: &["--ignored", "as_loader"], ..settings.unwrap() };
+        let manager = ModelManager::new(crate::start(&settings, Open::new(false)).unwrap().0);
         let demo = |version| format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
         let bundles = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
         manager.keep(bundles.iter().map(|it| it.digest().to_string()).collect(), [].into());

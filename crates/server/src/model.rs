@@ -8,12 +8,12 @@ use bytes::Bytes;
 use tailcut_bundle::Bundle;
 use tailcut_core::protocol::{Dispute, DropReason, Job};
 use tailcut_core::{Digest, Output, Role};
-use tailcut_runtime::Damaged;
 
-use crate::cancellation::Cancellation;
+use crate::embedded::Embedded;
 use crate::engine::{Engine, Mishap};
 use crate::examiner::Examiner;
 use crate::probes::Wrong;
+use crate::process::{Damaged, Failure, Lease, Reply};
 use crate::reference::Reference;
 use crate::tolerance::Tolerance;
 
@@ -24,8 +24,10 @@ pub struct Model {
     /// Every job sets it.
     pub(crate) used: AtomicBool,
     pub(crate) tolerance: Tolerance,
-    /// These two are let go of before the examiner, so that freeing them never falls to the serving loop.
+    /// These three are let go of before the examiner, so that freeing them never falls to the serving loop.
     pub(crate) engine: Arc<dyn Engine>,
+    /// The engine again, unless that is a backend.
+    pub(crate) embedded: Option<Arc<Embedded>>,
     pub(crate) reference: Option<Arc<Reference>>,
     pub(crate) examiner: Examiner,
 }
@@ -53,40 +55,8 @@ impl Model {
         true
     }
 
-    fn run(
-        &self,
-        thread: usize,
-        role: Role,
-        input: &Bytes,
-        cancellation: &Cancellation,
-    ) -> Result<(Digest, Output), DropReason> {
-        self.used.store(true, Relaxed);
-        let in_service = || self.examiner.trouble().map_or(Ok(()), |_| Err(DropReason::NotServing));
-        in_service()?;
-        let reference = self.reference.as_ref().filter(|_| role == Role::Model);
-        let loads = self.engine.loads();
-        let result = match (self.engine.run(thread, role, input, cancellation), reference) {
-            (Ok(output), Some(reference)) => reference.vet(input, output, &*self.engine),
-            (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) => {
-                Err(Mishap::Dropped(reference.blame(input)))
-            }
-            (result, _) => result,
-        };
-        match result {
-            Ok(output) => in_service().map(|()| (self.bundle.digest(), output)),
-            Err(Mishap::Dropped(why @ DropReason::Cancelled)) => Err(why),
-            Err(Mishap::Dropped(why)) => {
-                self.examiner.check_soon();
-                Err(why)
-            }
-            Err(Mishap::Wrong(error)) => {
-                // Every lane finds damage to shared weights, and a reload may have mended it since.
-                if !error.is::<Damaged>() || self.engine.loads() == loads {
-                    self.examiner.accuse(error);
-                }
-                Err(DropReason::NotServing)
-            }
-        }
+    fn check_in_service(&self) -> Result<(), DropReason> {
+        self.examiner.trouble().map_or(Ok(()), |_| Err(DropReason::NotServing))
     }
 }
 
@@ -96,7 +66,8 @@ pub struct Inference {
     pub model: Arc<Model>,
     pub role: Role,
     pub input: Bytes,
-    pub(crate) cancellation: Cancellation,
+    /// The engine's count as it began.
+    loads: u64,
 }
 
 pub struct Outcome {
@@ -106,9 +77,57 @@ pub struct Outcome {
 }
 
 impl Inference {
-    /// `thread` is the worker's number, or 0 on the serving loop.
-    pub fn run(self, thread: usize) -> Outcome {
-        let result = self.model.run(thread, self.role, &self.input, &self.cancellation);
-        Outcome { lane: self.lane, result }
+    pub(crate) fn new(lane: usize, model: Arc<Model>, role: Role, input: Bytes) -> Self {
+        model.used.store(true, Relaxed);
+        Self { lane, loads: model.engine.loads(), model, role, input }
+    }
+
+    /// Runs it from start to end, on this thread.
+    pub(crate) fn run(self) -> Outcome {
+        let in_service = self.model.check_in_service().map_err(Mishap::Dropped);
+        let result = in_service.and_then(|()| self.model.engine.run(self.role, &self.input));
+        self.conclude(result)
+    }
+
+    /// Hands it to a worker process, unless none is free yet.
+    pub(crate) fn start(&self) -> Result<Option<Lease>, Mishap> {
+        self.model.check_in_service().map_err(Mishap::Dropped)?;
+        self.embedded().start(self.role, &self.input)
+    }
+
+    pub(crate) fn finish(self, worker: Lease, reply: Result<Reply, Failure>) -> Outcome {
+        let result = self.embedded().finish(worker, (self.role, &self.input), reply);
+        self.conclude(result)
+    }
+
+    fn embedded(&self) -> &Embedded {
+        self.model.embedded.as_ref().expect("a backend has no workers")
+    }
+
+    /// It may wait for the model's reference.
+    pub(crate) fn conclude(self, result: Result<Output, Mishap>) -> Outcome {
+        let Self { lane, ref model, role, ref input, loads } = self;
+        let result = match (result, model.reference.as_ref().filter(|_| role == Role::Model)) {
+            (Ok(output), Some(reference)) => reference.vet(input, output, &*model.engine),
+            (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) => {
+                Err(Mishap::Dropped(reference.blame(input)))
+            }
+            (result, _) => result,
+        };
+        let result = match result {
+            Ok(output) => model.check_in_service().map(|()| (model.bundle.digest(), output)),
+            Err(Mishap::Dropped(why)) => {
+                model.examiner.check_soon();
+                Err(why)
+            }
+            Err(Mishap::Wrong(error)) => {
+                // Every lane finds damage to shared weights, and a reload may have mended it since.
+                if !error.is::<Damaged>() || model.engine.loads() == loads {
+                    model.examiner.accuse(error);
+                }
+                Err(DropReason::NotServing)
+            }
+        };
+        Outcome { lane, result }
     }
 }

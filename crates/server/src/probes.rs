@@ -1,16 +1,13 @@
 //! Inputs whose outputs we know, because we ran the bundle's own files on them as they loaded,
 //! and got the version's known answers.
 
-use std::time::Duration;
-
 use anyhow::{Result, bail, ensure};
 use tailcut_bundle::Bundle;
 use tailcut_bundle::answers::{self, Answer, Outcome};
 use tailcut_core::{Code, Output, Role};
-use tailcut_runtime::Runtime;
 
 use crate::draws::Middle;
-use crate::priority::Priority;
+use crate::process::{Failure, Runner};
 use crate::settings::Settings;
 use crate::tolerance::{Off, Tolerance};
 
@@ -43,19 +40,20 @@ pub struct Wrong {
 pub struct NoRoom;
 
 /// The model's probes, and then the parity model's. It fails unless they get the known answers.
-pub fn record(
-    bundle: &Bundle,
-    runtime: &mut Runtime,
-    settings: &Settings,
-    priority: Priority,
-) -> Result<Vec<Probe>> {
-    let (device, limit) = (runtime.device(), settings.loading_limit());
+pub fn record(bundle: &Bundle, runner: &mut Runner, settings: &Settings) -> Result<Vec<Probe>> {
+    let (device, mut setback) = (runner.source.device, None);
     let drift = settings.drift_on(device);
-    let ours = answers::record(
-        bundle,
-        |role, input| run_once(runtime, limit, priority, role, input),
-        |role, a, b| drift.allows_for_a_probe(role, bundle.difference(a, b)),
-    );
+    let run = |role, input: &[u8]| match runner.run(role, input) {
+        Err(it @ (Failure::Failed(_) | Failure::Crashed | Failure::Endless(_))) => {
+            Err(it.into_error())
+        }
+        // That is the machine's doing, and must not pass for the model's answer.
+        Err(failure) => bail!("{}", setback.get_or_insert(failure)),
+        Ok(output) => Ok(output),
+    };
+    let is_same = |role, a: &_, b: &_| drift.allows_for_a_probe(role, bundle.difference(a, b));
+    let ours = answers::record(bundle, run, is_same);
+    setback.map_or(Ok(()), |it| Err(it.into_error()))?;
     if let Some(known) = bundle.answers() {
         let tolerated = settings.tolerance().between_servers().unwrap_or_default();
         known.check(bundle, &ours, &device.numeric_class()?, tolerated)?;
@@ -78,28 +76,10 @@ pub fn record(
 }
 
 /// Learns what to expect of the probes that have no one output.
-pub fn record_draws(
-    bundle: &Bundle,
-    runtime: &mut Runtime,
-    probes: &mut [Probe],
-    limit: Duration,
-    priority: Priority,
-) {
+pub fn record_draws(bundle: &Bundle, runner: &mut Runner, probes: &mut [Probe]) {
     for Probe { role, input, middle, .. } in probes.iter_mut().filter(|it| it.expected.is_none()) {
-        let mut draw = || run_once(runtime, limit, priority, *role, input).ok();
-        *middle = Middle::of(bundle, || draw().filter(|it| bundle.is_plausible(*role, it)));
+        *middle = Middle::of(bundle, || runner.run(*role, input).ok());
     }
-}
-
-/// Each run is a step of its own, since a step keeps a low priority however long it takes.
-fn run_once(
-    runtime: &mut Runtime,
-    limit: Duration,
-    priority: Priority,
-    role: Role,
-    input: &[u8],
-) -> Result<Output> {
-    priority.run_or_hurry(|| runtime.run_verified(limit, role, input))
 }
 
 /// Whether the model gives one output for one input, every time.

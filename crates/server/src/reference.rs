@@ -14,18 +14,16 @@ use bytes::Bytes;
 use tailcut_bundle::Bundle;
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, ROUNDING, Role};
-use tailcut_runtime::{Device, Runtime};
+use tailcut_runtime::Device;
 
-use crate::code;
-use crate::embedded::{self, LEAST_TIMEOUT_IN_RUNS};
 use crate::engine::{Engine, Mishap};
 use crate::label_budget::LabelBudget;
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
+use crate::process::{Failure, Limits, Runner, exit_to_restart};
 use crate::settings::Settings;
 use crate::spare_time::{Check, SpareTime};
 use crate::tolerance::{Off, Tolerance};
-use crate::watchdog::{self, Watchdog};
 
 /// Probation ends once this many answers in a row were right, or comparing them has taken this long.
 const PROBATION_ANSWERS: u32 = 1000;
@@ -47,14 +45,13 @@ const LONGEST_AUDIT: Duration = Duration::from_millis(5);
 pub struct Reference {
     bundle: Arc<Bundle>,
     tolerance: Tolerance,
-    limit: Duration,
+    settings: Arc<Settings>,
     /// If so, it can only say whether the model fails on an input.
     was_seen_to_draw: bool,
     /// Whether any output will do for an input that the model draws random numbers for.
     trusts_draws: bool,
     cost: Duration,
-    runtime: Mutex<Runtime>,
-    watchdog: Watchdog,
+    runner: Mutex<Runner>,
     record: Mutex<Record>,
 }
 
@@ -86,29 +83,27 @@ impl Reference {
     /// Also returns the probes, with its own outputs for them.
     pub fn load(
         bundle: &Arc<Bundle>,
-        settings: &Settings,
+        settings: &Arc<Settings>,
         priority: Priority,
     ) -> Result<(Self, Vec<Probe>)> {
-        let limit = settings.loading_limit();
-        let mut runtime =
-            priority.run_or_hurry(|| Runtime::load_on(bundle, Device::ONE_CORE, limit))?;
-        let mut probes = probes::record(bundle, &mut runtime, settings, priority)?;
-        probes::record_draws(bundle, &mut runtime, &mut probes, limit, priority);
-        let cost = embedded::cost(&mut runtime, bundle, Role::Model, limit, priority)?;
+        let mut runner = Runner::load(bundle, Device::ONE_CORE, settings, priority)?;
+        let mut probes = probes::record(bundle, &mut runner, settings)?;
+        probes::record_draws(bundle, &mut runner, &mut probes);
+        let cost = runner.cost([Role::Model]);
+        runner.priority = Priority::normal();
+        runner.limits = Limits::for_runs_of(cost, settings.timeout());
         let labels = LabelBudget::new(settings.label_budget);
         let reference = Self {
             bundle: bundle.clone(),
             tolerance: settings.tolerance(),
-            limit,
+            settings: settings.clone(),
             was_seen_to_draw: probes::was_seen_to_draw(&probes),
             trusts_draws: settings.trust_draws.contains(&bundle.manifest().model),
             cost,
-            runtime: Mutex::new(runtime),
-            watchdog: Watchdog::start(1, settings.timeout().max(cost * LEAST_TIMEOUT_IN_RUNS))?,
+            runner: Mutex::new(runner),
             record: Mutex::new(Record { labels, ..Record::default() }),
         };
         reference.doubt();
-        code::shorten_readings();
         Ok((reference, probes))
     }
 
@@ -138,9 +133,9 @@ impl Reference {
         let (doubts, loads) = (engine.doubts(), engine.loads());
         let must_compare = || self.record.lock().unwrap().must_compare(input, doubts, loads);
         // Its probation may end while this answer waits for its turn.
-        let turn = must_compare().then(|| self.runtime.lock().unwrap());
-        if let Some(mut runtime) = turn.filter(|_| must_compare()) {
-            return self.compare(&mut runtime, input, output);
+        let turn = must_compare().then(|| self.runner.lock().unwrap());
+        if let Some(mut runner) = turn.filter(|_| must_compare()) {
+            return self.compare(&mut runner, input, output);
         }
         if SpareTime::get().begin(self.cost, Instant::now()) {
             let compared = SpareTime::spend(Check::Comparison, || {
@@ -158,12 +153,12 @@ impl Reference {
     }
 
     /// The right to compare an answer that need not be.
-    fn spare_turn(&self) -> Option<MutexGuard<'_, Runtime>> {
+    fn spare_turn(&self) -> Option<MutexGuard<'_, Runner>> {
         if self.bundle.graph(Role::Model).may_hang {
             // One client's slow input must not hold up the other lanes.
-            self.runtime.try_lock().ok()
+            self.runner.try_lock().ok()
         } else {
-            Some(self.runtime.lock().unwrap())
+            Some(self.runner.lock().unwrap())
         }
     }
 
@@ -176,7 +171,7 @@ impl Reference {
         let latest = std::mem::take(&mut record.latest);
         drop(record);
         for (input, output) in latest {
-            let compare = || self.compare(&mut self.runtime.lock().unwrap(), &input, output);
+            let compare = || self.compare(&mut self.runner.lock().unwrap(), &input, output);
             let compared = SpareTime::spend(Check::Audit, compare);
             if let Err(Mishap::Wrong(error)) = compared {
                 return Err(error);
@@ -191,31 +186,22 @@ impl Reference {
 
     /// Whose fault it is that the engine has failed on this query.
     pub fn blame(&self, input: &[u8]) -> DropReason {
-        self.run(&mut self.runtime.lock().unwrap(), input).err().unwrap_or(DropReason::Faulty)
+        self.run(&mut self.runner.lock().unwrap(), input).err().unwrap_or(DropReason::Faulty)
     }
 
     /// Returns the right output.
-    fn compare(
-        &self,
-        runtime: &mut Runtime,
-        input: &Bytes,
-        given: Output,
-    ) -> Result<Output, Mishap> {
+    fn compare(&self, runner: &mut Runner, input: &Bytes, given: Output) -> Result<Output, Mishap> {
         let began = Instant::now();
-        let right = self.run(runtime, input).map_err(Mishap::Dropped)?;
+        let right = self.run(runner, input).map_err(Mishap::Dropped)?;
         let difference = self.bundle.difference(&given, &right);
         let may_draw = self.bundle.is_random(Role::Model);
         let is_flipped = !self.bundle.unlike_labels(&given, &right).is_empty();
-        let is_mislabelled = is_flipped && self.is_mislabelled(runtime, input, &given, &right);
+        let is_mislabelled = is_flipped && self.is_mislabelled(runner, input, &given, &right);
         // Only `--tolerance` lets rounding flip a label.
         let may_flip = matches!(self.tolerance, Tolerance::Share(_));
         let is_close = self.tolerance.allows(Role::Model, difference);
         let is_same = is_close && (!is_flipped || may_flip && !is_mislabelled);
-        let is_a_draw = !is_same && may_draw && self.draws_for(runtime, input, &right);
-        if !is_same || is_flipped {
-            // Our own output is about to leave.
-            code::verify();
-        }
+        let is_a_draw = !is_same && may_draw && self.draws_for(runner, input, &right);
         let mut record = self.record.lock().unwrap();
         if is_same || is_a_draw && self.trusts_draws {
             record.was_right(began.elapsed());
@@ -252,7 +238,7 @@ impl Reference {
         // It may be a draw that is too rare for us to have seen, which is no reason to leave.
         let is_far_off = !may_draw
             && (is_mislabelled
-                || difference.share > ROUNDING && !self.is_near_tie(runtime, input, &given));
+                || difference.share > ROUNDING && !self.is_near_tie(runner, input, &given));
         match self.record.lock().unwrap().was_wrong(input, is_far_off) {
             // Unless the probes then pass.
             true => Err(Mishap::Wrong(Wrong { how, is_steady: true }.into())),
@@ -261,29 +247,27 @@ impl Reference {
     }
 
     /// Whether a model that drew no random numbers for its probes does for this input.
-    fn draws_for(&self, runtime: &mut Runtime, input: &[u8], first: &Output) -> bool {
-        (0..REDRAWS).any(|_| self.run(runtime, input).is_ok_and(|again| again != *first))
+    fn draws_for(&self, runner: &mut Runner, input: &[u8], first: &Output) -> bool {
+        (0..REDRAWS).any(|_| self.run(runner, input).is_ok_and(|again| again != *first))
     }
 
     /// Whether we give that output too, for an image that differs by one level in each pixel. Then
     /// rounding can account for it, and any client could find many such inputs.
-    fn is_near_tie(&self, runtime: &mut Runtime, input: &[u8], given: &Output) -> bool {
-        self.any_nearby(runtime, input, |ours| {
-            self.bundle.difference(given, ours).share <= ROUNDING
-        })
+    fn is_near_tie(&self, runner: &mut Runner, input: &[u8], given: &Output) -> bool {
+        self.any_nearby(runner, input, |ours| self.bundle.difference(given, ours).share <= ROUNDING)
     }
 
     /// Whether `given` differs in labels that are the same for all such images: in an output that
     /// is so throughout, or in most of those that a longer one has.
     fn is_mislabelled(
         &self,
-        runtime: &mut Runtime,
+        runner: &mut Runner,
         input: &[u8],
         given: &Output,
         right: &Output,
     ) -> bool {
         let (mut firm, mut nearby) = (self.bundle.unlike_labels(given, right), Vec::new());
-        self.any_nearby(runtime, input, |ours| {
+        self.any_nearby(runner, input, |ours| {
             let loose = self.bundle.unlike_labels(right, ours);
             firm.retain(|it| !loose.contains(it));
             nearby.push(ours.clone());
@@ -296,7 +280,7 @@ impl Reference {
     /// in pairs.
     fn any_nearby(
         &self,
-        runtime: &mut Runtime,
+        runner: &mut Runner,
         input: &[u8],
         mut is_it: impl FnMut(&Output) -> bool,
     ) -> bool {
@@ -304,27 +288,23 @@ impl Reference {
         (0..NUDGES).any(|_| {
             let ups = Vec::from_iter(rand::random_iter::<bool>().take(spec.size().values()));
             [true, false].into_iter().any(|way| {
-                let ours = self.run(runtime, &spec.nudged(input, |place| ups[place] == way));
+                let ours = self.run(runner, &spec.nudged(input, |place| ups[place] == way));
                 ours.is_ok_and(|ours| is_it(&ours))
             })
         })
     }
 
-    fn run(&self, runtime: &mut Runtime, input: &[u8]) -> Result<Output, DropReason> {
-        let ran = self.watchdog.over(0, runtime, |it| it.run(Role::Model, input));
-        if let Err(damaged) = runtime.verify(Role::Model, input, Some(watchdog::stuck)) {
-            tracing::warn!(bundle = %self.bundle.digest(), "reloading the CPU's copy: {damaged}");
-            match Runtime::load_on(&self.bundle, Device::ONE_CORE, self.limit) {
-                Ok(fresh) => *runtime = fresh,
-                Err(error) => watchdog::give_up(&format!("{damaged}: {error:#}")),
+    fn run(&self, runner: &mut Runner, input: &[u8]) -> Result<Output, DropReason> {
+        let (before, result) = (runner.spent, runner.run(Role::Model, input));
+        SpareTime::count_worker(runner.spent - before);
+        if let (Err(_), Err(why)) = (&result, runner.source.check()) {
+            tracing::warn!(bundle = %self.bundle.digest(), "reloading the CPU's copy: {why}");
+            match Runner::load(&self.bundle, Device::ONE_CORE, &self.settings, Priority::normal()) {
+                Ok(fresh) => runner.limits = std::mem::replace(runner, fresh).limits,
+                Err(error) => exit_to_restart(&format!("{why}: {error:#}")),
             }
-            return Err(DropReason::NotServing);
         }
-        match ran {
-            Ok(Ok(output)) if self.bundle.is_plausible(Role::Model, &output) => Ok(output),
-            Ok(_) => Err(DropReason::Failed),
-            Err(_) => Err(DropReason::Lost),
-        }
+        result.as_ref().map_err(Failure::drop_reason).cloned()
     }
 }
 

@@ -17,18 +17,17 @@ pub struct Settings {
     /// `--inference-threads` of them.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub lanes: Option<u16>,
-    /// A model that runs faster than this stays on the network thread, which saves two thread
-    /// wake-ups a query but uses one core at most. 0 sends every model to worker threads.
-    #[arg(long, value_name = "MICROSECONDS", default_value_t = 500, hide = true)]
-    pub inline_below_us: u64,
-    /// An inference that takes longer than this is given up. The embedded runtime allows a slow
-    /// model 20 times its usual time, and exits if it cannot stop it [default: 1000, or 5000 for a backend]
+    /// An inference that computes for longer than this is given up. The embedded runtime allows a slow
+    /// model 20 times its usual time [default: 1000, or 5000 for a backend]
     #[arg(long, alias = "backend-timeout-ms", value_name = "MS")]
     pub inference_timeout_ms: Option<NonZeroU64>,
     /// Jobs are turned away while the inputs that wait for a lane take up this much memory. As
     /// much again may be large outputs that wait for their link.
     #[arg(skip = 256_usize << 20)]
     pub max_queued_bytes: usize,
+    /// They make this executable call [`run_loader`](crate::run_loader).
+    #[arg(skip = &["load-model"][..])]
+    pub loader_arguments: &'static [&'static str],
     /// For a device that runs one batch at a time: start up to `--lanes` waiting jobs of one model
     /// together, and nothing else until all have ended. No job waits for a batch to fill.
     // Lets frontends route by a device's next batch. In simulation, `resend` then missed
@@ -120,6 +119,11 @@ impl Settings {
         self.tolerance.map_or(Tolerance::Promised, Tolerance::Share)
     }
 
+    /// How far an output may be from an earlier one.
+    pub(crate) fn drift_on(&self, device: Device) -> Tolerance {
+        if device == Device::ONE_CORE { Tolerance::None } else { self.tolerance() }
+    }
+
     pub(crate) fn class(&self) -> anyhow::Result<NumericClass> {
         let backend = self.backend.backend.as_ref().map(|_| "a backend".to_owned());
         let tolerance = self.tolerance.map(|share| format!("tolerance {share}"));
@@ -146,7 +150,7 @@ impl Settings {
         self.lanes.unwrap_or_else(|| u16::try_from(self.cores()).unwrap_or(u16::MAX))
     }
 
-    /// How many threads run jobs. One that waits for a backend needs no core.
+    /// How many jobs run at once. One that waits for a backend needs no core.
     pub(crate) fn workers(&self) -> usize {
         let lanes = self.lanes().into();
         if self.backend.backend.is_some() { lanes } else { self.cores().min(lanes) }

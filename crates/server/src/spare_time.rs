@@ -3,6 +3,7 @@
 //! A backend may share the server's cores, and a fleet has only a quarter to spare. So all such
 //! checks of all models draw on one account. As it runs low, the least needed stop first.
 
+use std::cell::Cell;
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,6 +20,11 @@ const REST_ON_ONE_CORE: u32 = 6;
 const MOST_CORES: usize = 2;
 /// Triton takes about as long to give its statistics as we take to ask for them.
 const COUNT_IN_OUR_PARTS: u32 = 2;
+
+thread_local! {
+    /// The CPU time that worker processes have spent for this thread.
+    static WORKERS_CPU: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
 
 /// Each kind of check, and for how many seconds ahead it may draw.
 #[derive(Clone, Copy)]
@@ -53,11 +59,16 @@ impl SpareTime {
         ALL.lock().unwrap()
     }
 
-    /// Does `work`, and charges this thread's CPU time for it.
+    pub fn count_worker(cpu: Duration) {
+        WORKERS_CPU.set(WORKERS_CPU.get() + cpu);
+    }
+
+    /// Does `work`, and charges the CPU time of this thread and its workers for it.
     pub fn spend<T>(check: Check, work: impl FnOnce() -> T) -> T {
-        let (began, before) = (Instant::now(), thread_cpu_time());
+        let cpu_time = || thread_cpu_time() + WORKERS_CPU.get();
+        let (began, before) = (Instant::now(), cpu_time());
         let result = work();
-        let took = thread_cpu_time().saturating_sub(before);
+        let took = cpu_time().saturating_sub(before);
         Self::get().charge(check, began, took);
         result
     }

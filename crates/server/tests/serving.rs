@@ -11,7 +11,7 @@ use tailcut_core::protocol::{
     Dispute, DropReason, Job, JobId, Recheck, RecheckId, ToFrontend, ToServer, Update,
 };
 use tailcut_core::{Digest, Output, Role, Time};
-use tailcut_runtime::Runtime;
+use tailcut_runtime::{Device, Runtime};
 use tailcut_server::{Gate, Handle, Inference, Open, Outcome, Priority, Settings};
 use tailcut_wire::{Link, now};
 
@@ -24,12 +24,18 @@ fn bundle(version: u32) -> Arc<Bundle> {
     Arc::new(Bundle::open(dir).unwrap())
 }
 
+#[test]
+#[ignore = "the other tests' servers start it"]
+fn as_loader() {
+    tailcut_server::run_loader(drop).unwrap();
+}
+
 fn one_lane() -> Settings {
     Settings {
         label_budget: 0.0,
         lanes: Some(1),
-        inline_below_us: 500,
-        device: tailcut_runtime::Device::ONE_CORE,
+        loader_arguments: &["--ignored", "as_loader"],
+        device: Device::ONE_CORE,
         tolerance: Some(0.0),
         trust_draws: Vec::new(),
         inference_timeout_ms: 60_000.try_into().ok(),
@@ -181,11 +187,12 @@ fn dropped(id: u64, why: DropReason) -> Update<Scores> {
 }
 
 #[test]
-fn both_models_really_run_on_the_loop_and_on_workers() {
+fn both_models_really_run_in_forked_workers_and_in_those_with_threads() {
     let bundle = bundle(1);
     let mut direct = Runtime::load(&bundle).unwrap();
-    for inline_below_us in [0, u64::MAX] {
-        let server = Server::start(&Settings { lanes: Some(4), inline_below_us, ..one_lane() });
+    for inference_threads in [1, 2].map(|it: usize| it.try_into().unwrap()) {
+        let device = Device { inference_threads, ..Device::ONE_CORE };
+        let server = Server::start(&Settings { lanes: Some(4), device, ..one_lane() });
         let mut frontend = server.connect();
         let role =
             |id| if id % 2 == 0 { Role::Model } else { Role::Parity(tailcut_core::SizeId(0)) };
@@ -202,14 +209,19 @@ fn both_models_really_run_on_the_loop_and_on_workers() {
 
 #[test]
 fn a_bad_input_fails_no_other_job_of_its_turn() {
-    let settings = Settings { lanes: Some(8), inline_below_us: u64::MAX, ..one_lane() };
+    let settings = Settings { lanes: Some(8), ..one_lane() };
     let (server, bundle) = (Server::start(&settings), bundle(1));
     let (mut frontend, mut direct) = (server.connect(), Runtime::load(&bundle).unwrap());
     let mut jobs: Vec<_> = (0..8).map(|id| job(id, &bundle, Role::Model)).collect();
     jobs[7].input.truncate(5);
     frontend.run(jobs.clone());
-    jobs[..7].iter().for_each(|job| _ = frontend.hear_done(job, &mut direct));
-    assert_eq!(frontend.hear(), dropped(7, DropReason::Failed));
+    let mut heard = Vec::from_iter(jobs.iter().map(|_| frontend.hear()));
+    for sent in &jobs[..7] {
+        let right = direct.run(sent.role, &sent.input).unwrap();
+        let is_its = |it: &_| matches!(it, Update::Done { job, output, .. } if *job == sent.id && *output == right);
+        heard.remove(heard.iter().position(is_its).expect("its output"));
+    }
+    assert_eq!(heard, [dropped(7, DropReason::Failed)]);
 }
 
 #[test]

@@ -84,6 +84,11 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
         Waker::new(self.poll.registry(), WAKER)
     }
 
+    /// Has a [`wait`](Self::wait) end whenever more can be read from `fd`, until that is closed.
+    pub fn wake_on(&self, fd: BorrowedFd) -> io::Result<()> {
+        self.poll.registry().register(&mut SourceFd(&fd.as_raw_fd()), WAKER, Interest::READABLE)
+    }
+
     pub fn insert(&mut self, id: u64, link: Link<S>) {
         let source = &mut SourceFd(&link.stream().as_raw_fd());
         match self.poll.registry().register(source, Token(id as usize), BOTH_WAYS) {

@@ -19,6 +19,10 @@ pub enum Event<I, O> {
         lane: usize,
         result: Result<(Digest, O), DropReason>,
     },
+    /// A lane's inference has computed for several times as long as its model usually does.
+    Overran {
+        lane: usize,
+    },
     /// The bundles that are warm and ready. An empty list drains the server.
     Serving(Vec<Digest>),
     /// Replaces what frontends are told of its rechecks, before each list of its bundles.

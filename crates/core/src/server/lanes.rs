@@ -33,6 +33,7 @@ pub struct Held {
     pub id: JobId,
     pub received: Time,
     pub extra: bool,
+    pub tenant: u64,
     pub priority: Priority,
     pub heartbeat: Option<Duration>,
     pub quiet: Duration,
@@ -49,6 +50,10 @@ impl Held {
     pub fn yields(&self) -> bool {
         self.priority.yields()
     }
+
+    pub fn demote(&mut self) {
+        self.priority = self.priority.max(Priority::PATIENT);
+    }
 }
 
 pub struct Running {
@@ -59,6 +64,7 @@ pub struct Running {
     /// The lanes in use as it started, its own included.
     crowd: usize,
     is_preempted: bool,
+    pub has_overrun: bool,
 }
 
 impl Lanes {
@@ -97,6 +103,23 @@ impl Lanes {
         self.slots[lane].as_ref().is_some_and(|it| {
             it.job.extra && now - it.started < (it.expected_end - it.started) * 3 / 4
         })
+    }
+
+    /// Returns its job's tenant.
+    pub fn note_overrun(&mut self, lane: usize) -> Option<u64> {
+        let running = self.slots.get_mut(lane)?.as_mut()?;
+        running.has_overrun = true;
+        Some(running.job.tenant)
+    }
+
+    /// Makes a tenant's running jobs yield.
+    pub fn demote(&mut self, tenant: u64, now: Time) {
+        for Running { job, .. } in self.slots.iter_mut().flatten() {
+            if job.tenant == tenant && !job.yields() {
+                job.demote();
+                self.busy.change(-1, now);
+            }
+        }
     }
 
     /// The yielding job that has done least, with its lane.
@@ -148,8 +171,15 @@ impl Lanes {
         self.extra.change(job.extra.into(), now);
         let crowd = self.in_use();
         let expected_end = now + self.times.expected(kind, crowd);
-        self.slots[lane] =
-            Some(Running { job, started: now, expected_end, kind, crowd, is_preempted: false });
+        self.slots[lane] = Some(Running {
+            job,
+            started: now,
+            expected_end,
+            kind,
+            crowd,
+            is_preempted: false,
+            has_overrun: false,
+        });
         if self.batches {
             for row in self.slots.iter_mut().flatten() {
                 (row.expected_end, row.crowd) = (expected_end, crowd);

@@ -4,6 +4,7 @@ mod api;
 mod lanes;
 mod reservations;
 mod retained;
+mod tenants;
 #[cfg(test)]
 mod tests;
 mod times;
@@ -15,6 +16,7 @@ pub use api::{Action, Event, PeerId, Rechecks};
 use lanes::{Held, Lanes, is_same_model};
 use reservations::Reservations;
 use retained::Retained;
+use tenants::{Standing, Tenants};
 use times::Kind;
 
 use crate::protocol::{
@@ -47,6 +49,7 @@ pub struct Server<I, O> {
     lanes: Lanes,
     reservations: Reservations,
     retained: Retained<O>,
+    tenants: Tenants,
     last_tick: Time,
     outbox: VecDeque<Action<I, O>>,
 }
@@ -122,6 +125,7 @@ impl<I, O: Clone> Server<I, O> {
             lanes,
             reservations: Reservations::default(),
             retained: Retained::new(),
+            tenants: Tenants::default(),
             last_tick: Time::ZERO,
             outbox: VecDeque::new(),
         }
@@ -205,6 +209,7 @@ impl<I, O: Clone> Server<I, O> {
                 self.tell(peer, Update::Heartbeat, now)
             }
             Event::Finished { lane, result } => self.finish(lane, result, now),
+            Event::Overran { lane } => self.overran(lane, now),
             // The models are the driver's.
             Event::Message {
                 message:
@@ -258,6 +263,10 @@ impl<I, O: Clone> Server<I, O> {
         self.queue.is_empty() && self.lanes.in_use() == 0 && self.outbox.is_empty()
     }
 
+    pub fn has_several_tenants(&self, now: Time) -> bool {
+        self.tenants.are_several(now)
+    }
+
     /// The outputs that are kept for collection.
     pub fn retained_bytes(&self) -> usize {
         self.retained.bytes()
@@ -274,7 +283,11 @@ impl<I, O: Clone> Server<I, O> {
         self.lanes.find(|job| (job.peer, job.id) == (peer, id))
     }
 
-    fn accept(&mut self, from: PeerId, job: Job<I>, now: Time) {
+    fn accept(&mut self, from: PeerId, mut job: Job<I>, now: Time) {
+        let standing = self.tenants.admit(&job, now);
+        if standing != Standing::Good {
+            job.priority = job.priority.max(Priority::PATIENT);
+        }
         let stops = self.stops_for(job.priority);
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
         peer.bundle = Some(job.bundle);
@@ -315,6 +328,7 @@ impl<I, O: Clone> Server<I, O> {
         // Saying no at once leaves the frontend time to ask elsewhere.
         if self.queue.len() >= QUEUED_PER_LANE * self.lanes.count()
             || queued_bytes >= room
+            || standing == Standing::Refused
             || now + wait > start_by
         {
             return self.tell(from, Update::Dropped { job: job.id, why: DropReason::Busy }, now);
@@ -322,8 +336,9 @@ impl<I, O: Clone> Server<I, O> {
         let heartbeat = job.heartbeat.map(|heartbeat| heartbeat.max(SHORTEST_HEARTBEAT));
         peer.heartbeat =
             peer.heartbeat.into_iter().chain(heartbeat.map(|it| Heartbeat::within(it, now))).min();
-        let Job { id, extra, priority, quiet, .. } = job;
-        let held = Held { peer: from, id, received: now, extra, priority, heartbeat, quiet, keep };
+        let Job { id, extra, priority, quiet, tenant, .. } = job;
+        let held =
+            Held { peer: from, id, received: now, extra, priority, heartbeat, quiet, keep, tenant };
         // If our estimate was short, the lane is about to open, and elsewhere it would wait afresh.
         let overrun = if job.extra { Duration::ZERO } else { usual / 2 };
         let start_by = last_start.min(start_by + overrun);
@@ -331,8 +346,30 @@ impl<I, O: Clone> Server<I, O> {
         self.queue.insert(place, Queued { job: held, bundle, role, input, start_by });
         self.note_change(from);
         if stops {
-            let waiting = self.queue.iter().filter(|it| !it.job.yields()).count();
-            self.outbox.extend(self.lanes.preempt(waiting).map(|lane| Action::Stop { lane }));
+            self.stop_for_queries();
+        }
+    }
+
+    fn stop_for_queries(&mut self) {
+        let waiting = self.queue.iter().filter(|it| !it.job.yields()).count();
+        while let Some(lane) = self.lanes.preempt(waiting) {
+            self.outbox.push_back(Action::Stop { lane });
+        }
+    }
+
+    /// It may be the first of a flood, so all of its tenant's jobs yield from now on.
+    fn overran(&mut self, lane: usize, now: Time) {
+        let Some(tenant) = self.lanes.note_overrun(lane) else { return };
+        self.tenants.charge(tenant, Duration::ZERO, self.lanes.count(), now);
+        if self.has_several_tenants(now) && self.is_on_cores {
+            self.lanes.demote(tenant, now);
+            self.queue
+                .iter_mut()
+                .filter(|it| it.job.tenant == tenant)
+                .for_each(|it| it.job.demote());
+            self.queue.make_contiguous().sort_by_key(|it| it.job.priority);
+            self.stop_for_queries();
+            self.note_change(None);
         }
     }
 
@@ -398,6 +435,8 @@ impl<I, O: Clone> Server<I, O> {
         self.outbox.retain(|it| !matches!(it, Action::Stop { lane: of } if *of == lane));
         if result.is_ok() {
             self.lanes.learn(&running, now);
+        } else if running.has_overrun || matches!(result, Err(DropReason::Crashed)) {
+            self.tenants.charge(running.job.tenant, now - running.started, self.lanes.count(), now);
         }
         // First, or the report on its output would show its frontend a free lane.
         self.grant_lanes(now);
@@ -466,8 +505,9 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     /// The `owner` of the job knows of it anyway.
-    fn note_change(&mut self, owner: PeerId) {
-        let others = self.peers.iter_mut().filter(|peer| peer.id != owner);
+    fn note_change(&mut self, owner: impl Into<Option<PeerId>>) {
+        let owner = owner.into();
+        let others = self.peers.iter_mut().filter(|peer| Some(peer.id) != owner);
         let promised = others.filter(|peer| peer.news == News::Promised);
         promised.for_each(|peer| peer.news = News::Due);
     }

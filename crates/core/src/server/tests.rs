@@ -1,4 +1,5 @@
 mod reservations;
+mod tenants;
 
 use super::*;
 use crate::protocol::RecheckId;

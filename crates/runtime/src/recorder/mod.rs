@@ -124,13 +124,14 @@ pub fn run_recorder(args: RecorderArgs) -> Result<()> {
 
 /// Also returns the median time of the model's runs, or zero if none gave an output.
 pub(super) fn record_here(bundle: &Bundle, limit: Duration) -> Result<(KnownAnswers, Duration)> {
-    let (mut runtime, began) = (Runtime::load_on(bundle, Device::ONE_CORE, limit)?, Instant::now());
+    let mut runtime = Runtime::open(bundle, Device::ONE_CORE)?.warm_within(limit)?;
+    let began = Instant::now();
     runtime.run_within(limit, Role::Model, &vec![1; bundle.input_bytes(Role::Model)])?;
     let limit = LEAST_LIMIT.max(LIMIT_IN_RUNS * began.elapsed());
     let mut times = Vec::new();
     let mut run = |role, input: &[u8]| {
         let began = Instant::now();
-        let output = runtime.run_verified(limit, role, input);
+        let output = runtime.run_within(limit, role, input);
         times.extend((role == Role::Model && output.is_ok()).then(|| began.elapsed()));
         output
     };
@@ -146,6 +147,8 @@ pub(super) fn record_here(bundle: &Bundle, limit: Duration) -> Result<(KnownAnsw
     });
     let (digest, class) = (bundle.digest_hex().into(), Device::ONE_CORE.numeric_class()?);
     let answers = KnownAnswers { digest, class, answers: known.collect() };
+    let is_whole = bundle.roles().take(2).all(|role| runtime.take_changes(role).is_empty());
+    ensure!(is_whole || runtime.may_change_itself(), "its weights have changed in memory");
     times.sort();
     Ok((answers, times.get(times.len() / 2).copied().unwrap_or_default()))
 }

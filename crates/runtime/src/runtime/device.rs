@@ -20,7 +20,7 @@ use crate::library;
 /// What a session logs once it has parsed its file.
 const PARSED: &str = "Initializing session.";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct Device {
     /// ONNX Runtime's execution provider. All but `cpu` need a build of it that has them.
     // An accelerator may be quicker, but none was measured, and no journal entry covers one. The
@@ -33,7 +33,9 @@ pub struct Device {
     pub inference_threads: NonZeroUsize,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize,
+)]
 pub enum Provider {
     Cpu,
     Cuda,

@@ -18,7 +18,6 @@ use super::connections::{Closed, Lane};
 use super::loads::{Loads, Reloaded, Seen, Uncounted};
 use super::tensors::Job;
 use super::turnstiles::{Losses, Pass};
-use crate::cancellation::Cancellation;
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
 use crate::probes::{NoRoom, Probe, Wrong};
@@ -281,7 +280,7 @@ impl Remote {
 }
 
 impl Engine for Remote {
-    fn run(&self, _: usize, role: Role, input: &[u8], _: &Cancellation) -> Result<Output, Mishap> {
+    fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
         self.answer(role, input).map_err(|error| {
             if error.is::<Unproven>() && error.is::<Wrong>() {
                 return Mishap::Wrong(error);
@@ -297,10 +296,6 @@ impl Engine for Remote {
 
     fn loads(&self) -> u64 {
         self.model(Role::Model).loads.count() + self.fresh_starts.load(SeqCst)
-    }
-
-    fn is_inline(&self) -> bool {
-        false
     }
 
     fn probes(&self) -> &[Probe] {

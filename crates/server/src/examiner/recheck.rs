@@ -6,7 +6,6 @@ use tailcut_core::protocol::{DropReason, Recheck};
 use tailcut_core::{Code, Role};
 
 use super::{Exam, Examiner, News, is_a_fault};
-use crate::cancellation::Cancellation;
 use crate::engine::Mishap;
 use crate::probes::Wrong;
 use crate::tolerance::Off;
@@ -108,7 +107,7 @@ impl Exam {
     fn rerun(&self, Recheck { input, agreed, .. }: &Recheck) -> Result<()> {
         let mut how = "it fails on the input that the others agree on".to_owned();
         for _ in 0..RERUNS {
-            match self.engine.run(0, Role::Model, input, &Cancellation::default()) {
+            match self.engine.run(Role::Model, input) {
                 Ok(ours) if self.bundle.is_same(Role::Model, &ours, agreed) => return Ok(()),
                 Ok(ours) => {
                     let difference = self.bundle.difference(&ours, agreed);

@@ -4,7 +4,6 @@ use std::process::Command;
 use tailcut_core::{Output, Role};
 
 use super::*;
-use crate::cancellation::Cancellation;
 use crate::engine::Mishap;
 
 /// It is set in the copy of this test that is to die.
@@ -15,16 +14,12 @@ struct Panicking {
 }
 
 impl Engine for Panicking {
-    fn run(&self, _: usize, _: Role, _: &[u8], _: &Cancellation) -> Result<Output, Mishap> {
+    fn run(&self, _: Role, _: &[u8]) -> Result<Output, Mishap> {
         unreachable!("it gets no jobs")
     }
 
     fn loads(&self) -> u64 {
         0
-    }
-
-    fn is_inline(&self) -> bool {
-        false
     }
 
     fn probes(&self) -> &[Probe] {

@@ -2,6 +2,7 @@
 
 mod control;
 pub mod die_with_parent;
+mod footprint;
 mod launch;
 mod port;
 mod process;
@@ -24,10 +25,11 @@ use tailcut_fleet::store::Address;
 use tailcut_workload::{Change, Client, FaultEvent, Node, Workload};
 
 use self::control::ControlPlane;
+use self::footprint::Footprint;
 pub use self::launch::rack_name;
 use self::launch::{Home, Launcher};
 use self::port::Addresses;
-use self::process::{Footprint, Process};
+use self::process::Process;
 use self::proxies::Proxies;
 use self::starve::Starved;
 use crate::record::Usage;

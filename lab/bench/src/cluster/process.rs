@@ -1,5 +1,6 @@
 //! One child process: signals, and what it has used.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::marker::PhantomData;
@@ -11,8 +12,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process_group};
 
+use super::footprint::Footprint;
 use crate::interrupt;
 
 const STARTUP_LIMIT: Duration = Duration::from_secs(120);
@@ -22,14 +24,10 @@ pub struct Process {
     child: Child,
     log: PathBuf,
     lines_read: usize,
+    /// As last seen, since its descendants' figures go when it exits.
+    footprint: Cell<Footprint>,
     /// It dies with the thread that spawned it, so it may not move to one that outlives it.
     _not_send: PhantomData<*const ()>,
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct Footprint {
-    pub cpu: Duration,
-    pub peak_rss_kib: u64,
 }
 
 impl Process {
@@ -38,7 +36,13 @@ impl Process {
         let stderr = File::options().create(true).append(true).open(log)?;
         // In a group of its own it does not hear the terminal's Ctrl-C, which is ours to handle.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(stderr).process_group(0);
-        Ok(Self { child: command.spawn()?, log: log.into(), lines_read: 0, _not_send: PhantomData })
+        Ok(Self {
+            child: command.spawn()?,
+            log: log.into(),
+            lines_read: 0,
+            footprint: Cell::default(),
+            _not_send: PhantomData,
+        })
     }
 
     pub fn pid(&self) -> u32 {
@@ -83,8 +87,9 @@ impl Process {
         self.signal(Signal::STOP)
     }
 
+    /// It reaches the processes that it has started too, so that a server freezes with its workers.
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        Ok(kill_process(Pid::from_child(&self.child), signal)?)
+        Ok(kill_process_group(Pid::from_child(&self.child), signal)?)
     }
 
     pub fn tell(&mut self, line: &str) {
@@ -110,18 +115,8 @@ impl Process {
     }
 
     pub fn footprint(&self) -> Footprint {
-        let read =
-            |file| fs::read_to_string(format!("/proc/{}/{file}", self.pid())).unwrap_or_default();
-        let (stat, status) = (read("stat"), read("status"));
-        // See proc_pid_stat(5): user and system time are the 12th and 13th fields after the name.
-        let times = stat.rsplit(')').next().unwrap_or_default().split_whitespace().skip(11).take(2);
-        let ticks: u64 = times.filter_map(|field| field.parse::<u64>().ok()).sum();
-        let peak =
-            status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
-        Footprint {
-            cpu: Duration::from_secs(ticks) / rustix::param::clock_ticks_per_second() as u32,
-            peak_rss_kib: peak.and_then(|kib| kib.parse().ok()).unwrap_or(0),
-        }
+        self.footprint.update(|before| before.max(Footprint::of(self.pid())));
+        self.footprint.get()
     }
 }
 
@@ -129,11 +124,5 @@ impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.child.kill();
         let _ = self.child.wait();
-    }
-}
-
-impl Footprint {
-    pub fn plus(self, other: Self) -> Self {
-        Self { cpu: self.cpu + other.cpu, peak_rss_kib: self.peak_rss_kib.max(other.peak_rss_kib) }
     }
 }

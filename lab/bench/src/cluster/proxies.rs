@@ -6,8 +6,9 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result};
 use tailcut_workload::Node;
 
+use super::footprint::Footprint;
 use super::port::Port;
-use super::process::{Footprint, Process};
+use super::process::Process;
 use super::{Setup, die_with_parent};
 
 #[derive(Default)]

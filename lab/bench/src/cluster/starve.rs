@@ -9,6 +9,8 @@ use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tailcut_workload::Thief;
 
+use super::footprint::{threads, with_descendants};
+
 /// Kubernetes's.
 const PERIOD_US: f64 = 100_000.0;
 const CGROUPS: &str = "/sys/fs/cgroup";
@@ -43,7 +45,7 @@ impl Drop for Starved {
     fn drop(&mut self) {
         match &self.means {
             Means::Quota { cgroup, home } => {
-                _ = fs::write(home.join("cgroup.procs"), self.pid.to_string());
+                _ = move_to(home, self.pid);
                 _ = fs::remove_dir(cgroup);
             }
             Means::Neighbour { .. } => _ = sched_getaffinity(None).map(|all| pin(self.pid, &all)),
@@ -70,7 +72,7 @@ fn limit(pid: u32, share: f64) -> Result<Means> {
     fs::create_dir(&cgroup)?;
     let quota_us = ((1.0 - share) * PERIOD_US).max(1000.0).round();
     fs::write(cgroup.join(file), quota_us.to_string())
-        .and_then(|()| fs::write(cgroup.join("cgroup.procs"), pid.to_string()))
+        .and_then(|()| move_to(&cgroup, pid))
         .inspect_err(|_| _ = fs::remove_dir(&cgroup))?;
     Ok(Means::Quota { cgroup, home })
 }
@@ -81,7 +83,7 @@ fn crowd(pid: u32, number: usize, share: f64) -> Result<Means> {
     let mut cores = (0..CpuSet::MAX_CPU).rev().filter(|&core| all.is_set(core)).cycle();
     let mut core = CpuSet::new();
     core.set(cores.nth(number).expect("we are running on one"));
-    pin(pid, &core)?;
+    pin(pid, &core);
 
     // Against the node's weight of 1. Each step of niceness takes a fifth off a thread's weight.
     let weight = share / (1.0 - share);
@@ -97,10 +99,13 @@ fn crowd(pid: u32, number: usize, share: f64) -> Result<Means> {
     Ok(Means::Neighbour { _spins_while: spins_while })
 }
 
-fn pin(pid: u32, cores: &CpuSet) -> Result<()> {
-    for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
-        let thread = thread?.file_name().to_string_lossy().parse()?;
+fn move_to(cgroup: &Path, pid: u32) -> std::io::Result<()> {
+    let enter = |pid: u32| fs::write(cgroup.join("cgroup.procs"), pid.to_string());
+    enter(pid).map(|()| with_descendants(pid).into_iter().skip(1).for_each(|it| _ = enter(it)))
+}
+
+fn pin(pid: u32, cores: &CpuSet) {
+    for thread in with_descendants(pid).into_iter().flat_map(threads) {
         _ = sched_setaffinity(Pid::from_raw(thread), cores);
     }
-    Ok(())
 }

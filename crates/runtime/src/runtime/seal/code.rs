@@ -1,4 +1,4 @@
-//! Checksums of ONNX Runtime's own code and constants, which all models share.
+//! Checksums of ONNX Runtime's own code and constants.
 //!
 //! An inference uses a small part of the library, and whatever it has used is mapped in. So each
 //! page has a checksum, and a reading skips the pages that the kernel says are not.
@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::{LazyLock, Mutex};
 use std::{io, ptr};
 
 use rustix::param::page_size;
 
 use super::checksum::{all_match, checksum};
 
-// Flags of a page in `/proc/self/pagemap`.
+const PAGEMAP: &str = "/proc/self/pagemap";
+// Its flags for a page.
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const OF_FILE: u64 = 1 << 61;
@@ -23,7 +23,7 @@ pub struct CodeSeal {
     mappings: Vec<Mapping>,
     pagemap: io::Result<File>,
     /// The pages that inferences were seen to use. Only a reading's length depends on them.
-    used: Mutex<BTreeSet<usize>>,
+    used: BTreeSet<usize>,
 }
 
 struct Mapping {
@@ -33,25 +33,26 @@ struct Mapping {
 }
 
 impl CodeSeal {
-    /// It is taken on first use, which must follow a model's load. Without `/proc` it is empty.
-    pub fn get() -> &'static Self {
-        static SEAL: LazyLock<CodeSeal> = LazyLock::new(|| {
-            let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
-            let pagemap = File::open("/proc/self/pagemap").inspect_err(|error| {
-                tracing::warn!(
-                    "each answer will wait a millisecond or two for a reading of all of ONNX \
-                     Runtime's code, as `/proc/self/pagemap` cannot be read: {error}"
-                )
-            });
-            CodeSeal::over(read_only_spans(&maps, ort::api().GetErrorMessage as usize), pagemap)
+    /// A model must have been loaded.
+    pub fn take() -> Self {
+        let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
+        let pagemap = File::open(PAGEMAP).inspect_err(|error| {
+            tracing::warn!(
+                "each answer will wait a millisecond or two for a reading of all of ONNX Runtime's \
+                 code, as `{PAGEMAP}` cannot be read: {error}"
+            )
         });
-        &SEAL
-    }
-
-    fn over(spans: Vec<Range<usize>>, pagemap: io::Result<File>) -> Self {
+        let spans = read_only_spans(&maps, ort::api().GetErrorMessage as usize);
         let checksum = |page| checksum(contents(page));
         let seal = |span| Mapping { checksums: pages(&span).map(checksum).collect(), span };
-        Self { mappings: spans.into_iter().map(seal).collect(), pagemap, used: Mutex::default() }
+        Self { mappings: spans.into_iter().map(seal).collect(), pagemap, used: BTreeSet::new() }
+    }
+
+    /// A child has a map of its own, which starts with none of a file's pages.
+    pub fn after_fork(&mut self) {
+        self.pagemap = File::open(PAGEMAP);
+        self.used.iter().for_each(|&page| _ = std::hint::black_box(contents(page)[0]));
+        self.unmap_unused_pages();
     }
 
     /// A reading, which vouches for every inference that ended before it began.
@@ -66,19 +67,19 @@ impl CodeSeal {
 
     /// Tells the pages that `run` uses from those that Linux only maps in around them. It never does
     /// that across a change in a mapping's advice, so for this run every other page has another.
-    pub fn learn_used_pages(&self, run: impl FnOnce()) {
+    pub fn learn_used_pages(&mut self, run: impl FnOnce()) {
         let unsure = self.unused_pages();
         let odd = unsure.iter().filter(|&page| page / page_size() % 2 == 1);
         odd.for_each(|&page| advise(page..page + page_size(), libc::MADV_RANDOM));
         self.unmap_unused_pages();
         run();
         let back = self.unused_pages();
-        self.used.lock().unwrap().extend(back);
+        self.used.extend(back);
         self.mappings.iter().for_each(|it| advise(it.span.clone(), libc::MADV_NORMAL));
     }
 
     /// Lets readings skip them. Any that is used after all is mapped in, and so read, again.
-    pub fn unmap_unused_pages(&self) {
+    fn unmap_unused_pages(&self) {
         for run in self.unused_pages().chunk_by(|a, b| a + page_size() == *b) {
             advise(run[0]..run[0] + run.len() * page_size(), libc::MADV_DONTNEED);
         }
@@ -88,8 +89,7 @@ impl CodeSeal {
     fn unused_pages(&self) -> Vec<usize> {
         let all = self.mappings.iter().flat_map(|it| pages(&it.span).zip(self.flags(&it.span)));
         let of_file = all.filter(|(_, flags)| flags & (PRESENT | OF_FILE) == PRESENT | OF_FILE);
-        let used = self.used.lock().unwrap();
-        of_file.map(|(page, _)| page).filter(|page| !used.contains(page)).collect()
+        of_file.map(|(page, _)| page).filter(|page| !self.used.contains(page)).collect()
     }
 
     /// If the kernel does not say, every page counts as mapped in.

@@ -10,7 +10,6 @@
 mod checksum;
 mod code;
 mod objects;
-mod reading;
 mod tensors;
 
 use std::alloc::{self, Layout};
@@ -25,9 +24,8 @@ use std::sync::{Arc, Weak};
 use anyhow::Result;
 use ort::sys::OrtAllocator;
 
-use self::checksum::checksum;
+use self::checksum::{all_match, checksum};
 pub use self::code::CodeSeal;
-pub use self::reading::Reading;
 pub use self::tensors::{free_working_space, register_allocator};
 
 /// What a session logs before and after it builds its operators. It gives no other sign of that.
@@ -35,10 +33,6 @@ const OPERATORS_BEGIN: &str = "Saving initialized tensors.";
 const OPERATORS_END: &str = "Session successfully initialized.";
 
 const WORD: usize = 8;
-/// A long block is cut into pieces of this many bytes, so that threads can share its reading.
-const PIECE: usize = 256 << 10;
-/// A piece takes about as long to find as this many more bytes take to read.
-const SEEK: usize = 1 << 10;
 
 thread_local! {
     /// It has no destructor, so it can be read while its thread ends.
@@ -67,10 +61,6 @@ pub fn hear(line: &str) {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("its weights have changed in memory")]
-pub struct Damaged;
-
 /// A block's size and its first word, which for an operator is the address of its class's methods.
 #[derive(PartialEq)]
 struct Look(usize, Option<[u8; WORD]>);
@@ -79,60 +69,29 @@ struct Look(usize, Option<[u8; WORD]>);
 pub struct Mask(Look, Vec<usize>);
 
 #[derive(Default)]
-pub struct Seal {
-    /// Those of a block are together.
-    pieces: Vec<Piece>,
-    /// Runs of them that take about as long to read as a whole [`PIECE`].
-    batches: Vec<Range<usize>>,
-    bytes: usize,
+pub struct Seal(Vec<Sealed>);
+
+struct Sealed {
+    block: Arc<Block>,
+    /// What lies between its masked words, and the checksum of each.
+    parts: Vec<(Range<usize>, u32)>,
 }
 
-#[derive(Clone)]
-struct Piece {
-    /// Its pieces share one count of the block, so that [`is_in_use`] can tell ONNX Runtime's.
-    #[expect(clippy::redundant_allocation, reason = "there are two counts")]
-    block: Arc<Arc<Block>>,
-    start: usize,
-    len: usize,
-    checksum: u32,
-}
-
-impl Piece {
+impl Sealed {
     /// The block as it is now, without the words at these offsets.
-    fn all_of(block: Arc<Block>, masked: &[usize]) -> Vec<Self> {
-        let block = Arc::new(block);
-        let parts = block.parts(masked).flat_map(|part| part.chunks(PIECE));
-        Vec::from_iter(parts.map(|it| Self {
-            block: block.clone(),
-            start: it.as_ptr().expose_provenance(),
-            len: it.len(),
-            checksum: checksum(it),
-        }))
+    fn new(block: Arc<Block>, masked: &[usize]) -> Self {
+        let starts = [0].into_iter().chain(masked.iter().map(|word| block.len.min(word + WORD)));
+        let parts = starts.zip(masked.iter().chain([&block.len]));
+        let parts = parts.map(|(from, &to)| (from..to, checksum(&block.contents()[from..to])));
+        Self { parts: parts.collect(), block }
     }
 
-    fn contents(&self) -> &[u8] {
-        // SAFETY: it is a part of the contents of the block, which we hold.
-        unsafe { std::slice::from_raw_parts(ptr::with_exposed_provenance(self.start), self.len) }
+    fn parts(&self) -> impl Iterator<Item = (&[u8], u32)> + Clone {
+        self.parts.iter().map(|(span, sum)| (&self.block.contents()[span.clone()], *sum))
     }
 
-    fn has_changed(&self) -> bool {
-        checksum(self.contents()) != self.checksum && is_in_use(&self.block)
-    }
-}
-
-impl FromIterator<Piece> for Seal {
-    fn from_iter<I: IntoIterator<Item = Piece>>(pieces: I) -> Self {
-        let (pieces, mut cost) = (Vec::from_iter(pieces), PIECE);
-        let mut batches: Vec<Range<usize>> = Vec::new();
-        for (place, piece) in pieces.iter().enumerate() {
-            if cost >= PIECE {
-                batches.push(place..place);
-                cost = 0;
-            }
-            batches.last_mut().expect("the first piece begins one").end += 1;
-            cost += piece.len + SEEK;
-        }
-        Self { bytes: pieces.iter().map(|it| it.len).sum(), pieces, batches }
+    fn is_whole(&self) -> bool {
+        all_match(self.parts())
     }
 }
 
@@ -148,28 +107,25 @@ impl Seal {
             Vec::from_iter(TAKEN.take().iter().filter_map(Weak::upgrade).filter(is_wanted));
         // A network's largest weights tend to be its last, and so are still in the shared cache.
         kept.sort_by_key(|it| (Reverse(it.len), it.data));
-        (loaded, kept.into_iter().flat_map(|block| Piece::all_of(block, &[])).collect())
+        (loaded, Self(kept.into_iter().map(|block| Sealed::new(block, &[])).collect()))
     }
 
-    /// The pieces of each block.
-    fn blocks(&self) -> impl Iterator<Item = (&Arc<Block>, &[Piece])> {
-        let blocks = self.pieces.chunk_by(|a, b| Arc::ptr_eq(&a.block, &b.block));
-        blocks.map(|pieces| (&*pieces[0].block, pieces))
+    /// The size of each block that has changed while ONNX Runtime holds it. They leave the seal.
+    pub fn take_changes(&mut self) -> Vec<usize> {
+        if all_match(self.0.iter().flat_map(Sealed::parts)) {
+            return Vec::new();
+        }
+        let changed = self.0.extract_if(.., |it| !it.is_whole()).map(|it| it.block);
+        changed.filter(|it| Arc::strong_count(it) > 1).map(|it| it.len).collect()
     }
 
-    /// Leaves out what runs have written to, which is working space and no weight. Returns how
-    /// many blocks that is.
-    pub fn forget_changed(self: &mut Arc<Self>) -> usize {
-        let (changed, kept): (Vec<_>, Vec<_>) = (self.blocks().filter(|it| is_in_use(it.0)))
-            .partition(|it| it.1.iter().any(Piece::has_changed));
-        let (count, kept) = (changed.len(), kept.into_iter().flat_map(|it| it.1).cloned());
-        *self = Arc::new(kept.collect());
-        count
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|it| it.block.len).sum()
     }
 
     /// The words that every `run` changes, and how their blocks looked before the first.
     pub fn changed_by_each(&self, mut run: impl FnMut() -> Result<()>) -> Result<Vec<Mask>> {
-        let blocks = || self.blocks().map(|it| it.0);
+        let blocks = || self.0.iter().map(|it| &it.block);
         let looks = Vec::from_iter(blocks().map(|it| it.look()));
         // The first two also set up working space.
         run().and_then(|()| run())?;
@@ -184,24 +140,16 @@ impl Seal {
     }
 
     /// Leaves those words out of the operators that look so. The session must not have run yet.
-    pub fn mask_operators(self: &mut Arc<Self>, masks: &[Mask]) {
-        let masked = self.blocks().flat_map(|(block, pieces)| {
-            match masks.iter().find(|it| !block.is_tensor() && it.0 == block.look()) {
-                Some(Mask(_, words)) => Piece::all_of(block.clone(), words),
-                None => pieces.to_vec(),
+    pub fn mask_operators(&mut self, masks: &[Mask]) {
+        for sealed in self.0.iter_mut().filter(|it| !it.block.is_tensor()) {
+            if let Some(Mask(_, words)) = masks.iter().find(|it| it.0 == sealed.block.look()) {
+                *sealed = Sealed::new(sealed.block.clone(), words);
             }
-        });
-        *self = Arc::new(masked.collect());
-    }
-
-    /// The size of each block that has changed. A run that is under way may add some.
-    pub fn changes(&self) -> Vec<usize> {
-        let changed = self.blocks().filter(|it| it.1.iter().any(Piece::has_changed));
-        changed.map(|it| it.0.len).collect()
+        }
     }
 
     pub fn has_operators(&self) -> bool {
-        self.blocks().any(|it| !it.0.is_tensor())
+        self.0.iter().any(|it| !it.block.is_tensor())
     }
 }
 
@@ -230,10 +178,6 @@ fn keep(block: Block) -> *const Block {
     Arc::into_raw(block)
 }
 
-fn is_in_use(block: &Arc<Block>) -> bool {
-    Arc::strong_count(block) > 1
-}
-
 impl Block {
     fn is_tensor(&self) -> bool {
         matches!(self.origin, Origin::Rust(..))
@@ -242,12 +186,6 @@ impl Block {
     fn contents(&self) -> &[u8] {
         // SAFETY: the range is within the allocation, and a block that gets sealed starts as zeros.
         unsafe { std::slice::from_raw_parts(self.data.as_ptr(), self.len) }
-    }
-
-    /// What lies between the masked words.
-    fn parts<'a>(&'a self, masked: &'a [usize]) -> impl Iterator<Item = &'a [u8]> {
-        let starts = [0].into_iter().chain(masked.iter().map(|word| self.len.min(word + WORD)));
-        starts.zip(masked.iter().chain([&self.len])).map(|(from, &to)| &self.contents()[from..to])
     }
 
     fn look(&self) -> Look {
@@ -282,4 +220,21 @@ fn throw_out_of_memory() -> ! {
         }
     }
     std::process::abort()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_is_found_anywhere_in_a_block_and_only_once() {
+        let len = (768 << 10) + 5;
+        for place in [0, len / 3, len - 1] {
+            let (tensor, mut seal) = Seal::over(|| tensors::try_take(len).unwrap().cast::<u8>());
+            assert!(seal.take_changes().is_empty());
+            // SAFETY: it lies within the tensor, which is never freed.
+            unsafe { tensor.add(place).write(1) };
+            assert_eq!([seal.take_changes(), seal.take_changes()], [vec![len], vec![]]);
+        }
+    }
 }

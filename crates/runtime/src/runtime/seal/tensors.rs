@@ -71,8 +71,7 @@ fn reuse(len: usize) -> Option<Arc<Block>> {
     if phase() != Phase::Idle || !REUSED.contains(&len) {
         return None;
     }
-    // A query must not wait for a thread of low priority.
-    let mut all = WORKING_SPACE.try_lock().ok()?;
+    let mut all = WORKING_SPACE.lock().unwrap();
     let is_free = |it: &mut Arc<Block>| Arc::get_mut(it).is_some();
     if let Some(place) = all.iter_mut().position(|it| it.len >= len && is_free(it)) {
         return Some(all[place].clone());

@@ -1,0 +1,56 @@
+//! What each tenant has lately cost this server in crashes and hangs (journal 1621).
+//!
+//! After one, a tenant's jobs yield to all others for a while. Past its share of lane time, they are
+//! turned away. Neither would protect anyone on a server that has one tenant, so neither applies there.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::protocol::Job;
+
+/// A tenant may lose one part in this many of the lanes' time.
+const SHARE_ONE_IN: u32 = 10;
+/// It may use this much of its share ahead, and yields for as long once it has paid.
+const WINDOW: Duration = Duration::from_secs(10);
+/// What a loss counts for beside its own time, since a worker must be replaced.
+const REPLACEMENT: Duration = Duration::from_millis(25);
+const SHARED_FOR: Duration = Duration::from_mins(10);
+
+#[derive(Default)]
+pub struct Tenants {
+    latest: Option<u64>,
+    shared_until: Time,
+    /// When each one's losses will have been paid for.
+    debts: Vec<(u64, Time)>,
+}
+
+#[derive(PartialEq)]
+pub enum Standing {
+    Good,
+    Yields,
+    Refused,
+}
+
+impl Tenants {
+    pub fn admit<I>(&mut self, &Job { tenant, extra, .. }: &Job<I>, now: Time) -> Standing {
+        // A frontend's own checks name no tenant.
+        if !extra && self.latest.replace(tenant).is_some_and(|before| before != tenant) {
+            self.shared_until = now + SHARED_FOR;
+        }
+        match self.debts.iter().find(|it| it.0 == tenant && self.are_several(now)) {
+            Some(&(_, paid_at)) if paid_at > now + WINDOW => Standing::Refused,
+            Some(&(_, paid_at)) if paid_at + WINDOW > now => Standing::Yields,
+            _ => Standing::Good,
+        }
+    }
+
+    pub fn are_several(&self, now: Time) -> bool {
+        now < self.shared_until
+    }
+
+    pub fn charge(&mut self, tenant: u64, lost: Duration, lanes: usize, now: Time) {
+        let old = self.debts.extract_if(.., |it| it.0 == tenant || it.1 + WINDOW <= now);
+        let paid_at = old.map(|it| it.1).fold(now, Time::max);
+        self.debts.push((tenant, paid_at + (lost + REPLACEMENT) * SHARE_ONE_IN / lanes as u32));
+    }
+}

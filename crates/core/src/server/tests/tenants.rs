@@ -1,0 +1,68 @@
+use super::*;
+
+const GOOD: u64 = 1;
+const BAD: u64 = 2;
+
+fn send(server: &mut Server<u64, ()>, tenant: u64, id: u64, ms: u64) -> Vec<String> {
+    let Event::Message { peer, message: ToServer::Run(job) } = run(id, ms, ms + 5000) else {
+        unreachable!()
+    };
+    server.handle(Event::Message { peer, message: ToServer::Run(Job { tenant, ..job }) }, at(ms));
+    drain(server, ms)
+}
+
+fn tell(server: &mut Server<u64, ()>, event: Event<u64, ()>, ms: u64) -> Vec<String> {
+    server.handle(event, at(ms));
+    drain(server, ms).into_iter().filter(|it| it != "heartbeat").collect()
+}
+
+fn dropped(why: DropReason) -> Event<u64, ()> {
+    Event::Finished { lane: 0, result: Err(why) }
+}
+
+/// It has served that tenant, and is running job 1 for the bad one.
+fn after(tenant: u64) -> Server<u64, ()> {
+    let mut server = connected(Server::new(1).on_cores(true));
+    send(&mut server, tenant, 0, 0);
+    tell(&mut server, finished(), 10);
+    assert_eq!(send(&mut server, BAD, 1, 10), ["start 1"]);
+    server
+}
+
+#[test]
+fn a_job_that_overruns_is_stopped_for_another_tenant_and_not_for_its_own() {
+    let server = &mut after(GOOD);
+    assert!(send(server, BAD, 2, 20).is_empty());
+    assert!(tell(server, Event::Overran { lane: 0 }, 60).is_empty());
+    assert_eq!(send(server, GOOD, 3, 70), ["stop lane 0"]);
+    assert_eq!(tell(server, dropped(DropReason::Cancelled), 70), ["start 3", "Cancelled 1"]);
+}
+
+#[test]
+fn a_query_that_was_waiting_already_takes_its_lane_too() {
+    let server = &mut after(GOOD);
+    assert!(send(server, GOOD, 2, 20).is_empty());
+    assert_eq!(tell(server, Event::Overran { lane: 0 }, 60), ["stop lane 0"]);
+}
+
+#[test]
+fn a_tenant_past_its_share_is_turned_away_then_yields_and_is_then_forgiven() {
+    for (ms, reply, is_stopped) in
+        [(3_000, "Busy 2", false), (13_000, "start 2", true), (33_000, "start 2", false)]
+    {
+        let server = &mut after(GOOD);
+        tell(server, dropped(DropReason::Crashed), 2_000);
+        assert_eq!(send(server, BAD, 2, ms), [reply]);
+        assert_eq!(send(server, GOOD, 3, ms) == ["stop lane 0"], is_stopped);
+    }
+}
+
+#[test]
+fn a_lone_tenant_is_never_held_back() {
+    let server = &mut after(BAD);
+    assert!(send(server, BAD, 2, 20).is_empty());
+    assert!(tell(server, Event::Overran { lane: 0 }, 60).is_empty());
+    assert_eq!(tell(server, dropped(DropReason::Crashed), 2_000), ["start 2", "Crashed 1"]);
+    tell(server, finished(), 2_010);
+    assert_eq!(send(server, BAD, 3, 2_010), ["start 3"]);
+}

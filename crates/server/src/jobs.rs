@@ -1,0 +1,169 @@
+//! The inferences that have been given a lane, until each has an outcome.
+//!
+//! The serving loop speaks to worker processes itself, which saves two thread wake-ups a job. Whatever
+//! may have to wait, such as a call to a backend, goes to one of its threads.
+
+use std::collections::VecDeque;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
+use std::{io, thread};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tailcut_core::Time;
+use tailcut_core::protocol::DropReason;
+use tailcut_wire::{Vital, now};
+
+use crate::mailbox::{Command, Mailbox};
+use crate::model::{Inference, Outcome};
+use crate::process::{Failure, Lease, Reply};
+
+type Task = Box<dyn FnOnce() -> Outcome + Send>;
+
+pub struct Jobs {
+    /// For a core, or for a worker that is being replaced.
+    waiting: VecDeque<Inference>,
+    running: Vec<Running>,
+    cores: usize,
+    threads: Sender<Task>,
+    pub outcomes: VecDeque<Outcome>,
+    /// The lanes whose jobs have just overrun.
+    pub overruns: Vec<usize>,
+}
+
+struct Running {
+    /// `None` once it has been cancelled.
+    inference: Option<Inference>,
+    worker: Lease,
+    has_overrun: bool,
+}
+
+impl Jobs {
+    /// The threads' outcomes come back as [`Command::Ran`].
+    pub fn new(cores: usize, mailbox: &Mailbox) -> io::Result<Self> {
+        let (threads, queue) = mpsc::channel::<Task>();
+        let queue = Arc::new(Mutex::new(queue));
+        for number in 0..cores {
+            let (queue, mailbox) = (Arc::clone(&queue), mailbox.clone());
+            let take = move || queue.lock().ok()?.recv().ok();
+            thread::Builder::new().name(format!("lane-{number}")).spawn(move || {
+                let _vital = Vital::default();
+                while let Some(task) = take() {
+                    mailbox.post(Command::Ran(task()));
+                }
+            })?;
+        }
+        let (waiting, running, outcomes, overruns) = Default::default();
+        Ok(Self { waiting, running, cores, threads, outcomes, overruns })
+    }
+
+    pub fn add(&mut self, inference: Inference) {
+        match inference.model.embedded {
+            Some(_) => self.waiting.push_back(inference),
+            None => _ = self.threads.send(Box::new(|| inference.run())),
+        }
+    }
+
+    /// Starts those that can. `watch` must make the loop wake when that socket can be read.
+    pub fn start(&mut self, watch: impl Fn(BorrowedFd) -> io::Result<()>) {
+        // One that has overrun may hang, and must keep no lane but its own from a core.
+        let on_cores = self.running.iter().filter(|it| it.inference.is_some() && !it.has_overrun);
+        let (mut on_cores, mut place) = (on_cores.count(), 0);
+        while on_cores < self.cores && place < self.waiting.len() {
+            let Some(started) = self.waiting[place].start().transpose() else {
+                place += 1;
+                continue;
+            };
+            let inference = self.waiting.remove(place).expect("it was just there");
+            match started {
+                Ok(mut worker) => {
+                    // If that fails, its reply is found at its first look.
+                    worker.is_watched = worker.is_watched || watch(worker.as_fd()).is_ok();
+                    let inference = Some(inference);
+                    self.running.push(Running { inference, worker, has_overrun: false });
+                    on_cores += 1;
+                }
+                Err(mishap) => self.outcomes.push_back(inference.conclude(Err(mishap))),
+            }
+        }
+    }
+
+    /// Frees the lane at once. Its worker stops before its next operator, or is soon ended.
+    pub fn cancel(&mut self, lane: usize) {
+        let count = self.waiting.len();
+        self.waiting.retain(|it| it.lane != lane);
+        let mut was_ours = self.waiting.len() < count;
+        self.running.retain_mut(|running| {
+            if running.inference.take_if(|it| it.lane == lane).is_some() {
+                was_ours = true;
+                running.worker.cancel();
+            }
+            !running.is_abandoned()
+        });
+        self.outcomes
+            .extend(was_ours.then_some(Outcome { lane, result: Err(DropReason::Cancelled) }));
+    }
+
+    /// Takes the replies that have come, and gives up on workers whose time is up. If the server
+    /// `is_shared` among tenants, a job that overruns has only idle time from then on.
+    pub fn collect(&mut self, is_shared: bool) {
+        if self.running.is_empty() {
+            return;
+        }
+        let sockets = self.running.iter().map(|it| PollFd::new(&*it.worker, PollFlags::IN));
+        let (mut sockets, now) = (Vec::from_iter(sockets), now());
+        _ = poll(&mut sockets, Some(&Timespec::default()));
+        let are_ready = Vec::from_iter(sockets.iter().map(|it| !it.revents().is_empty()));
+        for (mut running, is_ready) in std::mem::take(&mut self.running).into_iter().zip(are_ready)
+        {
+            let reply = match is_ready {
+                true => Some(running.worker.receive()),
+                false if running.worker.next_look() > Some(now) => None,
+                false => self.look_at(&mut running, is_shared).err().map(Err),
+            };
+            match reply {
+                Some(reply) => self.finish(running, reply),
+                None if running.is_abandoned() => {}
+                None => self.running.push(running),
+            }
+        }
+    }
+
+    pub fn next_look(&self) -> Option<Time> {
+        self.running.iter().filter_map(|it| it.worker.next_look()).min()
+    }
+
+    fn look_at(&mut self, running: &mut Running, is_shared: bool) -> Result<(), Failure> {
+        if running.worker.look()? && !std::mem::replace(&mut running.has_overrun, true) {
+            self.overruns.extend(running.inference.as_ref().map(|it| it.lane));
+            if running.worker.pool.source.forks() {
+                running.worker.replace();
+                if is_shared {
+                    running.worker.enter_idle_class();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(
+        &mut self,
+        Running { inference, worker, .. }: Running,
+        reply: Result<Reply, Failure>,
+    ) {
+        let Some(inference) = inference else { return };
+        let has_changes = reply.as_ref().is_ok_and(|it| !it.changes.is_empty());
+        if has_changes || inference.model.reference.is_some() {
+            _ = self.threads.send(Box::new(|| inference.finish(worker, reply)));
+        } else {
+            self.outcomes.push_back(inference.finish(worker, reply));
+        }
+    }
+}
+
+impl Running {
+    /// Whether a fresh worker would be had sooner than this one.
+    fn is_abandoned(&self) -> bool {
+        self.inference.is_none() && self.has_overrun && self.worker.pool.source.forks()
+    }
+}

@@ -1,0 +1,173 @@
+//! `tailcut load-model`: a loader, and the workers that it forks.
+
+use std::fs::{self, File};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
+use std::{io, thread};
+
+use anyhow::{Result, anyhow, ensure};
+use rustix::process::{
+    Pid, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, wait,
+};
+use tailcut_bundle::Bundle;
+use tailcut_core::{Code, Role, SizeId};
+use tailcut_runtime::{CodeSeal, Device, Interrupter, Runtime};
+
+use super::channel::{Buffer, Channel};
+use super::messages::{Ending, Load, Progress, Reply, Run, Started, describe};
+use super::system::{enter_idle_class, exit, fork, on_signal};
+use crate::priority::thread_cpu_time;
+
+const OOM_SCORE: &str = "/proc/self/oom_score_adj";
+
+static INTERRUPTER: OnceLock<Interrupter> = OnceLock::new();
+
+struct Loaded {
+    bundle: Bundle,
+    runtime: Runtime,
+    code: CodeSeal,
+    is_on_one_core: bool,
+}
+
+/// Its server is at the other end of stdin. `keep_freed_memory` tells the allocator whether to.
+pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
+    // If the server has gone already, the first message to it fails.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    // A terminal or systemd signals all of a server's processes, and it needs ours to finish its jobs.
+    [libc::SIGINT, libc::SIGTERM].into_iter().for_each(|signal| on_signal(signal, None));
+    on_signal(libc::SIGUSR1, Some(interrupt));
+    rustix::thread::set_name(c"tailcut-loader")?;
+
+    let server = Channel(io::stdin().as_fd().try_clone_to_owned()?);
+    let (order, files) = server.receive()?;
+    // If memory runs out, the kernel should end this load and nothing that serves.
+    let usual_score = fs::read(OOM_SCORE).inspect(|_| _ = fs::write(OOM_SCORE, "1000"));
+    keep_freed_memory(false);
+    // Workers inherit this thread's priority, so another does the loading.
+    let loaded = thread::scope(|scope| scope.spawn(|| load(&order, files, &server)).join());
+    let loaded = loaded.unwrap_or_else(|_| Err(anyhow!("its loader panicked")));
+    keep_freed_memory(true);
+    _ = usual_score.and_then(|score| fs::write(OOM_SCORE, score));
+    server.send(&Progress::Ended(loaded.as_ref().map(drop).map_err(describe)), &[])?;
+    let Ok(mut loaded) = loaded else { exit(0) };
+    INTERRUPTER.get_or_init(|| loaded.runtime.interrupter());
+
+    while let Ok(((), descriptors)) = server.receive() {
+        // Other devices have threads or contexts, which no fork survives.
+        if !loaded.is_on_one_core {
+            exit(loaded.work(descriptors).is_err().into());
+        }
+        reap(WaitOptions::NOHANG);
+        let loader = getpid();
+        match fork() {
+            Ok(false) => {}
+            Ok(true) => {
+                let worked =
+                    loaded.part_from(loader, server).and_then(|()| loaded.work(descriptors));
+                exit(worked.is_err().into())
+            }
+            Err(error) => tracing::warn!("cannot start a worker: {error}"),
+        }
+    }
+    // Or a server that is a container's first process would inherit them.
+    reap(WaitOptions::empty());
+    exit(0)
+}
+
+extern "C" fn interrupt(_: libc::c_int) {
+    INTERRUPTER.get().inspect(|it| it.interrupt());
+}
+
+fn reap(options: WaitOptions) {
+    while let Ok(Some(_)) = wait(options) {}
+}
+
+fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<Loaded> {
+    if order.in_idle_time {
+        enter_idle_class(None);
+    }
+    let held = order.files.iter().cloned().zip(files.into_iter().map(|it| File::from(it).into()));
+    let bundle = Bundle::open_held(order.dir.clone().into(), held.collect())?;
+    ensure!(bundle.digest_hex() == order.digest, "its manifest has been replaced");
+    ensure!(
+        order.device.numeric_class()?.id() == order.class,
+        "ONNX Runtime or the C library has been replaced since this server started\n\
+         hint: restart the server"
+    );
+    let run = |runtime: &mut Runtime, role, input: &[u8]| {
+        server.send(&Progress::Running { may_hang: bundle.graph(role).may_hang }, &[])?;
+        runtime.run(role, input)
+    };
+    let mut runtime = Runtime::open(&bundle, order.device)?.warm(run)?;
+
+    let sizes = bundle.roles().skip(1).zip(bundle.sizes());
+    let quickest = sizes.min_by(|a, b| a.1.time.total_cmp(&b.1.time)).map(|it| it.0);
+    let mut code = CodeSeal::take();
+    code.learn_used_pages(|| {
+        for role in [Role::Model].into_iter().chain(quickest) {
+            _ = run(&mut runtime, role, &vec![1; bundle.input_bytes(role)]);
+        }
+    });
+    runtime.return_freed_memory();
+    Ok(Loaded { bundle, runtime, code, is_on_one_core: order.device == Device::ONE_CORE })
+}
+
+impl Loaded {
+    /// The server learns of a loader's end from its socket, so no worker may hold that open.
+    fn part_from(&mut self, loader: Pid, server: Channel) -> Result<()> {
+        drop(server);
+        rustix::stdio::dup2_stdin(io::stdout())?;
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(getppid() == Some(loader), "its loader has ended");
+        self.code.after_fork();
+        Ok(())
+    }
+
+    /// Runs jobs until the server hangs up.
+    fn work(&mut self, descriptors: Vec<OwnedFd>) -> Result<()> {
+        let [socket, file] = descriptors.try_into().or(Err(anyhow!("it got no socket")))?;
+        let (server, mut buffer) = (Channel(socket), Buffer::map(&File::from(file))?);
+        rustix::thread::set_name(c"tailcut-worker")?;
+        let is_whole =
+            self.bundle.roles().take(2).all(|it| self.runtime.take_changes(it).is_empty());
+        server.send(&Started { pid: getpid().as_raw_pid(), is_whole }, &[])?;
+        while let Ok((job, _)) = server.receive() {
+            let reply = self.run(job, &mut buffer);
+            server.send(&postcard::to_slice(&reply, buffer.bytes())?.len(), &[])?;
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, Run { parity_size, input_bytes }: Run, buffer: &mut Buffer) -> Reply {
+        let role = parity_size.map_or(Role::Model, |size| Role::Parity(SizeId(size)));
+        let (began, cpu_before) = (Instant::now(), thread_cpu_time());
+        // A signal that came before this may have been for the last job. The flag tells.
+        self.runtime.interrupter().reset();
+        let result = match buffer.is_cancelled().load(SeqCst) {
+            true => Err(anyhow!("it was cancelled")),
+            false => self.runtime.run(role, &buffer.bytes()[..input_bytes]),
+        };
+        let ending = match result {
+            _ if buffer.is_cancelled().load(SeqCst) => Ending::Stopped,
+            // A frontend would take any other for a broken server, so one odd query could cut off many.
+            Ok(output) if self.bundle.is_plausible(role, &output) => Ending::of(&output),
+            Ok(_) => Ending::Failed("its output is NaN or infinite".into()),
+            Err(error) => Ending::Failed(describe(&error)),
+        };
+        // A stopped run has no output to vouch for, but what it wrote must not pass for damage later.
+        let needs_reading = !matches!(ending, Ending::Stopped) || self.runtime.may_change_itself();
+        Reply {
+            ending,
+            // After the run, since only that shows that they were whole all through it.
+            changes: if needs_reading { self.runtime.take_changes(role) } else { Vec::new() },
+            code_is_whole: !needs_reading || self.code.is_whole(),
+            took: if self.is_on_one_core {
+                thread_cpu_time() - cpu_before
+            } else {
+                began.elapsed()
+            },
+        }
+    }
+}

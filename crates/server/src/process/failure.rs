@@ -1,0 +1,74 @@
+//! Why a worker gave no output.
+
+use std::time::Duration;
+
+use tailcut_bundle::Endless;
+use tailcut_core::Output;
+use tailcut_core::protocol::DropReason;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// The model raised an error or gave NaN.
+    #[error("{0}")]
+    Failed(String),
+    #[error("it was cancelled")]
+    Stopped,
+    #[error("its worker crashed")]
+    Crashed,
+    #[error("it was stopped at `--inference-timeout-ms`")]
+    Endless(Duration),
+    #[error(
+        "it needs more memory than is left of this server's limit of {0} MiB\n\
+         hint: raise the container's memory limit, or place fewer models on it"
+    )]
+    NoMemory(u64),
+    /// It is frozen or blocked, which no input is known to cause.
+    #[error("its process has stood still for too long")]
+    Stalled,
+    /// It got too little of a core in idle time.
+    #[error("it got no idle time")]
+    Starved,
+    #[error("no worker could take it: {0:#}")]
+    NoWorker(anyhow::Error),
+    /// With the output that must not leave, if there was one.
+    #[error("{0}")]
+    Damaged(Damaged, Option<Output>),
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum Damaged {
+    #[error("its weights have changed in memory")]
+    Weights,
+    #[error("ONNX Runtime's code has changed in memory")]
+    Code,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the process that held its weights has ended")]
+pub struct LoaderEnded;
+
+impl Failure {
+    pub fn drop_reason(&self) -> DropReason {
+        match self {
+            Self::Failed(_) => DropReason::Failed,
+            Self::Stopped => DropReason::Cancelled,
+            Self::Crashed | Self::Endless(_) | Self::NoMemory(_) => DropReason::Crashed,
+            Self::Stalled | Self::Starved => DropReason::Lost,
+            Self::NoWorker(_) | Self::Damaged(..) => DropReason::NotServing,
+        }
+    }
+
+    /// As an error whose type says what the caller should do.
+    pub fn into_error(self) -> anyhow::Error {
+        match self {
+            Self::Endless(limit) => Endless(limit).into(),
+            Self::Damaged(damaged, _) => damaged.into(),
+            Self::NoWorker(error) => error,
+            other => other.into(),
+        }
+    }
+
+    pub fn without_worker(error: anyhow::Error) -> Self {
+        error.downcast().map_or_else(Self::NoWorker, |damaged| Self::Damaged(damaged, None))
+    }
+}

@@ -1,0 +1,106 @@
+//! The server's end of a loader.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Command, ExitStatus, Stdio};
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use rustix::process::{Pid, Signal, kill_process};
+use tailcut_bundle::Bundle;
+use tailcut_observe::log::BackgroundStderr;
+use tailcut_runtime::Device;
+
+use super::channel::Channel;
+use super::failure::Failure;
+use super::messages::{Load, Progress};
+use super::timer::{Limits, Timer};
+use crate::priority::Priority;
+use crate::settings::Settings;
+
+/// The runtime may take this many times as long to build a model, or for a first run that is sure to
+/// end, as it may for one that might not. That is ten minutes by default.
+const BUILD_IN_RUNS: u32 = 120;
+
+/// The process ends once this and its workers are dropped.
+pub struct Loader {
+    pub channel: Channel,
+    pub pid: Pid,
+    pub device: Device,
+}
+
+impl Loader {
+    pub fn load(
+        bundle: &Bundle,
+        device: Device,
+        settings: &Settings,
+        priority: &mut Priority,
+    ) -> Result<Self> {
+        let (channel, theirs) = Channel::pair()?;
+        let order = Load {
+            dir: bundle.dir().into(),
+            files: bundle.held().keys().cloned().collect(),
+            digest: bundle.digest_hex().into(),
+            device,
+            class: device.numeric_class()?.id(),
+            in_idle_time: priority.is_low(),
+        };
+        channel.send(&order, &Vec::from_iter(bundle.held().values().map(|it| it.as_fd())))?;
+        let (pid, ended) = spawn(settings.loader_arguments, theirs)?;
+
+        let mut runs = BUILD_IN_RUNS;
+        loop {
+            let mut timer = Timer::start(pid, device, Limits::of(settings.loading_limit() * runs));
+            if let Err(failure) = timer.wait_for(&channel, priority) {
+                _ = kill_process(pid, Signal::KILL);
+                return match failure {
+                    Failure::Starved => Self::load(bundle, device, settings, priority),
+                    failure => Err(failure.into_error()),
+                };
+            }
+            match channel.receive().map(|it| it.0) {
+                Ok(Progress::Running { may_hang }) => {
+                    runs = if may_hang { 1 } else { BUILD_IN_RUNS }
+                }
+                Ok(Progress::Ended(Ok(()))) => return Ok(Self { channel, pid, device }),
+                Ok(Progress::Ended(Err(problem))) => bail!(problem),
+                Err(_) => return Err(death(ended.join().ok().flatten().context("it was lost")?)),
+            }
+        }
+    }
+
+    /// It says nothing more once it has loaded, so anything to read is its end.
+    pub fn has_ended(&self) -> bool {
+        self.channel.is_ready_within(Duration::ZERO)
+    }
+}
+
+/// A child dies with the thread that started it, so that thread stays, and passes its log on.
+fn spawn(arguments: &[&str], socket: OwnedFd) -> Result<(Pid, JoinHandle<Option<ExitStatus>>)> {
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("tailcut").args(arguments).env_remove("TAILCUT_CONFIG");
+    command.stdin(socket).stdout(Stdio::null()).stderr(Stdio::piped());
+    let (report, started) = mpsc::channel();
+    let ended = thread::Builder::new().name("loader".into()).spawn(move || {
+        let spawned = command.spawn();
+        drop(command);
+        let mut child = spawned.map_err(|error| report.send(Err(error))).ok()?;
+        _ = report.send(Ok(Pid::from_child(&child)));
+        for line in BufReader::new(child.stderr.take()?).split(b'\n').map_while(Result::ok) {
+            _ = BackgroundStderr.write_all(&[&line[..], b"\n"].concat());
+        }
+        child.wait().ok()
+    })?;
+    Ok((started.recv()?.context("cannot start a process to load it")?, ended))
+}
+
+fn death(status: ExitStatus) -> anyhow::Error {
+    let hint = match status.signal() {
+        Some(libc::SIGKILL) => "the kernel does that when memory runs out, so give the server more",
+        _ => "this ONNX Runtime cannot run the model, so export it again or use another release",
+    };
+    anyhow!("the process that was loading it ended with {status}\nhint: {hint}")
+}

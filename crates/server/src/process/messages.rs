@@ -1,0 +1,77 @@
+//! What a server and its children say to each other. Both are the same executable, so it has no versions.
+
+use std::ffi::OsString;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tailcut_bundle::floats;
+use tailcut_core::Output;
+use tailcut_runtime::Device;
+
+/// A loader's first message, which comes with the descriptors of these files.
+#[derive(Serialize, Deserialize)]
+pub struct Load {
+    pub dir: OsString,
+    pub files: Vec<String>,
+    pub digest: String,
+    pub device: Device,
+    /// The id of the numeric class that the server has declared for that device.
+    pub class: u64,
+    pub in_idle_time: bool,
+}
+
+/// From a loader. After the last, each message to it brings the socket and the buffer for a new worker.
+#[derive(Serialize, Deserialize)]
+pub enum Progress {
+    Running { may_hang: bool },
+    Ended(Result<(), String>),
+}
+
+/// A worker's first message.
+#[derive(Serialize, Deserialize)]
+pub struct Started {
+    pub pid: i32,
+    pub is_whole: bool,
+}
+
+/// Its input is in the buffer. The worker puts a [`Reply`] there, and sends that one's length.
+#[derive(Serialize, Deserialize)]
+pub struct Run {
+    pub parity_size: Option<u8>,
+    pub input_bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reply {
+    pub ending: Ending,
+    /// The size of each sealed block that this run has found changed.
+    pub changes: Vec<usize>,
+    pub code_is_whole: bool,
+    /// On one core this is CPU time, so that a wait for the core does not count.
+    pub took: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Ending {
+    Output { scores: Bytes, others: Option<Bytes> },
+    Failed(String),
+    Stopped,
+}
+
+impl Ending {
+    pub fn of(Output { scores, others }: &Output) -> Self {
+        let scores = Bytes::copy_from_slice(bytemuck::cast_slice(scores));
+        Self::Output { scores, others: others.clone().map(Bytes::from_owner) }
+    }
+
+    pub fn output(&self) -> Option<Output> {
+        let Self::Output { scores, others } = self else { return None };
+        Some(Output { scores: floats(scores).collect(), others: others.as_deref().map(Into::into) })
+    }
+}
+
+/// As much of an error as is sure to fit a message.
+pub fn describe(error: &anyhow::Error) -> String {
+    format!("{error:#}").chars().take(2000).collect()
+}

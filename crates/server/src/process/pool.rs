@@ -1,0 +1,135 @@
+//! The workers that run a model's queries. Nothing here makes the serving loop wait.
+
+use std::collections::VecDeque;
+use std::ops::{Deref, DerefMut};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex, Weak};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use tailcut_core::Role;
+use tailcut_wire::Vital;
+
+use super::failure::Failure;
+use super::runner::Runner;
+use super::source::Source;
+use super::timer::Limits;
+use super::worker::Worker;
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+/// Tells the serving loop that a job which waits for a worker should ask again.
+pub type Wake = Arc<dyn Fn() + Send + Sync>;
+
+pub struct Pool {
+    pub source: Arc<Source>,
+    pub limits: Limits,
+    /// The last to have worked is at the back, and is the next, since its caches are warm.
+    idle: Mutex<VecDeque<Worker>>,
+    /// One message for each worker that is to be replaced.
+    losses: Sender<()>,
+    cannot_replace: AtomicBool,
+    wake: Wake,
+}
+
+impl Pool {
+    /// Where workers are cheap it has one more, so that no lane waits for a cancelled or crashed one.
+    pub fn start(
+        source: Arc<Source>,
+        lanes: usize,
+        limits: Limits,
+        wake: Wake,
+    ) -> Result<Arc<Self>> {
+        let workers = (0..lanes + usize::from(source.forks())).map(|_| source.worker());
+        let (idle, (losses, lost)) = (Mutex::new(workers.collect::<Result<_>>()?), mpsc::channel());
+        let pool =
+            Arc::new(Self { source, limits, idle, losses, cannot_replace: false.into(), wake });
+        let ours = Arc::downgrade(&pool);
+        thread::Builder::new().name("pool".into()).spawn(move || replace(&ours, &lost))?;
+        Ok(pool)
+    }
+
+    /// `None` if no worker is free yet.
+    pub fn start_job(self: &Arc<Self>, role: Role, input: &[u8]) -> Result<Option<Lease>, Failure> {
+        let take = || self.idle.lock().unwrap().pop_back();
+        while let worker @ Some(_) = take() {
+            let mut lease = Lease { pool: self.clone(), worker, is_replaced: false };
+            match lease.start(role, input, self.limits) {
+                Err(Failure::NoWorker(_)) => {}
+                started => return started.map(|()| Some(lease)),
+            }
+        }
+        match self.cannot_replace.load(Relaxed) {
+            true => Err(Failure::NoWorker(anyhow!("those that ended cannot be replaced"))),
+            false => Ok(None),
+        }
+    }
+
+    /// Takes the runner's worker for the one that has waited longest, so that checks reach each in turn.
+    pub fn exchange_with(&self, runner: &mut Runner) {
+        let idle = &mut *self.idle.lock().unwrap();
+        if let Some(checked) = runner.worker.take_if(|it| !it.is_in_idle_class) {
+            idle.push_back(checked);
+            runner.worker = idle.pop_front();
+        }
+    }
+}
+
+fn replace(pool: &Weak<Pool>, lost: &Receiver<()>) {
+    let _vital = Vital::default();
+    while let Some(pool) = lost.recv().ok().and_then(|()| pool.upgrade()) {
+        let added = pool.source.worker().map(|it| pool.idle.lock().unwrap().push_front(it));
+        let had_failed = pool.cannot_replace.swap(added.is_err(), Relaxed);
+        (pool.wake)();
+        if let Err(error) = added {
+            if !had_failed {
+                tracing::warn!("cannot replace a worker: {error:#}");
+            }
+            _ = pool.losses.send(());
+            drop(pool);
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+}
+
+/// A worker that has a job. When this is dropped, it goes back to its pool, or is ended and replaced.
+pub struct Lease {
+    pub pool: Arc<Pool>,
+    worker: Option<Worker>,
+    is_replaced: bool,
+}
+
+impl Lease {
+    /// Has another take its place in the pool at once.
+    pub fn replace(&mut self) {
+        if !std::mem::replace(&mut self.is_replaced, true) {
+            _ = self.pool.losses.send(());
+        }
+    }
+}
+
+impl Deref for Lease {
+    type Target = Worker;
+
+    fn deref(&self) -> &Worker {
+        self.worker.as_ref().expect("it is there until the end")
+    }
+}
+
+impl DerefMut for Lease {
+    fn deref_mut(&mut self) -> &mut Worker {
+        self.worker.as_mut().expect("it is there until the end")
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        match self.worker.take().filter(|it| it.is_ready() && !self.is_replaced) {
+            Some(worker) => self.pool.idle.lock().unwrap().push_back(worker),
+            None => self.replace(),
+        }
+    }
+}

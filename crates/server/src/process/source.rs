@@ -1,0 +1,114 @@
+//! One load of a bundle: where its workers come from, and whether their outputs can be trusted.
+
+use std::sync::{Arc, Mutex, OnceLock};
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use tailcut_bundle::Bundle;
+use tailcut_core::{Output, Role};
+use tailcut_runtime::Device;
+
+use super::failure::{Damaged, Failure, LoaderEnded};
+use super::loader::Loader;
+use super::messages::{Ending, Reply};
+use super::timer::Limits;
+use super::worker::Worker;
+use crate::priority::Priority;
+use crate::settings::Settings;
+
+pub struct Source {
+    bundle: Arc<Bundle>,
+    pub device: Device,
+    settings: Arc<Settings>,
+    /// If there is none, each worker loads a copy of its own.
+    loader: Option<Arc<Loader>>,
+    damage: OnceLock<Damaged>,
+    /// Or every lane could need the memory for a further copy at once.
+    replaying: Mutex<()>,
+}
+
+impl Source {
+    pub fn load(
+        bundle: &Arc<Bundle>,
+        device: Device,
+        settings: &Arc<Settings>,
+        priority: &mut Priority,
+    ) -> Result<Arc<Self>> {
+        let forks = device == Device::ONE_CORE;
+        if !forks {
+            // Every worker will serve queries, and could never leave the idle class.
+            *priority = Priority::normal();
+        }
+        let loader = forks.then(|| Loader::load(bundle, device, settings, priority)).transpose()?;
+        let (bundle, settings, loader) = (bundle.clone(), settings.clone(), loader.map(Arc::new));
+        let (damage, replaying) = Default::default();
+        Ok(Self { bundle, device, settings, loader, damage, replaying }.into())
+    }
+
+    /// Whether a new worker takes milliseconds, and no memory for weights.
+    pub fn forks(&self) -> bool {
+        self.loader.is_some()
+    }
+
+    /// Once this fails, only another load will do.
+    pub fn check(&self) -> Result<()> {
+        if let Some(&damaged) = self.damage.get() {
+            bail!(damaged);
+        }
+        ensure!(!self.loader.as_ref().is_some_and(|it| it.has_ended()), LoaderEnded);
+        Ok(())
+    }
+
+    pub(super) fn worker(&self) -> Result<Worker> {
+        self.check()?;
+        let load =
+            || Loader::load(&self.bundle, self.device, &self.settings, &mut Priority::normal());
+        let worker = Worker::of(self.loader.clone().map_or_else(|| load().map(Arc::new), Ok)?);
+        worker.inspect_err(|error| _ = error.downcast_ref().map(|&it| self.damage.set(it)))
+    }
+
+    /// The output of a worker's reply, if it may leave. It waits for another run if the reply lists changes.
+    pub fn accept(
+        &self,
+        worker: &mut Worker,
+        job: (Role, &[u8]),
+        reply: Reply,
+        limits: Limits,
+    ) -> Result<Output, Failure> {
+        let output = reply.ending.output();
+        let damage = match &reply {
+            Reply { code_is_whole: false, .. } => Some(Damaged::Code),
+            Reply { changes, .. } if changes.is_empty() => None,
+            _ => (!self.wrote_its_changes(worker, job, limits)?).then_some(Damaged::Weights),
+        };
+        match (damage, reply.ending) {
+            (Some(damage), _) => Err(Failure::Damaged(*self.damage.get_or_init(|| damage), output)),
+            (None, Ending::Failed(problem)) => Err(Failure::Failed(problem)),
+            (None, _) => output.ok_or(Failure::Stopped),
+        }
+    }
+
+    /// Some operators change themselves, and the warm-up may not have reached them. So a change is damage
+    /// unless the same jobs make it in a fresh worker too.
+    fn wrote_its_changes(
+        &self,
+        worker: &mut Worker,
+        (role, input): (Role, &[u8]),
+        limits: Limits,
+    ) -> Result<bool, Failure> {
+        let _turn = (!self.forks()).then(|| self.replaying.lock().unwrap());
+        let mut fresh = match self.worker() {
+            Err(error) if error.is::<Damaged>() => return Ok(false),
+            fresh => fresh.map_err(Failure::NoWorker)?,
+        };
+        worker.writers.push((role, Bytes::copy_from_slice(input)));
+        for (role, input) in &worker.writers {
+            fresh.run((*role, input), limits, &mut Priority::normal())?;
+        }
+        worker.has_unexplained_changes = !worker.changes.iter().all(|size| {
+            let place = fresh.changes.iter().position(|it| it == size);
+            place.map(|place| fresh.changes.swap_remove(place)).is_some()
+        });
+        Ok(!worker.has_unexplained_changes)
+    }
+}

@@ -1,0 +1,161 @@
+//! The server's end of a worker.
+
+use std::io::ErrorKind;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use rustix::process::{Pid, Signal, kill_process};
+use tailcut_core::{Role, Time};
+
+use super::channel::{Buffer, Channel};
+use super::failure::{Damaged, Failure, LoaderEnded};
+use super::loader::Loader;
+use super::messages::{Reply, Run, Started};
+use super::system::enter_idle_class;
+use super::timer::{Limits, Timer};
+use crate::priority::Priority;
+
+const LONGEST_FORK: Duration = Duration::from_secs(10);
+
+/// Dropping it ends the process.
+pub struct Worker {
+    channel: Channel,
+    buffer: Buffer,
+    pid: Pid,
+    loader: Arc<Loader>,
+    /// Of the job that it has not answered.
+    timer: Option<Timer>,
+    has_ended: bool,
+    pub is_in_idle_class: bool,
+    /// The size of each block that has left its seal, and the jobs that were shown to have written to them.
+    pub changes: Vec<usize>,
+    pub writers: Vec<(Role, Bytes)>,
+    pub has_unexplained_changes: bool,
+    /// The serving loop wakes for its replies.
+    pub is_watched: bool,
+}
+
+impl Worker {
+    pub fn of(loader: Arc<Loader>) -> Result<Self> {
+        let ((channel, theirs), (buffer, file)) = (Channel::pair()?, Buffer::create()?);
+        loader.channel.send(&(), &[theirs.as_fd(), file.as_fd()])?;
+        drop(theirs);
+        let limits = Limits { usual: LONGEST_FORK, most: LONGEST_FORK };
+        let mut timer = Timer::start(loader.pid, loader.device, limits);
+        if timer.wait_for(&channel, &mut Priority::normal()).is_err() {
+            _ = kill_process(loader.pid, Signal::KILL);
+        }
+        let (Started { pid, is_whole }, _) = channel.receive().context("a worker did not start")?;
+        ensure!(is_whole, Damaged::Weights);
+        Ok(Self {
+            channel,
+            buffer,
+            pid: Pid::from_raw(pid).context("a worker has no id")?,
+            loader,
+            timer: None,
+            has_ended: false,
+            is_in_idle_class: false,
+            changes: Vec::new(),
+            writers: Vec::new(),
+            has_unexplained_changes: false,
+            is_watched: false,
+        })
+    }
+
+    /// Whether it can take another job.
+    pub fn is_ready(&self) -> bool {
+        self.timer.is_none() && !self.has_ended && !self.has_unexplained_changes
+    }
+
+    pub fn enter_idle_class(&mut self) {
+        self.is_in_idle_class = self.is_in_idle_class || enter_idle_class(Some(self.pid));
+    }
+
+    pub fn start(&mut self, role: Role, input: &[u8], limits: Limits) -> Result<(), Failure> {
+        let room = self.buffer.bytes().get_mut(..input.len());
+        room.ok_or_else(|| Failure::Failed("its input is too long".into()))?.copy_from_slice(input);
+        self.buffer.is_cancelled().store(false, SeqCst);
+        self.timer = Some(Timer::start(self.pid, self.loader.device, limits));
+        let job = Run { parity_size: role.size().map(|it| it.0), input_bytes: input.len() };
+        let sent = self.channel.send(&job, &[]);
+        self.has_ended = sent.is_err();
+        sent.map_err(|error| Failure::NoWorker(error.into()))
+    }
+
+    /// Runs a job to its end.
+    pub fn run(
+        &mut self,
+        (role, input): (Role, &[u8]),
+        limits: Limits,
+        priority: &mut Priority,
+    ) -> Result<Reply, Failure> {
+        if priority.is_low() {
+            self.enter_idle_class();
+        }
+        self.start(role, input, limits)?;
+        self.timer.as_mut().expect("it has started").wait_for(&self.channel, priority)?;
+        self.receive()
+    }
+
+    /// Call it once its socket can be read.
+    pub fn receive(&mut self) -> Result<Reply, Failure> {
+        let received = self.channel.receive::<usize>();
+        self.has_ended = received.is_err();
+        let length = match received {
+            Ok((length, _)) => length,
+            Err(_) if self.loader.pid != self.pid && self.loader.has_ended() => {
+                return Err(Failure::NoWorker(LoaderEnded.into()));
+            }
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Err(Failure::Crashed),
+            // It never read the job.
+            Err(error) => return Err(Failure::NoWorker(error.into())),
+        };
+        let reply = self.buffer.bytes().get(..length).and_then(|it| postcard::from_bytes(it).ok());
+        let reply: Reply = reply.ok_or(Failure::Crashed)?;
+        self.timer = None;
+        self.changes.extend(&reply.changes);
+        self.has_unexplained_changes = !reply.changes.is_empty() || !reply.code_is_whole;
+        Ok(reply)
+    }
+
+    /// When to [`look`](Self::look) at its job, unless it has answered.
+    pub fn next_look(&self) -> Option<Time> {
+        Some(self.timer.as_ref()?.next_look)
+    }
+
+    /// Returns whether its job has overrun.
+    pub fn look(&mut self) -> Result<bool, Failure> {
+        self.timer.as_mut().map_or(Ok(false), |timer| timer.look().map(|_| timer.has_overrun()))
+    }
+
+    /// Its job ends before the next operator. It still replies.
+    pub fn cancel(&mut self) {
+        self.timer.iter_mut().for_each(Timer::expect_stop);
+        self.buffer.is_cancelled().store(true, SeqCst);
+        self.signal(Signal::USR1);
+    }
+
+    /// Only while it is at work, since the id of one that has ended may be another process's.
+    fn signal(&self, signal: Signal) {
+        if self.timer.is_some() && !self.channel.is_ready_within(Duration::ZERO) {
+            _ = kill_process(self.pid, signal);
+        }
+    }
+}
+
+impl AsFd for Worker {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.channel.as_fd()
+    }
+}
+
+impl Drop for Worker {
+    /// One that waits for a job exits when its socket closes.
+    fn drop(&mut self) {
+        self.signal(Signal::KILL);
+    }
+}
