@@ -5,6 +5,14 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use prost::Message;
 
+// The numbers of a model's graph and of that one's fields, for those who rewrite a file.
+pub const GRAPH: u32 = 7;
+pub const NODE: u32 = 1;
+pub const INITIALIZER: u32 = 5;
+pub const INPUT: u32 = 11;
+pub const OUTPUT: u32 = 12;
+pub const VALUE_INFO: u32 = 13;
+
 #[derive(Message)]
 pub struct Model {
     #[prost(int64, tag = "1")]
@@ -98,12 +106,18 @@ impl Node {
 pub struct Attribute {
     #[prost(string, tag = "1")]
     pub name: String,
+    #[prost(float, tag = "2")]
+    pub float: f32,
     #[prost(int64, tag = "3")]
     pub int: i64,
+    #[prost(bytes = "bytes", tag = "4")]
+    pub text: Bytes,
     #[prost(message, optional, tag = "5")]
     pub tensor: Option<Tensor>,
     #[prost(message, optional, tag = "6")]
     pub graph: Option<Graph>,
+    #[prost(float, repeated, tag = "7")]
+    pub floats: Vec<f32>,
     #[prost(int64, repeated, tag = "8")]
     pub ints: Vec<i64>,
     #[prost(int32, tag = "20")]
@@ -154,15 +168,11 @@ impl Port {
         Self { name: name.into(), kind: None }
     }
 
-    #[cfg(test)]
-    pub fn new(name: &str, shape: &[i64]) -> Self {
+    pub fn new(name: &str, element: i32, shape: &[i64]) -> Self {
         let shape = Some(Shape {
             sides: shape.iter().map(|&length| Side { length, name: String::new() }).collect(),
         });
-        Self {
-            name: name.into(),
-            kind: Some(Kind { tensor: Some(TensorKind { element: FLOAT, shape }) }),
-        }
+        Self { name: name.into(), kind: Some(Kind { tensor: Some(TensorKind { element, shape }) }) }
     }
 
     /// 0 if it is no tensor.

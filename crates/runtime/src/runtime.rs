@@ -3,10 +3,13 @@
 mod class;
 mod device;
 mod generators;
+mod kernels;
 mod outputs;
 mod seal;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
@@ -20,6 +23,7 @@ use tailcut_bundle::{
 use tailcut_core::Role;
 
 pub use self::device::{Device, Provider};
+use self::kernels::Kernels;
 pub(crate) use self::outputs::element;
 pub use self::seal::CodeSeal;
 use self::seal::Seal;
@@ -37,25 +41,31 @@ pub struct Runtime {
     bundle: Arc<Bundle>,
     /// The model, and then the parity model if there is one.
     sessions: Vec<(Session, Seal)>,
+    /// If they run the model's convolutions, its session has only what follows those.
+    kernels: Option<Kernels>,
     may_change_itself: bool,
     interrupter: Interrupter,
 }
 
+/// A model's convolutions, and the session for the rest of it.
+type Split = (Kernels, (Session, Seal));
 /// Gives a model's file, so that whoever opens it can let go of that early.
 type Read<'a> = &'a dyn Fn() -> Result<Vec<u8>>;
 
 /// Lets another thread or a signal's handler stop an inference, before its next operator or turn of a loop.
 #[derive(Clone)]
-pub struct Interrupter(Arc<RunOptions>);
+pub struct Interrupter(Arc<(RunOptions, AtomicBool)>);
 
 impl Interrupter {
     /// Every inference fails until [`reset`](Self::reset).
     pub fn interrupt(&self) {
-        self.0.terminate().expect("it only sets a flag");
+        self.0.1.store(true, SeqCst);
+        self.0.0.terminate().expect("it only sets a flag");
     }
 
     pub fn reset(&self) {
-        self.0.unterminate().expect("it only clears a flag");
+        self.0.1.store(false, SeqCst);
+        self.0.0.unterminate().expect("it only clears a flag");
     }
 }
 
@@ -65,16 +75,39 @@ impl Runtime {
         let environment = library::environment()?;
         let open =
             |read: Read| Ok((Device::ONE_CORE.open(environment, &read()?)?, Seal::default()));
-        Self::open_by(open, bundle)?.warm_within(LONGEST_WARM_UP)
+        Self::open_by(open, bundle, None)?.warm_within(LONGEST_WARM_UP)
     }
 
-    /// For serving, once it is [warm](Self::warm). On the CPU it has a seal.
+    /// It is ready once it is [warm](Self::warm). On the CPU it has a seal.
     pub fn open(bundle: &Bundle, device: Device) -> Result<Self> {
-        let environment = library::environment()?;
-        Self::open_by(|read: Read| device.open_sealed(environment, read), bundle)
+        Self::open_sealed(bundle, device, None)
     }
 
-    fn open_by(open: impl Fn(Read) -> Result<(Session, Seal)>, bundle: &Bundle) -> Result<Self> {
+    /// The same, on our own kernels if they give the same bits sooner.
+    pub fn open_for_serving(bundle: &Bundle, device: Device) -> Result<Self> {
+        let kernels = (device == Device::ONE_CORE).then(|| Kernels::open(bundle));
+        match &kernels {
+            Some(Ok(_)) => {
+                tracing::info!(bundle = %bundle.digest(), "its convolutions run on tailcut's kernels")
+            }
+            Some(Err(why)) => {
+                tracing::debug!(bundle = %bundle.digest(), "not on tailcut's kernels: {why:#}")
+            }
+            None => {}
+        }
+        Self::open_sealed(bundle, device, kernels.and_then(Result::ok))
+    }
+
+    fn open_sealed(bundle: &Bundle, device: Device, split: Option<Split>) -> Result<Self> {
+        let environment = library::environment()?;
+        Self::open_by(|read: Read| device.open_sealed(environment, read), bundle, split)
+    }
+
+    fn open_by(
+        open: impl Fn(Read) -> Result<(Session, Seal)>,
+        bundle: &Bundle,
+        split: Option<Split>,
+    ) -> Result<Self> {
         let open_file = |(role, file)| {
             // From memory, so that the bytes that were verified are the bytes that run.
             let (opened, path) =
@@ -89,11 +122,14 @@ impl Runtime {
             Ok((session, seal))
         };
         let may_change = |role| bundle.graph(role).is_random || bundle.graph(role).is_opaque;
+        let (kernels, head) = split.unzip();
+        let others = bundle.roles().zip(FILES).skip(head.iter().count()).map(open_file);
         Ok(Self {
-            sessions: bundle.roles().zip(FILES).map(open_file).collect::<Result<_>>()?,
+            sessions: head.map(Ok).into_iter().chain(others).collect::<Result<_>>()?,
+            kernels,
             bundle: bundle.clone().into(),
             may_change_itself: bundle.roles().any(may_change),
-            interrupter: Interrupter(RunOptions::new()?.into()),
+            interrupter: Interrupter(Arc::new((RunOptions::new()?, false.into()))),
         })
     }
 
@@ -130,7 +166,17 @@ impl Runtime {
     /// Reads the model's weights and operators, and returns the size of each block that is not as it was
     /// loaded. Those blocks are sealed no more.
     pub fn take_changes(&mut self, role: Role) -> Vec<usize> {
-        self.sessions[usize::from(role.is_parity())].1.take_changes()
+        let mut changes = self.sessions[usize::from(role.is_parity())].1.take_changes();
+        changes.extend(
+            self.kernels.as_mut().filter(|_| role == Role::Model).and_then(Kernels::change),
+        );
+        changes
+    }
+
+    pub fn seal_code(&self) -> CodeSeal {
+        let ours =
+            self.kernels.as_ref().map(|_| tailcut_kernels::Network::run as *const () as usize);
+        CodeSeal::take(ours.into_iter().chain([ort::api().GetErrorMessage as usize]))
     }
 
     pub fn sealed_bytes(&self, role: Role) -> usize {
@@ -138,7 +184,8 @@ impl Runtime {
     }
 
     /// Gives the kernel what loading and running have left free.
-    pub fn return_freed_memory(&self) {
+    pub fn return_freed_memory(&mut self) {
+        self.kernels.iter_mut().for_each(Kernels::forget_runs);
         seal::free_working_space();
         library::return_freed_memory();
     }
@@ -172,19 +219,31 @@ impl Runtime {
 
     /// Runs one query, or one parity query. Rows never share a run, so none can affect another.
     pub fn run(&mut self, role: Role, input: &[u8]) -> Result<Output> {
-        let (tensors, which) = (self.bundle.tensors(role, input)?, usize::from(role.is_parity()));
-        let mut run = || {
-            let inputs = tensors.iter().map(|tensor| Ok((tensor.name, value(tensor)?)));
-            let inputs = inputs.collect::<Result<Vec<_>>>()?;
-            let given = self.sessions[which].0.run_with_options(inputs, &self.interrupter.0)?;
-            outputs::read(&self.bundle, role, |name| {
-                given.get(name).with_context(|| format!("it has no output named `{name}`"))
-            })
-        };
-        run().map_err(|error| {
-            anyhow!("`{}` failed to run: {error}", self.bundle.dir().join(FILES[which]).display())
-        })
+        let kernels = self.kernels.as_mut().filter(|_| role == Role::Model);
+        let session = &mut self.sessions[usize::from(role.is_parity())].0;
+        run_session(&self.bundle, (role, input), kernels, session, &self.interrupter.0)
     }
+}
+
+fn run_session(
+    bundle: &Bundle,
+    (role, input): (Role, &[u8]),
+    kernels: Option<&mut Kernels>,
+    session: &mut Session,
+    (options, stop): &(RunOptions, AtomicBool),
+) -> Result<Output> {
+    let tensors = bundle.tensors(role, input)?;
+    let run = || {
+        let features = kernels.map(|it| it.run(&tensors[0], stop)).transpose()?;
+        let inputs =
+            tensors.iter().chain(&features).map(|tensor| Ok((tensor.name, value(tensor)?)));
+        let given = session.run_with_options(inputs.collect::<Result<Vec<_>>>()?, options)?;
+        outputs::read(bundle, role, |name| {
+            given.get(name).with_context(|| format!("it has no output named `{name}`"))
+        })
+    };
+    let file = FILES[usize::from(role.is_parity())];
+    run().map_err(|error| anyhow!("`{}` failed to run: {error}", bundle.dir().join(file).display()))
 }
 
 pub(crate) fn value<'a>(tensor: &'a InputTensor) -> ort::Result<SessionInputValue<'a>> {

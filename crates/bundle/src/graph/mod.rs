@@ -23,6 +23,10 @@ const RANDOM: &[&str] = &[
 const SIZING: &[&str] =
     &["ConstantOfShape", "Expand", "OneHot", "Pad", "Range", "Resize", "Tile", "Upsample"];
 
+const SMOOTH: &[&str] =
+    &["Erf", "Gelu", "HardSigmoid", "HardSwish", "LayerNormalization", "Sigmoid", "Softmax"];
+const MANY_CONVOLUTIONS: usize = 8;
+
 #[derive(Clone, Debug)]
 pub struct Graph {
     /// Why a row of a batch might not get the output that it gets alone. `None` if it always does.
@@ -39,6 +43,8 @@ pub struct Graph {
     pub is_opaque: bool,
     /// It computes in 8 or 16 bits, where two processors can differ by a whole step.
     pub rounds_coarsely: bool,
+    /// It has many convolutions, and none of the usual gates, smooth activations or norms among them.
+    pub is_convolutional: bool,
 }
 
 impl Graph {
@@ -65,7 +71,12 @@ impl Graph {
         let others = nodes.iter().filter(|node| !RANDOM.contains(&&*node.operator));
         let seeds = BTreeSet::from_iter(others.filter_map(|node| node.int("seed")));
         let drops_out = nodes.iter().any(|node| node.operator == "Dropout" && draws(node));
+        let is_convolution = |node: &&Node| node.operator.ends_with("Conv");
+        let body = &nodes[..nodes.iter().rposition(is_convolution).map_or(0, |it| it + 1)];
         Self {
+            is_convolutional: body.iter().copied().filter(is_convolution).count()
+                >= MANY_CONVOLUTIONS
+                && !body.iter().any(|node| SMOOTH.contains(&&*node.operator)),
             is_random: nodes.iter().any(draws),
             drops_out,
             seeds: seeds.into_iter().collect(),

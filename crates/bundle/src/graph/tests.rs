@@ -6,7 +6,8 @@ use crate::onnx::{self, Attribute, Opset, Port, Tensor};
 /// The value `graph` is one that negates its own `x`, and `leaky` adds an outer `a` to that.
 fn parse(lines: &str) -> onnx::Graph {
     let numbers = |list: &str| list.split(',').flat_map(str::parse).collect::<Vec<i64>>();
-    let (inputs, outputs) = (vec![Port::new("x", &[0, 4, 8, 8])], vec![Port::new("y", &[])]);
+    let (inputs, outputs) =
+        (vec![Port::new("x", onnx::FLOAT, &[0, 4, 8, 8])], vec![Port::new("y", onnx::FLOAT, &[])]);
     let mut graph = onnx::Graph { inputs, outputs, ..Default::default() };
     for line in lines.split(';') {
         let words: Vec<&str> = line.split_whitespace().collect();

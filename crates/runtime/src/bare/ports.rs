@@ -5,15 +5,12 @@
 use anyhow::{Context, Result, ensure};
 use prost::Message;
 use tailcut_bundle::form::{self, Meaning};
-use tailcut_bundle::onnx::{self, Attribute, FLOAT, FLOAT16, Graph, Node, Port};
+use tailcut_bundle::onnx::{
+    self, Attribute, FLOAT, FLOAT16, GRAPH, Graph, INPUT, NODE, Node, OUTPUT, Port,
+};
 use tailcut_bundle::protobuf::{Field, MOST_DEPTH, fields, put};
 
 use super::FormFlag;
-
-const GRAPH: u32 = 7;
-const NODE: u32 = 1;
-const INPUT: u32 = 11;
-const OUTPUT: u32 = 12;
 
 /// `None` if the model needs no change. `output` and `form` are the flags.
 pub fn adapt(

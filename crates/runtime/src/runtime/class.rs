@@ -43,7 +43,7 @@ macro_rules! detected {
 
 /// Those that the runtime chooses its kernels by. Makers differ in their approximate reciprocals.
 #[cfg(target_arch = "x86_64")]
-fn instruction_sets() -> Vec<&'static str> {
+pub fn instruction_sets() -> Vec<&'static str> {
     use std::arch::x86_64::{__cpuid, __cpuid_count};
     const AMX_TILE: u32 = 1 << 24;
 
@@ -60,7 +60,7 @@ fn instruction_sets() -> Vec<&'static str> {
 }
 
 #[cfg(target_arch = "aarch64")]
-fn instruction_sets() -> Vec<&'static str> {
+pub fn instruction_sets() -> Vec<&'static str> {
     detected!(is_aarch64_feature_detected: "neon" "fp16" "dotprod" "i8mm" "bf16" "sve" "sve2")
         .collect()
 }

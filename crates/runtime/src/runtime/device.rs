@@ -1,7 +1,7 @@
 //! What ONNX Runtime runs a model on.
 
-use std::fs::File;
-use std::io::Write;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, Mutex};
@@ -89,11 +89,8 @@ impl Device {
 
     /// ONNX Runtime takes every weight from our allocator only when it reads its own format. So we
     /// have it write the optimised model in that, and read it back.
-    fn seal(self, environment: &Environment, onnx: Vec<u8>) -> Result<(Session, Seal)> {
-        let in_memory = || memfd_create("model", MemfdFlags::CLOEXEC).map(File::from);
-        let (mut original, optimised) = (in_memory()?, in_memory()?);
-        original.write_all(&onnx)?;
-        drop(onnx);
+    pub(super) fn seal(self, environment: &Environment, onnx: Vec<u8>) -> Result<(Session, Seal)> {
+        let (original, optimised) = (in_memory(onnx)?, in_memory(Vec::new())?);
         let write = || -> ort::Result<_> {
             let builder = (self.builder(environment)?)
                 .with_config_entry("session.save_model_format", "ORT")?
@@ -115,6 +112,18 @@ impl Device {
             tracing::warn!("only probes will check this model's operators, on this ONNX Runtime");
         }
         Ok((session, seal))
+    }
+
+    /// A session with no seal, and a way to read its model as the runtime has optimised it.
+    pub(super) fn optimise(
+        self,
+        environment: &Environment,
+        onnx: Vec<u8>,
+    ) -> Result<(Session, impl FnOnce() -> io::Result<Vec<u8>>)> {
+        let optimised = in_memory(Vec::new())?;
+        let builder = self.builder(environment)?.with_optimized_model_path(path_of(&optimised));
+        let session = commit(builder.map_err(ort::Error::<()>::from)?, in_memory(onnx)?)?;
+        Ok((session, move || fs::read(path_of(&optimised))))
     }
 
     fn builder(self, environment: &Environment) -> ort::Result<SessionBuilder> {
@@ -150,6 +159,11 @@ fn commit(builder: SessionBuilder, file: File) -> ort::Result<Session> {
     };
     let mut builder = builder.with_logger(Arc::new(log))?.with_log_level(LogLevel::Info)?;
     library::keeping_no_freed_weights(|| builder.commit_from_file(path))
+}
+
+fn in_memory(contents: Vec<u8>) -> io::Result<File> {
+    let mut file = File::from(memfd_create("model", MemfdFlags::CLOEXEC)?);
+    file.write_all(&contents).map(|()| file)
 }
 
 fn path_of(file: &File) -> String {

@@ -100,11 +100,11 @@ fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<Loaded> {
         server.send(&Progress::Running { may_hang: bundle.graph(role).may_hang }, &[])?;
         runtime.run(role, input)
     };
-    let mut runtime = Runtime::open(&bundle, order.device)?.warm(run)?;
+    let mut runtime = Runtime::open_for_serving(&bundle, order.device)?.warm(run)?;
 
     let sizes = bundle.roles().skip(1).zip(bundle.sizes());
     let quickest = sizes.min_by(|a, b| a.1.time.total_cmp(&b.1.time)).map(|it| it.0);
-    let mut code = CodeSeal::take();
+    let mut code = runtime.seal_code();
     code.learn_used_pages(|| {
         for role in [Role::Model].into_iter().chain(quickest) {
             _ = run(&mut runtime, role, &vec![1; bundle.input_bytes(role)]);

@@ -1,4 +1,4 @@
-//! Checksums of ONNX Runtime's own code and constants.
+//! Checksums of the code and constants that run a model.
 //!
 //! An inference uses a small part of the library, and whatever it has used is mapped in. So each
 //! page has a checksum, and a reading skips the pages that the kernel says are not.
@@ -33,8 +33,8 @@ struct Mapping {
 }
 
 impl CodeSeal {
-    /// A model must have been loaded.
-    pub fn take() -> Self {
+    /// Of each file that has code at one of these addresses.
+    pub(crate) fn take(addresses: impl Iterator<Item = usize>) -> Self {
         let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
         let pagemap = File::open(PAGEMAP).inspect_err(|error| {
             tracing::warn!(
@@ -42,10 +42,10 @@ impl CodeSeal {
                  code, as `{PAGEMAP}` cannot be read: {error}"
             )
         });
-        let spans = read_only_spans(&maps, ort::api().GetErrorMessage as usize);
+        let spans = addresses.flat_map(|it| read_only_spans(&maps, it));
         let checksum = |page| checksum(contents(page));
         let seal = |span| Mapping { checksums: pages(&span).map(checksum).collect(), span };
-        Self { mappings: spans.into_iter().map(seal).collect(), pagemap, used: BTreeSet::new() }
+        Self { mappings: spans.map(seal).collect(), pagemap, used: BTreeSet::new() }
     }
 
     /// A child has a map of its own, which starts with none of a file's pages.

@@ -1,0 +1,32 @@
+//! Runs a convolutional network with the same bits as ONNX Runtime, in less time (journal 1600).
+//!
+//! It reads the graph that the runtime has optimised, and does each sum in the runtime's order. It
+//! saves by leaving out products with zero, by keeping large images out of memory, and by checksumming
+//! each weight while it is in the cache. The order is no promise of the runtime's, so whoever makes
+//! a [`Network`] must compare the two before using it.
+
+#![expect(unsafe_code, reason = "the kernels use vector instructions, and check no bounds")]
+
+mod convolution;
+mod layers;
+mod network;
+mod planner;
+mod product;
+mod quantised;
+mod separable;
+mod simd;
+mod tensor;
+mod weights;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+pub use network::{Network, WorkingSpace};
+pub use simd::InstructionSet;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("it was stopped")]
+    Stopped,
+    #[error("its weights have changed in memory")]
+    Damaged,
+}

@@ -1,0 +1,87 @@
+//! The vector instructions that the kernels use.
+
+/// A register of 32-bit words, each a float, an integer or four bytes.
+///
+/// # Safety
+/// Every method needs a processor with the instruction set, and is quick only within [`Self::enter`].
+pub trait Vector: Copy {
+    const LANES: usize;
+
+    unsafe fn enter<T>(kernel: impl FnOnce() -> T) -> T;
+
+    unsafe fn splat(word: f32) -> Self;
+    unsafe fn load(from: *const f32) -> Self;
+    unsafe fn store(self, to: *mut f32);
+    unsafe fn add(self, other: Self) -> Self;
+    unsafe fn mul(self, other: Self) -> Self;
+    unsafe fn div(self, other: Self) -> Self;
+    /// `self + a * b`, rounded once.
+    unsafe fn add_product(self, a: Self, b: Self) -> Self;
+    /// `other`, if either is NaN.
+    unsafe fn max(self, other: Self) -> Self;
+    unsafe fn min(self, other: Self) -> Self;
+    /// A bit for each word that has any bit set.
+    unsafe fn nonzero(self) -> u32;
+
+    /// Adds to each integer the products of four unsigned bytes of `a` and four signed ones of `b`.
+    unsafe fn add_byte_products(self, a: Self, b: Self) -> Self;
+    unsafe fn add_integers(self, other: Self) -> Self;
+    unsafe fn max_bytes(self, other: Self) -> Self;
+    unsafe fn to_floats(self) -> Self;
+    /// Ties go to the even one.
+    unsafe fn to_integers(self) -> Self;
+    /// One unsigned byte for each integer.
+    unsafe fn load_bytes(from: *const u8) -> Self;
+    /// Each integer must fit an unsigned byte.
+    unsafe fn store_bytes(self, to: *mut u8);
+}
+
+macro_rules! has {
+    ($($feature:tt)*) => {
+        cfg_select! {
+            target_arch = "x86_64" => $(is_x86_feature_detected!($feature))&&*,
+            _ => false,
+        }
+    };
+}
+
+/// ONNX Runtime stores channels of floats in blocks of so many.
+pub fn runtime_block() -> usize {
+    if has!("avx512f") { 16 } else { 8 }
+}
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
+pub enum InstructionSet {
+    Avx2,
+    Avx512,
+}
+
+impl InstructionSet {
+    /// Those of this processor, the best first.
+    pub fn available() -> impl Iterator<Item = Self> {
+        let has_avx512 = has!("avx512f" "avx512bw" "avx512dq" "avx512vl" "avx512vnni" "popcnt");
+        let has_avx2 = has!("avx2" "fma" "popcnt");
+        has_avx512.then_some(Self::Avx512).into_iter().chain(has_avx2.then_some(Self::Avx2))
+    }
+
+    pub(crate) fn lanes(self) -> usize {
+        match self {
+            Self::Avx2 => 8,
+            Self::Avx512 => 16,
+        }
+    }
+}
+
+/// Evaluates `$body` with `$name` as a constant equal to `$value`, which must be one of those listed.
+macro_rules! specialise {
+    ($name:ident = $value:expr, [$($case:literal)*], $body:expr) => {
+        match $value {
+            $($case => {
+                const $name: usize = $case;
+                $body
+            })*
+            other => unreachable!("there is no kernel for {other}"),
+        }
+    };
+}
+pub(crate) use specialise;

@@ -1,0 +1,99 @@
+//! Giving a model's convolutions to our own kernels, if they reproduce the runtime's bits.
+
+use std::sync::atomic::AtomicBool;
+
+use anyhow::{Context, Result, ensure};
+use ort::session::{RunOptions, Session};
+use tailcut_bundle::answers::stripes;
+use tailcut_bundle::{Bundle, Datatype, InputTensor, MODEL_FILE, Output, floats};
+use tailcut_core::Role;
+use tailcut_kernels::{Failure, InstructionSet, Network, WorkingSpace};
+
+use super::class::instruction_sets;
+use super::{Device, Split, run_session};
+use crate::library;
+
+/// Of the probes that the two are compared on: noise, and stripes as wide as an image.
+const STRIPES: [usize; 2] = [0, 8];
+
+pub struct Kernels {
+    network: Network,
+    space: Option<WorkingSpace>,
+    /// What the last run found, until someone asks.
+    was_whole: Option<bool>,
+}
+
+impl Kernels {
+    /// With the session for the rest of the model. The error says why the runtime must do it all.
+    pub fn open(bundle: &Bundle) -> Result<Split> {
+        let (graph, input) = (bundle.graph(Role::Model), &bundle.manifest().input);
+        ensure!(graph.is_convolutional && !graph.may_hang, "it is no plain convolutional network");
+        ensure!(input.datatype == Datatype::Fp32, "its input is not in floats");
+        let set =
+            instruction_set(graph.rounds_coarsely).context("this processor has no kernels")?;
+
+        let (environment, device) = (library::environment()?, Device::ONE_CORE);
+        let (mut whole, optimised) =
+            device.optimise(environment, bundle.read_verified(MODEL_FILE)?)?;
+        let expected = probe(bundle, None, &mut whole)?;
+        ensure!(expected[0] != expected[1], "its probes all have one output");
+        drop(whole);
+        let (network, head) =
+            Network::split(optimised()?.into(), input.shape[..].try_into()?, set)?;
+        let mut head = device.seal(environment, head)?;
+        let mut kernels = Self { network, space: None, was_whole: None };
+        ensure!(
+            probe(bundle, Some(&mut kernels), &mut head.0)? == expected,
+            "they give other bits"
+        );
+        Ok((kernels, head))
+    }
+
+    pub fn run(&mut self, image: &InputTensor, stop: &AtomicBool) -> Result<InputTensor<'_>> {
+        let space = match &mut self.space {
+            Some(space) => space,
+            none => none.insert(self.network.working_space()?),
+        };
+        let result = match bytemuck::try_cast_slice(&image.data) {
+            Ok(aligned) => self.network.run(aligned, space, stop),
+            Err(_) => self.network.run(&Vec::from_iter(floats(&image.data)), space, stop),
+        };
+        self.was_whole = (!matches!(result, Err(Failure::Stopped))).then_some(result.is_ok());
+        Ok(result?)
+    }
+
+    /// Its size, if it has changed. After a whole run that takes no further reading.
+    pub fn change(&mut self) -> Option<usize> {
+        let is_whole = self.was_whole.take().unwrap_or_else(|| self.network.is_whole());
+        (!is_whole).then_some(self.network.bytes())
+    }
+
+    pub fn forget_runs(&mut self) {
+        (self.space, self.was_whole) = (None, None);
+    }
+}
+
+/// None where the runtime has quicker instructions than our kernels do.
+fn instruction_set(is_int8: bool) -> Option<InstructionSet> {
+    InstructionSet::available().next().filter(|&set| {
+        let quicker: &[_] = match (set, is_int8) {
+            (InstructionSet::Avx2, false) => &["avx512f"],
+            (InstructionSet::Avx2, true) => &["avx512f", "avxvnni"],
+            (InstructionSet::Avx512, false) => &[],
+            (InstructionSet::Avx512, true) => &["amx"],
+        };
+        !instruction_sets().iter().any(|it| quicker.contains(it))
+    })
+}
+
+fn probe(
+    bundle: &Bundle,
+    mut kernels: Option<&mut Kernels>,
+    session: &mut Session,
+) -> Result<Vec<Output>> {
+    let stop = (RunOptions::new()?, AtomicBool::new(false));
+    let inputs = STRIPES.iter().map(|&it| stripes(bundle, Role::Model, it));
+    inputs
+        .map(|it| run_session(bundle, (Role::Model, &it), kernels.as_deref_mut(), session, &stop))
+        .collect()
+}

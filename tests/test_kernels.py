@@ -1,0 +1,202 @@
+"""A convolutional network on tailcut's own kernels gives ONNX Runtime's very bits."""
+
+import platform
+
+import numpy as np
+import onnx
+import onnxruntime
+import pytest
+from onnx import helper, numpy_helper
+
+from bit_flips import flip
+from clients import Triton, json_request, request
+from fleets import wait_until
+from handmade import export
+
+ON_KERNELS = "its convolutions run on tailcut's kernels"
+
+pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="the kernels are for x86")
+
+
+class Network:
+    def __init__(self, height, width):
+        self.shape, self.nodes, self.constants = [3, height, width], [], []
+        self.random, self.channels = np.random.default_rng(height), {"image": 3}
+
+    def constant(self, values) -> str:
+        self.constants.append(numpy_helper.from_array(values, f"c{len(self.constants)}"))
+        return self.constants[-1].name
+
+    def add(self, operator, *inputs, **attributes) -> str:
+        inputs = [it if isinstance(it, str) else self.constant(np.asarray(it)) for it in inputs]
+        name = f"t{len(self.nodes)}"
+        self.nodes.append(helper.make_node(operator, inputs, [name], **attributes))
+        self.channels[name] = self.channels.get(inputs[0])
+        return name
+
+    def weights(self, *shape):
+        return np.float32(self.random.normal(0, (2 / np.prod(shape[1:])) ** 0.5, shape))
+
+    def conv(self, x, outputs, size=1, stride=1, group=1, bias=0.0):
+        """A low `bias` leaves mostly zeros after a ReLU."""
+        weights = self.weights(outputs, self.channels[x] // group, size, size)
+        return self.conv_by(x, weights, self.weights(outputs) / 9 + bias, stride, group)
+
+    def conv_by(self, x, weights, bias, stride, group, shape=None):
+        outputs, _, size, _ = shape or weights.shape
+        # The mobile networks come from TensorFlow, which pads less before than after.
+        pads = [size // 2 - (group > 1 and stride > 1)] * 2 + [size // 2] * 2
+        square = {"kernel_shape": [size] * 2, "strides": [stride] * 2, "pads": pads}
+        name = self.add("Conv", x, weights, bias, group=group, **square)
+        self.channels[name] = outputs
+        return name
+
+    def relu6(self, x):
+        return self.add("Clip", x, np.float32(0), np.float32(6))
+
+    def save(self, path, features):
+        weights = self.weights(10, self.channels[features])
+        logits = self.add("Gemm", self.add("Flatten", features), weights, transB=1)
+        self.nodes.append(helper.make_node("Identity", [logits], ["scores"]))
+        ports = [("image", ["N", *self.shape]), ("scores", ["N", 10])]
+        ports = [[helper.make_tensor_value_info(name, 1, shape)] for name, shape in ports]
+        path.write_bytes(export(helper.make_graph(self.nodes, "net", *ports, self.constants), {}))
+        return path
+
+
+def mobile(net):
+    x = net.relu6(net.conv("image", 32, 3, 2))
+    x = net.conv(net.relu6(net.conv(x, 32, 3, group=32)), 16)
+    for outputs, size, stride in [(24, 3, 2), (24, 5, 1), (88, 5, 2), (88, 3, 1), (272, 5, 1)]:
+        wide = 6 * net.channels[x]
+        y = net.relu6(net.conv(x, wide))
+        y = net.conv(net.relu6(net.conv(y, wide, size, stride, wide, bias=-1)), outputs)
+        x = net.add("Add", y, x) if net.channels[x] == outputs else y
+    return net.add("GlobalAveragePool", net.relu6(net.conv(x, 200)))
+
+
+def unexpanded(net):
+    """As in the first MobileNet, a depthwise convolution has no layer to itself before it."""
+    x = net.relu6(net.conv("image", 32, 3))
+    for outputs, stride in [(64, 1), (144, 2), (256, 1), (256, 2)]:
+        wide = net.channels[x]
+        x = net.relu6(net.conv(net.relu6(net.conv(x, wide, 3, stride, wide)), outputs))
+    return net.add("GlobalAveragePool", x)
+
+
+def residual(net, start=lambda: "image", conv=None, relu=None, pooled=lambda x: x):
+    conv, relu = conv or net.conv, relu or (lambda x: net.add("Relu", x))
+    x = relu(conv(start(), 64, 7, 2))
+    x = pooled(net.add("MaxPool", x, kernel_shape=[3, 3], strides=[2, 2], pads=[1] * 4))
+    for outputs, stride in [(128, 1), (128, 1), (320, 2)]:
+        y = conv(relu(conv(relu(conv(x, 64, bias=-3)), 128, 3, stride)), outputs)
+        x = relu(
+            net.add("Add", y, x if net.channels[x] == outputs else conv(x, outputs, 1, stride))
+        )
+    return net.add("ReduceMean", x, axes=[2, 3])
+
+
+def residual_in_int8(net):
+    """In the form that `train --serve int8` writes."""
+    scales = {}
+
+    def dequantised(x, scale, zero):
+        name = net.add("DequantizeLinear", x, np.float32(scale), np.uint8(zero))
+        scales[name] = np.float32(scale)
+        return name
+
+    def rounded(x, scale, zero):
+        return dequantised(
+            net.add("QuantizeLinear", x, np.float32(scale), np.uint8(zero)), scale, zero
+        )
+
+    def start():
+        std, mean = np.float32([[58, 57, 59], [124, 116, 104]]).reshape(2, 3, 1, 1)
+        x = net.add("Add", net.add("Mul", "image", std), mean)
+        x = net.add("QuantizeLinear", x, np.float32(1), np.uint8(0))
+        x = dequantised(net.add("Pad", x, [0, 0, 0, 0, 0, 1, 0, 0], np.uint8(255)), 0.017, 114)
+        net.channels[x] = 4
+        return x
+
+    def conv(x, outputs, size=1, stride=1, bias=0.0):
+        weights = net.weights(outputs, net.channels[x], size, size)
+        steps = np.abs(weights).max((1, 2, 3)) / 127
+        whole = np.int8((weights.T / steps).T.round())
+        weights = net.add("DequantizeLinear", whole, steps, np.zeros(outputs, np.int8), axis=0)
+        bias = np.int32(net.random.integers(-3000, 3000, outputs))
+        bias = net.add("DequantizeLinear", bias, steps * scales[x], 0 * bias, axis=0)
+        y = net.conv_by(x, weights, bias, stride, 1, whole.shape)
+        return rounded(y, net.random.uniform(0.06, 0.1), net.random.integers(100, 150))
+
+    def relu(x):
+        """A range that starts at zero does a ReLU's work."""
+        return x if x in scales else rounded(x, net.random.uniform(0.04, 0.06), 0)
+
+    def pooled(x):
+        return rounded(x, *(numpy_helper.to_array(it) for it in net.constants[-2:]))
+
+    return residual(net, start, conv, relu, pooled)
+
+
+def grouped(net):
+    x = net.conv("image", 64, 3, 2)
+    for _ in range(8):
+        x = net.relu6(net.conv(x, 64, 3, group=2))
+    return net.add("GlobalAveragePool", x)
+
+
+def serve(nodes, build, size=(67, 53)):
+    net = Network(*size)
+    path = net.save(nodes.folder / "net.onnx", build(net))
+    nodes.run("deploy", path)
+    (server := nodes.server(lanes=2)).ready()
+    images = np.float32(net.random.normal(0, 1, [5, *net.shape]))
+    images[1], images[2, :, : size[0] // 2] = 0, -2
+    images[3] *= 3
+    return path, server, nodes.frontend(), images
+
+
+def run_directly(path, images) -> np.ndarray:
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    session = onnxruntime.InferenceSession(path, options)
+    return np.concatenate([session.run(None, {"image": it[None]})[0] for it in images])
+
+
+@pytest.mark.parametrize("size", [(17, 19), (67, 53), (160, 200)])
+@pytest.mark.parametrize("build", [mobile, unexpanded, residual, residual_in_int8])
+def test_the_kernels_give_the_runtimes_bits(nodes, build, size):
+    path, server, fleet, images = serve(nodes, build, size)
+    with open("/proc/cpuinfo") as processor:
+        is_left_to_the_runtime = build is residual_in_int8 and "amx_tile" in processor.read()
+    assert (ON_KERNELS in server.log.read_text()) != is_left_to_the_runtime
+    with Triton(fleet, "http") as client:
+        scores = client.infer(images, model="net").scores
+    assert np.array_equal(scores, run_directly(path, images))
+    assert len(np.unique(scores, axis=0)) == len(images)
+
+
+def test_a_network_that_has_no_kernels_is_served_by_the_runtime(nodes):
+    path, server, fleet, images = serve(nodes, grouped)
+    assert ON_KERNELS not in server.log.read_text()
+    with Triton(fleet, "http") as client:
+        assert np.array_equal(client.infer(images, model="net").scores, run_directly(path, images))
+
+
+@pytest.mark.parametrize("layer", [0, 7, 17, 18], ids=["first", "depthwise", "sparse", "last"])
+def test_no_answer_leaves_with_a_flipped_bit(nodes, layer):
+    path, server, fleet, images = serve(nodes, mobile, (24, 24))
+    assert ON_KERNELS in server.log.read_text()
+    filters = [it for it in onnx.load(path).graph.initializer if len(it.dims) == 4]
+    weight = numpy_helper.to_array(filters[layer])[-1, -1, 0, 0]
+    assert flip(server.process.pid, weight.tobytes(), bit=0)
+
+    def is_answered() -> bool:
+        code, body = request(fleet, "/v2/models/net/infer", json_request(images[:1]))
+        if code == 200:
+            assert "its weights have changed in memory" in server.log.read_text()
+            scores = np.float32(body["outputs"][0]["data"])
+            assert np.array_equal(scores, run_directly(path, images[:1])[0])
+        return code == 200
+
+    wait_until(is_answered, "an answer")
