@@ -85,6 +85,16 @@ def test_without_a_recipe_the_part_that_is_kept_has_just_libjpegs_pixels(tmp_pat
         assert np.array_equal(ours, pillows), jpeg.name
 
 
+def test_a_large_cmyk_file_is_not_reduced_for_speed(tmp_path):
+    inks = np.random.default_rng(0).integers(0, 256, (1100, 1100, 1), np.uint8).repeat(4, 2)
+    Image.frombytes("CMYK", (1100, 1100), inks).resize((2200, 2200)).save(
+        path := tmp_path / "a.jpg"
+    )
+    [found] = read_photos([path], (3, SIDE, SIDE), SPEC)
+    full = Image.open(path).convert("RGB").resize((SIDE, SIDE))
+    assert np.abs(found.transpose(1, 2, 0) - np.array(full, int)).max() <= 2
+
+
 def test_its_pixels_never_change(prepared):
     """Stored bundles' answers depend on them."""
     photo = (ROOT / "demo/photo.jpg").read_bytes()

@@ -37,9 +37,22 @@ pub struct Header {
     pub scratch: f32,
     /// A JPEG with three blocks of one component to one of another, which takes another decoder.
     pub is_sampled_in_thirds: bool,
+    pub is_cmyk: bool,
 }
 
 impl Header {
+    pub fn new(encoding: Encoding, (width, height): (u32, u32), depth: u8, scratch: f32) -> Self {
+        Self {
+            encoding,
+            width,
+            height,
+            depth,
+            scratch,
+            is_sampled_in_thirds: false,
+            is_cmyk: false,
+        }
+    }
+
     pub fn read(file: &[u8]) -> Result<Self, PhotoError> {
         let has = |at: usize, magic: &[u8]| file.get(at..).is_some_and(|it| it.starts_with(magic));
         let header = if has(0, b"\xFF\xD8\xFF") {
@@ -118,7 +131,8 @@ impl Header {
             (false, false) => each * in_a_pixel,
         };
         let depth = if samples.len() == 1 { 1 } else { 3 };
-        Self { encoding, width: size.0, height: size.1, depth, scratch, is_sampled_in_thirds }
+        let is_cmyk = samples.len() == 4;
+        Self { is_sampled_in_thirds, is_cmyk, ..Self::new(encoding, size, depth, scratch) }
     }
 
     fn of_png(file: &[u8]) -> Option<Self> {
@@ -129,14 +143,7 @@ impl Header {
         let [bits, colours] = bytes_at(chunk, 8)?;
         let channels = if colours & 2 == 0 { 1 } else { 3 } + u8::from(colours > 3 || is_clear);
         let depth = if bits == 16 { 2 * channels } else { channels };
-        Some(Self {
-            encoding: Encoding::Png,
-            width: side(0)?,
-            height: side(4)?,
-            depth,
-            scratch: 0.0,
-            is_sampled_in_thirds: false,
-        })
+        Some(Self::new(Encoding::Png, (side(0)?, side(4)?), depth, 0.0))
     }
 
     fn of_gif(file: &[u8]) -> Option<Self> {
@@ -145,15 +152,8 @@ impl Header {
         let palette = if flags & 0x80 == 0 { 0 } else { 6 << (flags & 7) };
         // Any bytes make a size, so it counts only if an extension or a frame follows.
         file.get(13 + palette).filter(|block| b"!,".contains(block))?;
-        Some(Self {
-            encoding: Encoding::Gif,
-            width: side(6)?,
-            height: side(8)?,
-            depth: 4,
-            // Places in the palette, and a frame that does not fill the picture.
-            scratch: 5.0,
-            is_sampled_in_thirds: false,
-        })
+        // It holds places in the palette, and a frame that does not fill the picture.
+        Some(Self::new(Encoding::Gif, (side(6)?, side(8)?), 4, 5.0))
     }
 
     fn of_animation(
@@ -179,7 +179,7 @@ impl Header {
             (Encoding::WebP, true) => (4, 3.0),
             _ => (4, 0.0),
         };
-        Some(Self { encoding, width, height, depth, scratch, is_sampled_in_thirds: false })
+        Some(Self::new(encoding, (width, height), depth, scratch))
     }
 }
 

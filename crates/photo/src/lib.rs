@@ -269,6 +269,8 @@ impl<'a> Photo<'a> {
                 match self.header.pixels() {
                     pixels if pixels > MAX_PIXELS => leaving(least),
                     pixels if pixels > most => leaving(least).min(4),
+                    // Its colours are products of two inks, which the product of their means is not.
+                    _ if self.header.is_cmyk => 1,
                     _ => leaving(ample).min(4),
                 }
             }

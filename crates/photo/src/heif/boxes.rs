@@ -55,14 +55,8 @@ pub fn header(file: &[u8]) -> Result<Header, PhotoError> {
         Some(_) => (Encoding::Avif, 7.0),
         None => (Encoding::Heic, 4.0),
     };
-    Ok(Header {
-        encoding,
-        width,
-        height,
-        depth: 3,
-        scratch: (planes + f32::from(u8::from(has_alpha)) * 4.0) * if is_deep { 2.5 } else { 1.0 },
-        is_sampled_in_thirds: false,
-    })
+    let scratch = (planes + f32::from(u8::from(has_alpha)) * 4.0) * if is_deep { 2.5 } else { 1.0 };
+    Ok(Header::new(encoding, (width, height), 3, scratch))
 }
 
 /// How much of it is coded images. A motion photo has its video in another box.
