@@ -31,7 +31,7 @@ def split(images: Images) -> tuple[np.ndarray, np.ndarray]:
     if len(images) < FEWEST_IMAGES:
         raise Unusable(
             f"`{images.folder}` holds {len(images)} images, and training needs {FEWEST_IMAGES}",
-            "pass a folder of JPEG or PNG files like those you serve, ideally 4,000 or more",
+            "pass a folder of photos like those you serve, ideally 4,000 or more",
         )
     count = max(len(images) // 10, min(len(images) // 4, ENOUGH_TO_CALIBRATE), 20)
     count = min(count, MOST_IMAGES, MOST_BYTES // np.prod(images.shape))
@@ -86,7 +86,7 @@ class Sample:
             raise Unusable(
                 f"most images in `{images.folder}` cannot be read, such as "
                 f"`{min(images.unreadable)}`",
-                "pass whole JPEG or PNG files",
+                "pass whole JPEG, PNG, WebP, GIF, HEIC or AVIF files",
             )
         self.pixels, found, self.exact = (np.concatenate(x) for x in zip(*parts, strict=True))
         if not np.isfinite(self.exact).all() or (self.exact == self.exact[0]).all():

@@ -7,7 +7,7 @@ use tailcut_bundle::manifest::OutputSpec;
 
 use super::{Found, Image, Labels, entries, name};
 
-const EXTENSIONS: [&str; 7] = ["jpg", "jpeg", "png", "webp", "heic", "heif", "avif"];
+const EXTENSIONS: [&str; 8] = ["jpg", "jpeg", "png", "webp", "gif", "heic", "heif", "avif"];
 
 pub(super) fn open(dir: &Path, output: &OutputSpec) -> Result<Found> {
     let mut photos = Vec::new();

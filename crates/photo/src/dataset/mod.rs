@@ -55,8 +55,8 @@ impl Dataset {
             None => folder::open(dir, &manifest.output)?,
         };
         if images.is_empty() {
-            let problem = "it holds no images\nhint: pass a folder of JPEG, PNG or WebP files, \
-                           or of IDX files such as `t10k-images-idx3-ubyte.gz`";
+            let problem = "it holds no images\nhint: pass a folder of JPEG, PNG, WebP, GIF, HEIC \
+                           or AVIF files, or of IDX files such as `t10k-images-idx3-ubyte.gz`";
             return Err(unusable(dir, problem));
         }
         Ok(Self { input: manifest.input.clone(), images, labels: labels.filter(|_| has_classes) })
