@@ -1,10 +1,14 @@
 """HEIC and AVIF photos, which libheif decodes in a child of the frontend."""
 
+import ctypes.util
 import io
+import json
 import os
 import re
+import secrets
 import signal
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,7 +18,8 @@ from PIL import Image, ImageOps
 
 import debian
 from clients import request
-from fleets import DEMO_BUNDLE, ROOT, wait_until
+from containers import compose_command, run
+from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
 from tailcut.train.executable import read_photos
 from test_pixels import exif, picture, saved
 
@@ -164,3 +169,33 @@ def test_without_the_library_the_refusal_says_what_to_install(nodes, tmp_path):
     nodes.server().ready()
     status, refusal = request(nodes.frontend(), "/classify", saved("AVIF"))
     assert status == 400 and "`libheif1`" in refusal["error"], refusal
+
+
+@pytest.mark.parametrize("without", ["", "heif"])
+def test_the_container_image_decodes_them_unless_told_not_to(heic, tmp_path, monkeypatch, without):
+    compose_command()
+    monkeypatch.delenv("LD_LIBRARY_PATH")
+    if not ctypes.util.find_library("heif"):
+        pytest.skip("the image takes this machine's libheif, and it has none")
+    monkeypatch.setenv("WITHOUT", without)
+    image = f"tailcut-test-{secrets.token_hex(4)}"
+    spec = json.loads((DEMO_BUNDLE / "manifest.json").read_text())["input"]
+    spec |= {"shape": [3, SIDE, SIDE]}
+    files = [heic(picture()), saved("AVIF")]
+    run(ROOT / "deploy/image/build", image, TAILCUT, sys.executable)
+    try:
+        command = [
+            "docker",
+            "run",
+            "--rm",
+            "-i",
+            "--network=none",
+            image,
+            "decode-heif",
+            json.dumps([spec]),
+        ]
+        for file, row in zip(files, prepared(tmp_path, files), strict=True):
+            said = subprocess.run(command, input=file, capture_output=True).stdout
+            assert (said == row.tobytes()) == (not without)
+    finally:
+        run("docker", "image", "rm", image)

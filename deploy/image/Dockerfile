@@ -1,5 +1,5 @@
-# Built by `make image`, which gathers the context: the executable, ONNX Runtime, and the system
-# libraries that the two were linked with. There is no shell and no package manager.
+# Built by `make image`, which gathers the context: the executable, ONNX Runtime, libheif, and the
+# system libraries that they were linked with. There is no shell and no package manager.
 FROM scratch
 COPY root /
 COPY --chown=65532:65532 state /var/lib/tailcut
