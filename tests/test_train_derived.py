@@ -258,6 +258,16 @@ def test_a_model_served_in_int8_takes_the_place_of_the_original(photos, tmp_path
         build(report.bundle / "model.onnx", photos, serve="int8")
 
 
+def test_a_model_is_quantised_without_a_search_for_parity(photos, tmp_path):
+    original = Model(export(tmp_path, Mobile()), **SCALING)
+    labels = [f"class {number}" for number in range(original.classes)]
+    report = build(original.path, photos, serve="int8", weights="none", labels=labels)
+    manifest = json.loads((report.bundle / "manifest.json").read_text())
+    assert list(manifest["files"]) == ["model.onnx"] and manifest["output"]["labels"] == labels
+    assert b"QuantizeLinear" in (report.bundle / "model.onnx").read_bytes()
+    assert manifest["measured"]["original"]["agreement"] > 0.9
+
+
 def test_int8_is_measured_on_photos_that_had_no_part_in_it(photos, tmp_path, monkeypatch):
     used, measured = [], []
     candidates, measure = serving._candidates, Agreement.__init__

@@ -66,7 +66,7 @@ pub fn in_int8(source: &std::path::Path) -> String {
         return TRAIN_IN_INT8.into();
     }
     format!(
-        "the bundle from `tailcut train --model {} --data PHOTOS --serve int8 --steps 0 --out BUNDLE` \
+        "the bundle from `tailcut train --model {} --data PHOTOS --serve int8 --weights none --out BUNDLE` \
          (with any flags that describe the model here)",
         source.display()
     )

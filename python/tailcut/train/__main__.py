@@ -34,7 +34,9 @@ add("--out", required=True, metavar="BUNDLE", help="the folder to write")
 # code and its output is twice the size. Choose it if your servers stall together (journal 029).
 add("--code", choices=CODES, help="see docs/training.md (default: parity)")
 add("--k", type=int, choices=GRIDS, help="queries in a group (default: 4)")
-add("--weights", choices=WEIGHTS, help="the model's own, a new network's, or the better (default)")
+# `none` leaves only the quantising of `--serve int8`, which saves minutes. It is off, as a stalled
+# query can then only be sent again. Use it if the model runs twice in its deadline (journal 1701).
+add("--weights", choices=WEIGHTS, help="of the parity model, or `none` for none (default: best)")
 add("--parity-cost", type=float, help=f"a full group's time, in queries (default: {PARITY_COST})")
 # Suits a device with no fast int8, a gain that was not measured. Off, as int8 pays for more pixels:
 # without it, Lite0's groups agreed on only 66-70%. Use it for such a device (journal 110).

@@ -14,6 +14,7 @@ COMMON = [
     ([0.0], [1.0]),
 ]
 PHOTOS = 192
+FIRST_PHOTOS = 24
 CLEARLY = 0.02
 """The least gain in sureness, and share of labels changed, that is worth a warning."""
 
@@ -23,20 +24,27 @@ def check(job: Job) -> str | None:
     model, pixels = job.model, job.held_out.pixels[:PHOTOS]
     if model.datatype != "FP32" or model.form.is_tags:
         return None
-    given, labels = _sureness(job, model, pixels)
-    better = []
+    first, _ = _sureness(job, model, pixels[:FIRST_PHOTOS])
+    rivals = []
     for mean, std in COMMON:
         other = copy.copy(model)
         other.mean, other.std = mean, std
-        if len(mean) > model.channels:
-            continue
+        if len(mean) <= model.channels:
+            gain = _sureness(job, other, pixels[:FIRST_PHOTOS])[0] - first
+            if gain.mean() + 2 * gain.std() / len(gain) ** 0.5 > CLEARLY:
+                rivals.append(other)
+    if not rivals:
+        return None
+    given, labels = _sureness(job, model, pixels)
+    better = []
+    for other in rivals:
         sureness, other_labels = _sureness(job, other, pixels)
         gain = sureness - given
         is_clear = gain.mean() > max(CLEARLY, 3 * gain.std() / len(gain) ** 0.5)
         # A model that is given nonsense is often sure of one class for every photo.
         is_varied = len(set(other_labels)) >= 0.9 * len(set(labels))
         if is_clear and is_varied and (other_labels != labels).mean() > CLEARLY:
-            better.append((sureness.mean(), mean, std))
+            better.append((sureness.mean(), other.mean, other.std))
     if not better:
         return None
     sureness, *flags = max(better)

@@ -29,6 +29,7 @@ from .timing import beside_deadline
 PARITY_COST = 1.2
 STEPS = 12_000
 MINUTES = 15.0
+MINUTES_WITHOUT_PARITY = 1.0
 
 MORE_HELD_OUT = 2.5
 """The most images that are held out later, over those held out at first."""
@@ -37,7 +38,7 @@ MOST_ADDED = 1e30
 """Under a code that adds scores up, frontends take a larger one for a failure."""
 
 SERVE = ("original", "int8")
-WEIGHTS = ("best", "own", "new")
+WEIGHTS = ("best", "own", "new", "none")
 
 
 def train(
@@ -67,7 +68,7 @@ def train(
     quantise: bool = True,
     serve: str = "original",
     parity_cost: float = PARITY_COST,
-    minutes: float = MINUTES,
+    minutes: float | None = None,
     steps: int = STEPS,
     threads: int | None = None,
     seed: int = 0,
@@ -81,6 +82,8 @@ def train(
     model, own_name = executable.find_model(model)
     name = name or own_name or re.sub(r"[^A-Za-z0-9_-]+", "-", model.stem)
     threads = len(os.sched_getaffinity(0)) if threads is None else threads
+    if minutes is None:
+        minutes = MINUTES_WITHOUT_PARITY if weights == "none" else MINUTES
     _check_settings(code, k, weights, serve, seed=seed, steps=steps)
     _check_positive(minutes=minutes, threads=threads, parity_cost=parity_cost)
     bundle.check_name("--name", name)
@@ -116,7 +119,7 @@ def train(
         for_parity = {
             "--code": code != "parity",
             "--k": k != 4,
-            "--weights": weights != "best",
+            "--weights": weights not in ("best", "none"),
             "--no-quantise": not quantise,
             "--parity-cost": parity_cost != PARITY_COST,
             "--steps": steps not in (0, STEPS),
@@ -130,7 +133,8 @@ def train(
             kept, rest = split(images)
             held_out = Sample(model, images, kept, threads, seconds=3 * minutes)
             served = in_int8(model, images, held_out, rest, threads, seed, minutes)
-        return _without_scores(out, model, name, version, served)
+        doubts = served.doubts() if served else []
+        return _without_parity(out, model, name, version, None, served, doubts)
     _check_fit(model, k)
     labels = model.read_labels(labels)
     images = Images(Path(data), model.image_shape, model.input)
@@ -186,6 +190,9 @@ def train(
     if serve == "int8":
         served = in_int8(model, images, held_out, training, threads, seed, minutes)
         doubts += served.doubts()
+    if weights == "none":
+        return _without_parity(out, model, name, version, labels, served, doubts)
+    if served:
         held_out = held_out.labelled_by(served.model, job.map)
         job = replace(job, model=served.model, held_out=held_out)
     for doubt in doubts:
@@ -200,14 +207,22 @@ def train(
         return _conclude(contest, name, version, labels, doubts, served)
 
 
-def _without_scores(
-    out: Path, model: Model, name: str, version: str, served: Served | None
+def _without_parity(
+    out: Path,
+    model: Model,
+    name: str,
+    version: str,
+    labels: list[str] | None,
+    served: Served | None,
+    doubts: list[str],
 ) -> ExactOnly:
     with folder.claimed(out):
         model = served.model if served else model
-        bundle.write_exact_only(out, model, name, version, original=served and served.spec())
+        bundle.write_exact_only(
+            out, model, name, version, labels, original=served and served.spec()
+        )
     timing = beside_deadline(name, 1e3 * Stopwatch(model).model_seconds, served and 1)
-    return ExactOnly(out, timing, [str(served), *served.doubts()] if served else [])
+    return ExactOnly(out, timing, [str(served), *doubts] if served else doubts)
 
 
 def _conclude(

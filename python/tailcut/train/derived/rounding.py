@@ -88,21 +88,27 @@ def _rounded(
     length = matrix.shape[2]
     # The inputs that matter most go first, while there are many left to make up for them.
     order = np.argsort(-covariance.diagonal(0, 1, 2).sum(0))
-    upper = np.float32(np.linalg.cholesky(np.linalg.inv(covariance[:, order][..., order])).mT)
+    # With the factor taken from the last input back, as in LDLQ (Chee and others, 2023), nothing
+    # has to be inverted.
+    backwards = order[::-1]
+    upper = np.linalg.cholesky(covariance[:, backwards][..., backwards])[:, ::-1, ::-1]
+    pivots = upper.diagonal(0, 1, 2)
+    feedback = np.float32(upper / pivots[:, None])
     tops = np.linspace(top, 0.86 * top, 24 if length <= SHORT_ROW else 1)[:, None, None]
     scales = np.float32(np.maximum(np.abs(matrix).max(2) / tops, least))
     # [scales tried, groups, inputs, outputs]
     columns, losses = np.ascontiguousarray(matrix[..., order].mT / scales[:, :, None]), 0
+    errors = columns.copy()
     for start in range(0, length, BLOCK):
         end = min(start + BLOCK, length)
-        errors = np.empty_like(columns[:, :, start:end])
+        columns[:, :, start:end] += feedback[:, :start, start:end].mT @ errors[:, :, :start]
         for at in range(start, end):
             whole = columns[:, :, at].round().clip(-top, top)
-            error = errors[:, :, at - start] = (columns[:, :, at] - whole) / upper[:, at, at, None]
+            losses += np.square((columns[:, :, at] - whole) * pivots[:, at, None] * scales)
+            errors[:, :, at] -= whole
             columns[:, :, at] = whole
-            columns[:, :, at + 1 : end] -= upper[:, at, at + 1 : end, None] * error[:, :, None]
-        columns[:, :, end:] -= upper[:, start:end, end:].mT @ errors
-        losses += np.square(errors).sum(2) * np.square(scales)
+            later = slice(at + 1, end)
+            columns[:, :, later] += feedback[:, at, later, None] * errors[:, :, at, None]
     best = np.argmin(losses, 0)[None]
     columns = np.take_along_axis(columns, best[:, :, None], 0)[0]
     return columns.mT[..., np.argsort(order)], np.take_along_axis(scales, best, 0)[0]
