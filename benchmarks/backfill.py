@@ -27,6 +27,7 @@ from urllib.request import urlopen
 
 from fleets import ROOT, TAILCUT, fleet_up, wait_until
 from tailcut.client import AsyncClient, Refused
+from tailcut.train.executable import find_model
 
 # Sends a photo, and says what came of it.
 Upload = Callable[[], Awaitable[str]]
@@ -136,6 +137,7 @@ def serving(servers: int, model: str, slow: str | None = None) -> Iterator[dict[
     with tempfile.TemporaryDirectory() as folder, Path(folder, "log").open("w") as log:
         workload, state = Path(folder, "workload.toml"), Path(folder, "state")
         uploads = (ROOT / "workloads/uploads.toml").read_text()
+        uploads = uploads.replace("racks = 5", f"racks = {min(5, servers)}")
         workload.write_text(re.sub(r"(?m)^servers = .*", f"servers = {servers}", uploads))
         try:
             with fleet_up(workload, state, "--bundle", model, stderr=log) as fleet:
@@ -151,7 +153,11 @@ def serving(servers: int, model: str, slow: str | None = None) -> Iterator[dict[
 
 
 def source(name: str) -> str:
-    return name if name.startswith("hf://") else str(Path(name).resolve())
+    if not name.startswith("hf://"):
+        return str(Path(name).resolve())
+    # A first export can take longer than a fleet has to start.
+    find_model(name)
+    return name
 
 
 def main() -> None:
