@@ -4,6 +4,8 @@ PYTHON ?= python3
 IMAGE ?= tailcut
 BIN := .venv/bin
 PHOTO_DEMO := .venv/demo-photos
+DEMO_MODEL := timm/resnet18.a1_in1k
+CORES := $(shell nproc)
 # Release 0.3.0, from which upgrades are tested.
 PREVIOUS := 7f21f53
 UV_VERSION := 0.14.0
@@ -13,8 +15,9 @@ SOURCES := $(shell find crates lab -name '*.rs' -o -name '*.proto' -o -name '*.h
 # Trust the certificates that cargo does, or installs fail behind a company's proxy.
 export UV_TLS_CA_STORE ?= system
 
-# Tests start whole fleets, so each test process gets four cores.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# Tests start whole fleets but mostly wait, so a test process uses two thirds of a core on average.
+# That leaves over half of the machine idle, for the tests that have deadlines.
+TEST_JOBS ?= $(shell echo $$(( (5 * $(CORES) + 7) / 8 )))
 
 # Tests fail if what they need cannot be installed. To skip them instead, name it here: `backends`
 # (Triton, MLServer, perf_analyzer), `debian` (Prometheus and Chromium) or `previous` (the release before this).
@@ -25,14 +28,31 @@ export WITHOUT
 # PyPI's etcd 3.5.1 can lose a write when it is killed, so the tests that kill it use Debian's if they can.
 SOUND_ETCD = $(if $(filter debian,$(WITHOUT)),true,PYTHONPATH=harness $(BIN)/python -c 'import debian; print(debian.etcd())')
 
-.PHONY: help demo demo-photos live build previous train-deps peer-deps test test-kubernetes audit lint deny format wheel production image lock clean
+RUST_TESTS := cargo test --workspace --locked
+PRODUCTION_TESTS := $(RUST_TESTS) --no-default-features --test nodes
+
+.PHONY: help demo demo-real demo-small demo-photos live build previous train-deps peer-deps test test-kubernetes audit lint deny format wheel production image lock clean
+.PHONY: test-setup test-programs test-tools test-rust test-python lint-rust lint-python
+# Other targets would build different executables under one name in target/.
+ifeq ($(MAKECMDGOALS),test)
+MAKEFLAGS += --jobs
+else
 .NOTPARALLEL:
+endif
 .DELETE_ON_ERROR:
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-16s %s\n", $$1, $$2 }' Makefile
 
-demo: build ## Run a small fleet under stalls: plain, re-sending and with parity
+demo: .venv/demo.installed ## Run a fleet under stalls: plain, re-sending and with parity
+	@if [ $(CORES) -ge 8 ] && $(MAKE) --silent .venv/demo-model.downloaded; then $(MAKE) demo-real; else \
+		echo "note: the demo with real photos needs 8 cores and $(DEMO_MODEL) from Hugging Face" >&2; \
+		$(MAKE) demo-small; fi
+
+demo-real: $(PHOTO_DEMO)/bundle/manifest.json ## The demo with JPEGs and ResNet-18, which it downloads with PyTorch
+	$(BIN)/tailcut demo --bundle $(PHOTO_DEMO)/bundle --data $(PHOTO_DEMO)/photos
+
+demo-small: build ## The demo with the tiny model in demo/ and a delay, for two cores
 	$(BIN)/tailcut demo
 
 demo-photos: $(PHOTO_DEMO)/bundle/manifest.json ## Serve a pretrained photo classifier under stalls, behind a web page
@@ -49,10 +69,27 @@ train-deps: build .venv/train.installed ## Add PyTorch, for `tailcut train`
 
 peer-deps: build .venv/peers/installed ## Install Envoy and Ray Serve, for benchmarks/peers.md
 
-test: lint build $(if $(filter previous,$(WITHOUT)),,previous) $(if $(filter backends,$(WITHOUT)),,.venv/backends/installed .venv/perf-analyzer/installed) ## Run formatting checks, lints and all tests
-	etcd=$$($(SOUND_ETCD)); [ -z "$$etcd" ] || export TAILCUT_ETCD="$$etcd"; cargo test --workspace --locked
-	cargo test --workspace --locked --no-default-features --test nodes
-	$(BIN)/pytest -ra --numprocesses $(TEST_JOBS)
+test: test-rust test-python ## Run formatting checks, lints and all tests
+
+# All of this ends before any test starts, so that no compiler takes a test's cores.
+test-setup: lint build test-programs
+test-setup: $(if $(filter previous,$(WITHOUT)),,previous)
+test-setup: $(if $(filter debian,$(WITHOUT)),,test-tools)
+test-setup: $(if $(filter backends,$(WITHOUT)),,.venv/backends/installed .venv/perf-analyzer/installed)
+
+test-programs:
+	$(PRODUCTION_TESTS) --no-run
+	$(RUST_TESTS) --no-run
+
+test-tools: .venv/test.installed
+	PYTHONPATH=harness $(BIN)/python -m debian
+
+test-rust: test-setup
+	etcd=$$($(SOUND_ETCD)); [ -z "$$etcd" ] || export TAILCUT_ETCD="$$etcd"; $(RUST_TESTS)
+	$(PRODUCTION_TESTS)
+
+test-python: test-setup
+	$(BIN)/pytest -ra --numprocesses $(TEST_JOBS) --dist loadgroup --no-loadscope-reorder --durations 10
 
 test-kubernetes: .venv/demo.installed ## Test the chart on a real cluster of one node, as root
 	tests/kubernetes/run --check
@@ -63,13 +100,18 @@ audit: build previous .venv/test.installed ## Check the promises from outside: 1
 	$(BIN)/python -m audit.drills
 	$(BIN)/python -m audit
 
-lint: .venv/test.installed ## Run only the formatting checks and lints
+lint: lint-rust lint-python ## Run only the formatting checks and lints
+
+# In a folder of their own they need not wait for a build.
+lint-rust:
 	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked --target-dir target/lint -- -D warnings
+	cp Cargo.lock fuzz/ && cargo check --manifest-path fuzz/Cargo.toml --no-default-features --target-dir target/lint
+
+lint-python: .venv/test.installed
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy
-	cargo clippy --workspace --all-targets --locked -- -D warnings
-	cp Cargo.lock fuzz/ && cargo check --manifest-path fuzz/Cargo.toml --no-default-features --target-dir target
 
 deny: $(BIN)/cargo-deny ## Check the Rust dependencies' licences and sources
 	$(BIN)/cargo-deny --locked check licenses bans sources
@@ -97,7 +139,7 @@ LOCK = $(BIN)/uv pip compile pyproject.toml --quiet --no-header --no-annotate \
 lock: $(BIN)/uv ## Pin pyproject.toml's dependencies in requirements/
 	$(LOCK) --extra train --extra hub --group test --output-file requirements/test.txt
 	$(LOCK) --extra train --constraints requirements/test.txt --output-file requirements/train.txt
-	$(LOCK) --extra train --group photos --constraints requirements/test.txt --output-file requirements/photos.txt
+	$(LOCK) --extra train --extra hub --group photos --constraints requirements/test.txt --output-file requirements/photos.txt
 	$(LOCK) --constraints requirements/test.txt --output-file requirements/demo.txt
 	$(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.11 \
 		--python-platform x86_64-manylinux_2_31 --group peers --output-file requirements/peers.txt
@@ -122,26 +164,31 @@ $(BIN)/cargo-deny:
 	$(BIN)/uv pip install --python $(BIN)/python --no-deps --requirements $<
 	@touch $@
 
+# The build waits for the small set, so that goes first.
+.venv/test.installed: | .venv/demo.installed
+
 # The peers and the backends have environments of their own, so their versions never hold ours back.
 .venv/%/installed: requirements/%.txt | $(BIN)/uv
 	$(BIN)/uv venv --quiet --allow-existing --python $(BIN)/python $(@D)
 	$(BIN)/uv pip install --python $(@D)/bin/python --no-deps --requirements $<
 	@touch $@
 
-# It shares target/ with this release, so that only its own crates are compiled.
-.venv/previous/$(PREVIOUS): | .venv/demo.installed
+# It shares target/ with this release, so that only its own crates are compiled, and must wait its turn.
+.venv/previous/$(PREVIOUS): | $(BIN)/tailcut
 	rm -rf $(@D) && mkdir $(@D)
 	git archive $(PREVIOUS) Cargo.toml Cargo.lock crates lab demo workloads | tar -xm -C $(@D)
 	cargo install --quiet --locked --no-track --path $(@D)/crates/cli --root $(@D) --target-dir target
 	mv $(@D)/bin/tailcut $(BIN)/tailcut-previous
 	@touch $@
 
-$(PHOTO_DEMO)/bundle/manifest.json: demo/photos.py | build .venv/photos.installed
-	rm -rf $(PHOTO_DEMO)
-	$(BIN)/python demo/photos.py $(PHOTO_DEMO)
-	$(BIN)/tailcut train --model $(PHOTO_DEMO)/lite0.onnx --data $(PHOTO_DEMO)/photos --out $(@D) \
-		--labels $(PHOTO_DEMO)/labels.txt --mean 127 --std 128 --steps 0 \
-		--resize crop --interpolation bicubic --reduce-to 256
+.venv/demo-model.downloaded: | .venv/demo.installed
+	PYTHONPATH=python $(BIN)/python -m tailcut.export.hub hf://$(DEMO_MODEL)
+	@touch $@
+
+$(PHOTO_DEMO)/bundle/manifest.json: demo/photos.py | .venv/demo-model.downloaded build .venv/photos.installed
+	rm -rf $(@D) $(PHOTO_DEMO)/photos
+	$(BIN)/python demo/photos.py $(PHOTO_DEMO)/photos
+	$(BIN)/tailcut train --model hf://$(DEMO_MODEL) --name resnet18 --data $(PHOTO_DEMO)/photos --out $(@D) --steps 0
 
 # The Python package is installed as a link to python/, so edits there need no rebuild.
 $(BIN)/tailcut: $(SOURCES) Cargo.toml Cargo.lock pyproject.toml | .venv/demo.installed

@@ -1,4 +1,4 @@
-"""How long `tailcut train` takes for EfficientNet-Lite0 and 4,000 photos, and the sizes it offers.
+"""How long `tailcut train` takes for ResNet-18 and 4,000 photos, and the sizes it offers.
 
 The photos are the demo's few scenes, framed anew each time. They cost about what real ones do, but
 say nothing of agreement, so this prints none. Needs `make demo-photos` to have run:
@@ -13,17 +13,15 @@ import tempfile
 import time
 from pathlib import Path
 
-from demo.photos import export_model, write_photos
+from demo.photos import write_photos
 
 TAILCUT = Path(sys.executable).with_name("tailcut")
 VIEWS = {"train": 572, "test": 30}
 
 with tempfile.TemporaryDirectory() as folder:
-    model, photos, bundle = (Path(folder, name) for name in ("lite0.onnx", "photos", "bundle"))
-    export_model(model)
+    photos, bundle = Path(folder, "photos"), Path(folder, "bundle")
     write_photos(photos, VIEWS)
-    flags = ["--model", model, "--data", photos, "--out", bundle, "--mean", "127", "--std", "128"]
-    flags += ["--resize", "squeeze"]
+    flags = ["--model", "hf://timm/resnet18.a1_in1k", "--data", photos, "--out", bundle]
     started = time.monotonic()
     subprocess.run([TAILCUT, "train", *flags, *sys.argv[1:]], check=True)
     seconds = time.monotonic() - started

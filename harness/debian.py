@@ -76,3 +76,7 @@ def chromium() -> tuple[str, str, dict]:
     fonts.write_text(f"<fontconfig><dir>{root}/usr/share/fonts</dir></fontconfig>")
     env = {"LD_LIBRARY_PATH": ":".join(map(str, libraries)), "FONTCONFIG_FILE": str(fonts)}
     return f"{root}/usr/lib/chromium/chromium", f"{root}/usr/bin/chromedriver", os.environ | env
+
+
+if __name__ == "__main__":
+    etcd(), prometheus_program("prometheus"), heif_encoder(), chromium()

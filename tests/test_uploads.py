@@ -10,6 +10,7 @@ import pytest
 from PIL import Image
 
 from clients import INFER, request
+from fleets import wait_until
 from proxies import running_proxy
 from test_pixels import picture, saved
 from test_recipes import saved_model, timm
@@ -70,7 +71,9 @@ def test_a_motion_photos_video_does_not_count_as_decoding_time(fleet):
         return re.findall(r"would spend ([\d.]+) ms", error)
 
     photo, video = saved("JPEG", Image.new("L", (7000, 7000))), b"\0\0\0\x18ftypmp42" * 100_000
-    assert forecast(photo + video) == forecast(photo) != []
+    # A request that is held up for its 10 ms is refused for that instead.
+    alone = wait_until(lambda: forecast(photo), "a forecast")
+    assert wait_until(lambda: forecast(photo + video), "a forecast") == alone
 
 
 def test_default_memory_holds_what_phones_make(nodes, tmp_path):

@@ -1,13 +1,14 @@
 """The wheel, as someone gets it who has no checkout."""
 
 import fcntl
+import json
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from fleets import ROOT
+from fleets import ROOT, wait_until
 from test_bench import workload
 
 BIN = Path(sys.executable).parent
@@ -43,6 +44,19 @@ def test_once_installed_it_runs_the_demo_and_has_types(wheel, tmp_path):
 
     short = workload(tmp_path, duration_s=1)
     assert "with parity" in run(python.with_name("tailcut"), "demo", short, cwd=tmp_path)
+
+    with subprocess.Popen([python.with_name("tailcut"), "up", "--state=state"], cwd=tmp_path) as up:
+        try:
+            wait_until((listing := tmp_path / "state/fleet.json").exists, "the fleet")
+            address = json.loads(listing.read_text())["frontends"][0]["http"]
+            program = (
+                "import tailcut.client\n"
+                f"with tailcut.client.Client('{address}', 'fashion', deadline=30) as client:\n"
+                "    print(client.classify('venv/share/tailcut/demo/photo.jpg').labels[0])"
+            )
+            assert run(python, "-c", program, cwd=tmp_path).lower() == "ankle boot\n"
+        finally:
+            up.terminate()
 
     program = (
         "import numpy, tailcut.client\n"

@@ -73,7 +73,10 @@ def serve(nodes, deployed: list, in_the_backend: list, *flags, is_slow=False):
 
 
 def assert_none_wrong(fleet, model, images):
-    session = onnxruntime.InferenceSession(model)
+    # By default it would spin on every core between runs.
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    session = onnxruntime.InferenceSession(model, options)
     for image in images[:, None]:
         code, body = request(fleet, INFER, json_request(image))
         if code == 200:

@@ -1,7 +1,8 @@
 //! The bundles that a run serves and the images that it sends.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -9,7 +10,9 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 use tailcut_bundle::{Bundle, Manifest, Size, demo_dir};
+use tailcut_core::Role;
 use tailcut_photo::Dataset;
+use tailcut_runtime::Runtime;
 use tailcut_workload::Workload;
 
 use crate::stamp::{JpegStamp, Stamp, TensorStamp};
@@ -49,6 +52,30 @@ impl BundleArgs {
         }
         Ok(bundles)
     }
+}
+
+/// The median time of one query on this machine, over about a second, while so many run at once.
+pub fn inference_time(bundle: &Bundle, at_once: usize) -> Result<Duration> {
+    let input = vec![1; bundle.input_bytes(Role::Model)];
+    let mut runtimes =
+        (0..at_once).map(|_| Runtime::load(bundle)).collect::<Result<Vec<_>, _>>()?;
+    let end = Instant::now() + Duration::from_secs(1);
+    let time = |runtime: &mut Runtime| {
+        let mut times = Vec::new();
+        while times.len() < 3 || Instant::now() < end {
+            let start = Instant::now();
+            runtime.run(Role::Model, &input)?;
+            times.push(start.elapsed());
+        }
+        anyhow::Ok(times)
+    };
+    let mut times = thread::scope(|scope| {
+        let threads = Vec::from_iter(runtimes.iter_mut().map(|it| scope.spawn(|| time(it))));
+        threads.into_iter().map(|it| it.join().expect("no panic")).collect::<Result<Vec<_>>>()
+    })?
+    .concat();
+    times.sort();
+    Ok(times[times.len() / 2])
 }
 
 /// What the clients send, most popular first.

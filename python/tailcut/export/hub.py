@@ -1,5 +1,6 @@
 """Fetches a model's configuration and weights, and nothing else that its repository holds."""
 
+import sys
 from pathlib import Path
 
 from huggingface_hub import constants, snapshot_download
@@ -24,3 +25,10 @@ def download(address: str) -> Path:
             f"it cannot be downloaded: {error}",
             "write it as hf://OWNER/NAME, check the network, and set HF_TOKEN if it is private",
         ) from None
+
+
+if __name__ == "__main__":
+    try:
+        download(sys.argv[1])
+    except CannotExport as error:
+        sys.exit(f"{sys.argv[1]}: {error}")

@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use tailcut_bundle::Bundle;
 use tailcut_workload::{Workload, table};
 
-use crate::assets::{BundleArgs, Images};
+use crate::assets::{BundleArgs, Images, inference_time};
 use crate::cluster::Setup;
 use crate::interrupt;
 use crate::plot::{self, Curve};
@@ -16,6 +17,8 @@ const RUNS: [(&str, &str); 3] =
     [("plain", "plain"), ("re-sending", "resend"), ("with parity", "auto")];
 /// Twice the margin that a frontend keeps for the way to its client and back.
 const BUSY_LAG_MS: f64 = 5.0;
+const BUSY: f64 = 0.7;
+const MOST_PHOTOS_A_SECOND: f64 = 600.0;
 const PLOT: &str = "demo-latency.svg";
 const ROWS: [&str; 13] = [
     "missed",
@@ -51,17 +54,26 @@ pub fn run(args: Args) -> Result<()> {
     if args.live {
         return crate::live::run(args.page);
     }
-    let (workload, text) = match &args.workload {
-        Some(path) => Workload::load_with(path, &[])?,
-        None => (WORKLOAD.parse()?, WORKLOAD.into()),
+    let crate::live::Args { bundle, data, .. } = args.page;
+    let (workload, text) = match (&args.workload, &bundle) {
+        (Some(path), _) => Workload::load_with(path, &[])?,
+        (None, Some(dir)) => {
+            let text = real_job(&Bundle::open(dir)?)?;
+            (text.parse()?, text)
+        }
+        (None, None) => {
+            eprintln!("The model is tiny, so a delay of 32 ms stands in for an inference.");
+            (WORKLOAD.parse()?, WORKLOAD.into())
+        }
     };
-    let bundles = BundleArgs::default().open(&workload)?;
-    let images = Images::load(&bundles[0], None, false, workload.seed)?;
+    let bundles = BundleArgs { dirs: Vec::from_iter(bundle) }.open(&workload)?;
+    let images = Images::load(&bundles[0], data.as_deref(), data.is_some(), workload.seed)?;
+    let images = Images { are_stamped: true, ..images };
     eprintln!(
-        "Inference takes about {} ms, the deadline is {} ms, and servers freeze at random.\n\
+        "The deadline is {} ms, and servers freeze at random.\n\
          The same servers get the same queries and the same freezes, three times:\n\
          with no redundancy, with stalled queries sent again, and with parity as well.",
-        workload.service.median_ms, workload.deadline_ms
+        workload.deadline_ms
     );
 
     let mut reports = Vec::new();
@@ -108,4 +120,27 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     reports.iter().try_for_each(|(_, report)| report.conclude())
+}
+
+/// `workloads/uploads.toml`, scaled to this model and this machine. The cores that servers do not get
+/// are for the frontend and the clients.
+fn real_job(bundle: &Bundle) -> Result<String> {
+    let servers = (std::thread::available_parallelism()?.get() * 5 / 8).clamp(2, 20);
+    let milliseconds = inference_time(bundle, servers)?.as_secs_f64() * 1e3;
+    let qps = (BUSY * servers as f64 * 1e3 / milliseconds).min(MOST_PHOTOS_A_SECOND).ceil();
+    let deadline_ms = (2.5 * milliseconds + 6.0).ceil();
+    eprintln!(
+        "{} takes {milliseconds:.0} ms here, so {servers} servers of one core get {qps} photos a second.",
+        bundle.manifest().model
+    );
+    Ok(format!(
+        "seed = 1
+         duration_s = 20
+         warmup_s = 3
+         deadline_ms = {deadline_ms}
+         fleet = {{ servers = {servers}, spare = 0, frontends = 1, racks = 5 }}
+         service = {{ lanes = 1, median_ms = 0, sigma = 0 }}
+         traffic = {{ qps = [[0, {qps}]], image_zipf = 0 }}
+         faults = [{{ kind = 'stalls', share = 0.01, median_ms = 100, sigma = 0.8 }}]"
+    ))
 }

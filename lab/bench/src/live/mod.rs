@@ -10,21 +10,18 @@ mod traffic;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tailcut_bundle::Bundle;
-use tailcut_core::Role;
 use tailcut_observe::live::{Page, refuse_foreign_host};
 use tailcut_observe::web::{self, Request};
-use tailcut_runtime::Runtime;
 use tailcut_workload::Workload;
 use tokio::net::TcpListener;
 
 use self::controls::Controls;
 use self::freezer::Freezer;
 use self::traffic::Traffic;
-use crate::assets::{BundleArgs, Images};
+use crate::assets::{BundleArgs, Images, inference_time};
 use crate::cluster::{Cluster, Setup};
 
 /// Kestrel's timing, on a fleet that two cores can run and that can spare a rack. The traffic is
@@ -49,12 +46,12 @@ pub struct Args {
     // Nothing was measured, and it has no journal entry.
     #[arg(long, requires = "live")]
     open: bool,
-    /// Serve this bundle behind the page. Its model really takes the time: no delay is injected.
-    #[arg(long, value_name = "DIR", requires_all = ["live", "data"])]
-    bundle: Option<PathBuf>,
+    /// Serve this bundle. Its model really takes the time: no delay is injected.
+    #[arg(long, value_name = "DIR", requires = "data")]
+    pub bundle: Option<PathBuf>,
     /// The photos to send to that bundle.
     #[arg(long, value_name = "DIR", requires = "bundle")]
-    data: Option<PathBuf>,
+    pub data: Option<PathBuf>,
 }
 
 /// Runs until interrupted.
@@ -67,7 +64,7 @@ pub fn run(Args { port, open, bundle, data }: Args) -> Result<()> {
     let images = Images::load(&bundles[0], data.as_deref(), data.is_some(), workload.seed)?;
     let mut inference = Duration::from_secs_f64(workload.service.median_ms / 1e3);
     if images.are_photos {
-        inference = time_of(&bundles[0])?;
+        inference = inference_time(&bundles[0], 1)?;
         workload = workload_for(inference)?;
     }
     let dir = tempfile::tempdir()?;
@@ -115,18 +112,6 @@ pub fn run(Args { port, open, bundle, data }: Args) -> Result<()> {
         }
     };
     traffic.flowing_during(|| runtime.block_on(serve))
-}
-
-/// The median time of one query on this machine.
-fn time_of(bundle: &Bundle) -> Result<Duration> {
-    let (mut runtime, input) = (Runtime::load(bundle)?, vec![1; bundle.input_bytes(Role::Model)]);
-    let run = |_| {
-        let start = Instant::now();
-        runtime.run(Role::Model, &input).map(|_| start.elapsed())
-    };
-    let mut times = (0..21).map(run).collect::<Result<Vec<_>, _>>()?;
-    times.sort();
-    Ok(times[times.len() / 2])
 }
 
 /// Traffic that keeps an eighth of this machine busy, since all of the servers and the browser share
