@@ -24,8 +24,7 @@ from .withdrawals import WITHDRAWAL_S
 CATCH_UP_S = 15
 # Good images that are sent along with a harmful one, so that some share its backends.
 BYSTANDERS = 12
-# When its waits of 10, 20 and 40 s end, at the earliest.
-LET_THROUGH_AT_S = (10, 30, 70)
+QUARANTINE_S = 60
 
 
 class Scenes:
@@ -85,7 +84,7 @@ class Scenes:
     def send_harm(self, image: int):
         """Once a second to each frontend in turn, while a supervisor restarts what it harms.
 
-        The drills keep this up for five minutes. Here strikes must pass through etcd's roles.
+        The drills keep this up for five minutes. Here reports must pass through etcd's roles.
         """
         self.faults.note("harmful input: tagger")
         began, doors, harmed, reasons = time.monotonic(), itertools.cycle(self.doors), [], []
@@ -104,8 +103,9 @@ class Scenes:
         wait_for(is_refused_everywhere, "a harmful input to be quarantined")
         self.history.counts["backends lost to harmful inputs"] += len(harmed)
         took_s = time.monotonic() - began
-        if len(harmed) > 4 + sum(at_s < took_s for at_s in LET_THROUGH_AT_S):
-            self.breach("strikes", f"in {took_s:.0f} s it harmed {harmed}, and got {reasons}")
+        # More queries leave before a hang has been reported.
+        if len(harmed) > (12 if image == HANGS else 4) + took_s // QUARANTINE_S:
+            self.breach("quarantine", f"in {took_s:.0f} s it harmed {harmed}, and got {reasons}")
         self.wait_until_well()
         healed = time.monotonic()
         self._at_every_door(
@@ -113,7 +113,7 @@ class Scenes:
             "answer the images that were beside a harmful one",
         )
         if (took_s := time.monotonic() - healed) > 60:
-            self.breach("strikes", f"the images beside it were answered after {took_s:.0f} s")
+            self.breach("quarantine", f"the images beside it were answered after {took_s:.0f} s")
 
     def try_as_a_stranger(self):
         keys = self.fleet.keys

@@ -6,11 +6,13 @@ import shutil
 from pathlib import Path
 
 from ..processes import Unmet
-from . import room, self_checks, streams, strikes
+from . import quarantine, room, self_checks, streams
 from .fleet import Fleet
 
 DRILLS = {
-    drill.__name__: drill for kind in (strikes, self_checks, room, streams) for drill in kind.DRILLS
+    drill.__name__: drill
+    for kind in (quarantine, self_checks, room, streams)
+    for drill in kind.DRILLS
 }
 
 

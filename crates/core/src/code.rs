@@ -1,7 +1,5 @@
 use std::sync::Arc;
 
-use rand::{RngCore, SeedableRng};
-use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Output, Role, SizeId};
@@ -66,8 +64,8 @@ pub trait Code {
         self.distance(a, b) <= ROUNDING
     }
 
-    /// Of the whole query and of this bundle. It is taken of every query, so it must be quick, and
-    /// clients choose the queries, so it must be a hash that nobody can make collide.
+    /// Of the whole query and of this bundle. Clients choose the queries, so it must be a hash that
+    /// nobody can make collide.
     fn fingerprint(&self, input: &Self::Input) -> Fingerprint;
 
     /// A copy to keep for long, which holds on to nothing else of its request.
@@ -122,16 +120,6 @@ impl Fingerprint {
     /// The same query as the parity model gets it, which can be harmed where the model is not.
     pub(crate) fn in_parity(self) -> Self {
         Self(self.0 | 1)
-    }
-
-    /// Another for each salt.
-    pub(crate) fn salted(self, salt: u64) -> Self {
-        Self(self.0 ^ u128::from(salt) << 1)
-    }
-
-    /// Without the `secret`, nobody can tell which two have the same place.
-    pub(crate) fn place_among(self, places: usize, secret: u64) -> usize {
-        (Pcg64Mcg::seed_from_u64(self.0 as u64 ^ secret).next_u64() % places as u64) as usize
     }
 
     pub(crate) fn is_in_parity(self) -> bool {

@@ -20,8 +20,8 @@ const TRIAL: &[u8] =
 const TRIAL_PATIENCE: Duration = Duration::from_secs(5);
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
-/// A quarantined photo may be innocent, and is let out after ten seconds.
-const QUARANTINE_PATIENCE: Duration = Duration::from_secs(40);
+/// A quarantined photo may be innocent, and is let out after a minute.
+const QUARANTINE_PATIENCE: Duration = Duration::from_secs(70);
 
 pub struct Fleet<'a> {
     args: &'a Args,

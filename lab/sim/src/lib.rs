@@ -16,7 +16,6 @@ mod frontends;
 mod network;
 mod nodes;
 pub mod plan;
-mod poison;
 mod proxies;
 pub mod random;
 mod rollout;

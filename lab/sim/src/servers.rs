@@ -51,9 +51,10 @@ impl World<'_> {
                         Role::Model => Job::Query,
                         Role::Parity(size) => self.settings.sizes[size.index()].1,
                     };
-                    let harm = input.has_poison().then(|| self.harm(index));
-                    let result =
-                        harm.map_or(Ok((bundle, input.infer(bundle))), |_| Err(DropReason::Lost));
+                    let poison = self.settings.poison.filter(|_| input.has_poison());
+                    let (why, harm) = poison.map(|it| it.harm.report()).unzip();
+                    self.counters.poisonings.extend(poison.map(|_| self.elapsed()));
+                    let result = why.map_or(Ok((bundle, input.infer(bundle))), Err);
                     batch.push(Started { lane, job, result, harm });
                     if !self.workload.service.batches {
                         self.start_together(index, &mut batch);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tailcut_core::ParitySize;
 use tailcut_core::frontend::Policy;
+use tailcut_core::protocol::DropReason;
 use tailcut_workload::{Client, Job};
 
 /// Everything about a run that its workload leaves open.
@@ -41,10 +42,23 @@ pub struct Poison {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Harm {
-    /// The model's process dies, and the server outlives it and names the input.
-    CrashesModel,
-    CrashesServer,
-    /// The server goes on with its other lanes, names the input at its timeout, and exits later.
-    Hangs,
-    StallsThenKills,
+    CrashesWorker,
+    /// The server goes on with its other lanes, and names the input at its timeout.
+    HangsWorker,
+    /// The same two in a backend, whose server cannot be sure of the input.
+    CrashesBackend,
+    HangsBackend,
+}
+
+impl Harm {
+    /// What the server says of the job, and after how long.
+    pub fn report(self) -> (DropReason, Duration) {
+        let (at_once, timeout) = (Duration::from_millis(5), Duration::from_secs(1));
+        match self {
+            Self::CrashesWorker => (DropReason::Crashed, at_once),
+            Self::HangsWorker => (DropReason::Crashed, timeout),
+            Self::CrashesBackend => (DropReason::Lost, at_once),
+            Self::HangsBackend => (DropReason::Lost, timeout),
+        }
+    }
 }

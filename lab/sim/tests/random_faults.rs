@@ -135,18 +135,9 @@ fn the_promises_hold_across_frontends() {
 fn the_promises_hold_when_inputs_repeat() {
     (0..SCHEDULES).into_par_iter().for_each(|seed| {
         let (text, settings) = scenario(seed);
-        let [usual, longer] = [DURATION_S, DURATION_S + 10].map(|it| format!("duration_s = {it}"));
-        let longer = text.replace(&usual, &longer);
         for client in [Client::Stock, Client::Tailcut] {
             let settings = Settings { repeat_images: true, client, ..settings.clone() };
-            // An input that was on three lost servers is refused for 10 s. Nothing else may take longer.
-            if let Some(why) = complaint(&text, &settings) {
-                let refused_at =
-                    simulate(&text.parse().unwrap(), &settings).last_wrongly_quarantined;
-                let last_second = Duration::from_secs(DURATION_S - 1);
-                assert!(refused_at >= Some(last_second), "seed {seed}, {client:?}: {why}");
-            }
-            assert_eq!(complaint(&longer, &settings), None, "seed {seed}, {client:?}");
+            assert_eq!(complaint(&text, &settings), None, "seed {seed}, {client:?}");
         }
     });
 }
@@ -171,7 +162,7 @@ fn check_every_schedule(client: Client) {
 fn the_promises_hold_while_poison_is_sent() {
     (SCHEDULES..SCHEDULES + 60).into_par_iter().for_each(|seed| {
         let (text, settings) = scenario(seed);
-        let poison = Some(Poison { harm: Harm::CrashesModel, every: Duration::from_secs(1) });
+        let poison = Some(Poison { harm: Harm::CrashesBackend, every: Duration::from_secs(1) });
         assert_eq!(complaint(&text, &Settings { poison, ..settings }), None, "seed {seed}");
     });
 }

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
+use super::quarantine::CrashedInput;
 use super::servers::{Disconnect, Ring, ServerInfo};
 use super::status::VersionStatus;
-use super::trust::{FailedRecheck, Suspect};
+use super::trust::{Culprit, FailedRecheck};
 use crate::collector::Claim;
 use crate::protocol::{LinkId, Priority, ToFrontend, ToServer};
 use crate::{Code, SizeId, Time};
@@ -86,6 +89,15 @@ pub enum Action<C: Code, T> {
         servers: Vec<ServerInfo>,
         code: Arc<C>,
     },
+}
+
+/// One entry of a frontend's list in the store: an input, or a server that has been contradicted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspect {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) crashed: Option<CrashedInput>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) culprit: Option<Culprit>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -214,7 +226,7 @@ pub enum Refusal {
     )]
     ModelFailed,
     #[error(
-        "several model servers were lost while they ran this input, which may be innocent; retry in a minute"
+        "the model crashed or hung more than once while it ran this input; check the input, or retry in a minute"
     )]
     Quarantined,
 }

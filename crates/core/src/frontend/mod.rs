@@ -8,13 +8,15 @@
 //! | [`plan`] | How long jobs take, what redundancy may cost, and so what each query gets. |
 //! | [`groups`] | Queries that share a parity query, and how a lost one is rebuilt. |
 //! | [`versions`] | What is kept for each version of a model, and each of its tenants. |
-//! | [`trust`] | Inputs that harm servers, and servers whose outputs are wrong. |
+//! | [`trust`] | Servers whose outputs are wrong. |
+//! | [`quarantine`] | Inputs that crash the model, or that it fails on. |
 
 mod admission;
 mod api;
 mod config;
 mod groups;
 mod plan;
+mod quarantine;
 mod servers;
 mod status;
 mod tasks;
@@ -25,14 +27,14 @@ use std::time::Duration;
 
 pub use admission::{Admitted, Lag, Shares};
 pub use api::{
-    Action, Answer, Cause, Event, Finding, Miss, Query, Reconstruction, Refusal, Tenant,
+    Action, Answer, Cause, Event, Finding, Miss, Query, Reconstruction, Refusal, Suspect, Tenant,
 };
 pub use config::Config;
 pub use plan::{Policy, UnknownPolicy};
 pub use servers::{Disconnect, Health, Ring, Room, ServerInfo};
 pub use status::{JobStatus, LeastTimes, Stats, Status, VersionStatus};
 use tasks::Tasks;
-pub use trust::{Checks, FailedRecheck, FencedServer, Fences, Suspect};
+pub use trust::{Checks, FailedRecheck, FencedServer, Fences};
 use trust::{Culprit, Witness};
 
 pub use crate::collector::Claim;
@@ -40,7 +42,7 @@ use crate::collector::{self, Collector};
 pub use crate::point::ServerId;
 use crate::protocol::{JobId, ToServer, Update};
 pub use crate::protocol::{LinkId, Priority};
-use crate::{Code, Digest, Fingerprint, Role, Time};
+use crate::{Code, Digest, Role, Time};
 
 /// One frontend. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and
 /// sleep until the next event or [`next_tick`](Self::next_tick).
@@ -83,10 +85,9 @@ impl<C: Code, T> Frontend<C, T> {
                 tasks.follow(ring, now);
             }
             Event::Suspects(suspects) => {
-                tasks.rechecks.heard = suspects.iter().filter_map(Suspect::culprit).collect();
+                tasks.rechecks.heard = suspects.iter().filter_map(|it| it.culprit).collect();
                 tasks.review_rechecks(now);
-                tasks.strikes.hear(suspects, now);
-                tasks.wake_all_copies(now);
+                tasks.quarantine.hear(suspects.iter().filter_map(|it| it.crashed), now);
             }
             Event::Tick => {
                 collector.tick(now);
@@ -185,11 +186,6 @@ impl<C: Code, T> Frontend<C, T> {
     pub fn best_guess_of_times(&self, bundle: Digest) -> Option<LeastTimes> {
         let median = self.tasks.versions.get(bundle)?.latency.median_run();
         self.least_times(bundle).or(median.map(|exact| LeastTimes { exact, any: exact }))
-    }
-
-    /// Whether, for all that we know, this input is what keeps a server from answering.
-    pub fn may_be_harmful(&self, input: Fingerprint) -> bool {
-        self.tasks.strikes.is_unanswered(input)
     }
 
     /// `None` if no healthy server holds this bundle.

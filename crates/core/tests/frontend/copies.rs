@@ -1,11 +1,11 @@
-//! Many queries of one input that has had no answer, and so may be harmful.
+//! Many queries of one input.
 
 use std::time::Duration;
 
 use tailcut_core::Role;
-use tailcut_core::frontend::{Event, Policy, Refusal};
+use tailcut_core::frontend::{Event, Policy};
 
-use crate::harness::{Harness, Outcome, Sent};
+use crate::harness::{Harness, Outcome};
 
 const INPUT: i64 = 7;
 
@@ -17,36 +17,34 @@ fn ask(h: &mut Harness, clients: std::ops::Range<i64>, extra_s: u64) {
     }
 }
 
-fn own_jobs(h: &Harness) -> usize {
-    h.sent.iter().filter(|it| it.job.role == Role::Model).count()
-}
-
 #[test]
-fn copies_in_one_request_harm_three_servers_between_them() {
+fn one_query_reaches_three_servers_and_a_fourth_in_parity() {
     for policy in Policy::ALL {
         let h = &mut Harness::new(policy, 16, 4);
         h.warm_up(32);
-        ask(h, 0..32, 5);
-        let mut harmed = 0;
-        while let Some(sent) = h.sent.get(harmed).cloned() {
-            h.handle(Event::LinkDown(sent.link));
-            harmed += 1;
+        ask(h, 0..1, 5);
+        let mut reached = 0;
+        while h.outcome(0).is_none() {
+            while let Some(sent) = h.sent.get(reached).cloned() {
+                h.handle(Event::LinkDown(sent.link));
+                reached += 1;
+            }
+            h.run_until(h.now_ms() + 1, &[]);
         }
-        assert!(own_jobs(h) <= 3 && harmed <= 4, "{policy}: {harmed}");
-        h.run_until(h.now_ms() + 100, &[]);
-        assert_eq!(h.outcome(31), Some(&Outcome::Refused(Refusal::Quarantined)), "{policy}");
+        let own = h.sent.iter().filter(|it| it.job.role == Role::Model).count();
+        assert!(own <= 3 && reached <= 4, "{policy}: {reached}");
     }
 }
 
 #[test]
-fn a_batch_of_equal_good_rows_is_answered_by_its_first_output() {
+fn a_batch_of_equal_good_rows_is_answered_like_any_other() {
     for policy in Policy::ALL {
         let h = &mut Harness::new(policy, 16, 4);
         let start = h.warm_up(32);
-        ask(h, 0..256, 0);
+        ask(h, 0..128, 0);
         h.run_until(start + 32, &[]);
         h.sent.clone().iter().filter(|it| it.job.role == Role::Model).for_each(|it| h.complete(it));
-        assert!((0..256).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT))), "{policy}");
+        assert!((0..128).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT))), "{policy}");
     }
 }
 
@@ -56,36 +54,8 @@ fn a_patient_batch_of_equal_rows_outlasts_a_pause_of_every_server() {
     let start = h.warm_up(32);
     ask(h, 0..16, 60);
     h.run_until(start + 1000, &Vec::from_iter(h.servers.keys().copied()));
-    h.answer(INPUT);
+    h.sent.clone().iter().for_each(|sent| h.complete(sent));
     assert!((0..16).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT))));
-}
-
-#[test]
-fn a_copy_takes_the_place_of_a_job_that_has_ended_without_an_output() {
-    let h = &mut Harness::new(Policy::Plain, 3, 3);
-    ask(h, 0..4, 5);
-    h.handle(Event::ClientsGone(Box::new(|&client| client < 3)));
-    std::mem::take(&mut h.sent).iter().for_each(|sent| h.turn_away(sent));
-    h.answer(INPUT);
-    assert_eq!(h.outcome(3), Some(&Outcome::Exact(INPUT)));
-}
-
-#[test]
-fn a_slow_models_servers_are_counted_when_they_take_an_input_at_any_frontend() {
-    let frontends = &mut [(); 3].map(|()| Harness::new(Policy::Auto, 12, 6));
-    let start = frontends.each_mut().map(|h| h.warm_up(500))[0];
-    for half_second in 0..18 {
-        let lists = frontends.each_ref().map(|h| h.shared.clone());
-        for (index, h) in frontends.iter_mut().enumerate() {
-            h.handle(Event::Suspects([1, 2].map(|it| lists[(index + it) % 3].clone()).concat()));
-            if half_second % 6 == 2 * index as i64 {
-                ask(h, half_second..half_second + 1, 15);
-            }
-            h.run_until(start + 500 * (half_second as u64 + 1), &[]);
-        }
-    }
-    let jobs: usize = frontends.iter().map(own_jobs).sum();
-    assert!(jobs <= 4, "{jobs} servers took it");
 }
 
 #[test]
@@ -97,45 +67,6 @@ fn a_model_that_is_slow_and_not_yet_timed_puts_no_input_in_quarantine() {
     }
     h.sent.clone().iter().for_each(|sent| h.complete(sent));
     assert!((0..16).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT))));
-}
-
-/// Frontends hear of each other's jobs only through the store, which is on no query's path.
-#[test]
-#[should_panic(expected = "each frontend counted for itself")]
-fn known_issue_copies_that_reach_several_frontends_at_once_share_their_servers() {
-    let frontends = &mut [(); 5].map(|()| Harness::new(Policy::Auto, 16, 4));
-    frontends.iter_mut().for_each(|h| ask(h, 0..8, 5));
-    let jobs: usize = frontends.iter().map(own_jobs).sum();
-    assert!(jobs <= 4, "each frontend counted for itself");
-}
-
-#[test]
-fn an_input_that_turns_harmful_just_after_an_answer_harms_four_servers_at_most() {
-    let h = &mut Harness::new(Policy::Resend, 16, 4);
-    h.query(INPUT);
-    h.answer(INPUT);
-    h.sent.clear();
-    for second in 0..9 {
-        ask(h, 100 + second..101 + second, 0);
-        while let Some(sent) = h.sent.pop() {
-            h.dead.push(sent.server);
-            h.handle(Event::LinkDown(sent.link));
-        }
-        h.run_until(h.now_ms() + 1000, &[]);
-    }
-    assert!(h.dead.len() <= 4, "its answer was trusted, and it harmed {}", h.dead.len());
-}
-
-/// Only its answer tells a popular input from a harmful one, and its copies must not wait for each other.
-#[test]
-#[should_panic(expected = "its copies left together")]
-fn known_issue_a_burst_of_an_input_that_has_just_turned_harmful_reaches_four_servers_at_most() {
-    let h = &mut Harness::new(Policy::Resend, 16, 4);
-    h.query(INPUT);
-    h.answer(INPUT);
-    h.sent.clear();
-    ask(h, 100..116, 0);
-    assert!(own_jobs(h) <= 4, "its copies left together");
 }
 
 #[test]
@@ -182,20 +113,4 @@ fn copies_of_one_version_are_not_answered_by_anothers_output() {
     }
     h.sent.clone().iter().for_each(|sent| h.complete(sent));
     assert!((0..16).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT * (1 + it % 2)))));
-}
-
-#[test]
-fn a_popular_input_is_answered_in_time_though_other_traffic_makes_it_forgotten() {
-    let h = &mut Harness::new(Policy::Auto, 16, 4);
-    let start = h.warm_up(32);
-    for ms in 0..3000 {
-        ask(h, 2 * ms..2 * ms + 1, 0);
-        // The table of answers has 4,093 places, so each of these takes the popular input's.
-        h.query_with(2 * ms + 1, |query| query.input = INPUT + 4093 * (ms + 1));
-        h.run_until(start + ms as u64 + 1, &[]);
-        let now = h.now_ms();
-        let is_done = |it: &mut Sent| it.job.sent_at.as_nanos() / 1_000_000 + 32 <= now;
-        Vec::from_iter(h.sent.extract_if(.., is_done)).iter().for_each(|sent| h.complete(sent));
-    }
-    assert!((0..2900).all(|it| h.outcome(2 * it) == Some(&Outcome::Exact(INPUT))));
 }

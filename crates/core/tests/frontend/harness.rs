@@ -1,5 +1,6 @@
 //! A frontend on a hand-turned clock, with the test playing every server.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,8 @@ pub const DEADLINE_MS: u64 = 60;
 const CHECK_TIME: Duration = Duration::from_secs(1);
 pub const LANES: u16 = 10;
 pub const RARE: i64 = 1 << 40;
+
+thread_local!(pub static HASHED: Cell<usize> = const { Cell::new(0) });
 
 /// The model multiplies by the version. Being linear, it is its own perfect parity model.
 pub struct Multiply {
@@ -80,6 +83,7 @@ impl Code for Multiply {
     }
 
     fn fingerprint(&self, input: &i64) -> Fingerprint {
+        HASHED.set(HASHED.get() + 1);
         Fingerprint::new((*input as u64) << 8 | u64::from(self.version))
     }
 

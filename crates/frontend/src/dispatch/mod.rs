@@ -30,7 +30,7 @@ use tailcut_core::frontend::{
     Shares, Suspect, Tenant,
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
-use tailcut_core::{Digest, Fingerprint, Output};
+use tailcut_core::{Digest, Output};
 use tailcut_fleet::{Announcement, Partners};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
@@ -183,11 +183,6 @@ impl Dispatcher {
 
     pub async fn best_guess_of_times(&self, bundle: Digest) -> Option<LeastTimes> {
         self.ask(move |it| it.core.best_guess_of_times(bundle)).await?
-    }
-
-    pub async fn any_may_be_harmful(&self, inputs: Arc<[Fingerprint]>) -> bool {
-        let any = self.ask(move |it| inputs.iter().any(|&input| it.core.may_be_harmful(input)));
-        any.await.unwrap_or(true)
     }
 
     /// All that has been counted so far, unless the task has failed.

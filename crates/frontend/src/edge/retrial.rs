@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::join_all;
 use tailcut_bundle::{Bundle, Input};
+use tailcut_core::Digest;
 use tailcut_core::frontend::{Cause, Miss, Priority, Refusal, Tenant};
-use tailcut_core::{Code, Digest};
 use tailcut_fleet::rollout::Trial;
 
 use crate::dispatch::{self, Dispatcher};
@@ -23,9 +23,6 @@ const TRIES: usize = 6;
 const AMPLE: f64 = 2.0;
 /// For an old version that has had no query here yet, to show how long it takes.
 const TO_BE_TIMED: Duration = Duration::from_secs(5);
-/// An input that the canary's servers have not answered this long after its miss may have hung them.
-const TO_BE_CLEARED: Duration = Duration::from_secs(2);
-const LOOK_EVERY: Duration = Duration::from_millis(10);
 const ROWS_TO_TIME: usize = 32;
 /// Times are alike to within one of this many steps in each doubling.
 const STEPS: f64 = 8.0;
@@ -35,7 +32,6 @@ const STEPS: f64 = 8.0;
 pub struct Case {
     pub trial: Arc<Trial>,
     pub old: Arc<Bundle>,
-    pub new: Arc<Bundle>,
     pub rows: Vec<Bytes>,
     pub tenant: Tenant,
     pub priority: Priority,
@@ -114,7 +110,7 @@ impl Retrials {
         }
         let this = self.clone();
         self.runtime.spawn(async move {
-            if case.is_stand_in || !this.turns_out_harmless(&case).await {
+            if case.is_stand_in {
                 case.disarm();
             }
             let verdict = this.hear(&case, refusal).await;
@@ -126,23 +122,6 @@ impl Retrials {
                 }
             }
         });
-    }
-
-    /// Waits for the jobs that the request left running. Both versions may hang on the same input.
-    async fn turns_out_harmless(&self, case: &Case) -> bool {
-        let (mut inputs, began) = (Vec::new(), Instant::now());
-        for row in &case.rows {
-            inputs.push(case.new.fingerprint(&row.clone().into()));
-            tokio::task::yield_now().await;
-        }
-        let inputs = Arc::<[_]>::from(inputs);
-        while self.dispatcher.any_may_be_harmful(inputs.clone()).await {
-            if began.elapsed() > TO_BE_CLEARED {
-                return false;
-            }
-            tokio::time::sleep(LOOK_EVERY).await;
-        }
-        true
     }
 
     async fn hear(&self, case: &Case, refusal: Refusal) -> Verdict {

@@ -141,7 +141,6 @@ impl Edge {
             let case = Case {
                 trial: ballot.trial.clone(),
                 old: ballot.old.clone(),
-                new: ballot.new.clone(),
                 rows: batch.rows.clone(),
                 tenant,
                 priority: batch.options.priority,

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::api::{Answer, Reconstruction, Tenant};
 use crate::protocol::JobId;
-use crate::{Code, Digest, Fingerprint, SizeId};
+use crate::{Code, Digest, SizeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GroupId(pub u64);
@@ -24,7 +24,6 @@ pub struct Group<C: Code> {
     // One entry for each member, in slot order.
     members: Vec<JobId>,
     inputs: Vec<C::Input>,
-    fingerprints: Vec<Fingerprint>,
     outputs: Vec<Option<C::Output>>,
     parity: Parity<C::Output>,
     trial: Option<SizeId>,
@@ -57,8 +56,8 @@ impl<C: Code> Group<C> {
         &self.members
     }
 
-    pub fn fingerprints(&self) -> &[Fingerprint] {
-        &self.fingerprints
+    pub fn inputs(&self) -> &[C::Input] {
+        &self.inputs
     }
 
     /// The size that it is to try, if it is not to choose.
@@ -80,9 +79,8 @@ impl<C: Code> Group<C> {
         self.outputs.iter().filter(|output| output.is_none()).count()
     }
 
-    pub fn join(&mut self, member: JobId, input: C::Input, fingerprint: Fingerprint) {
+    pub fn join(&mut self, member: JobId, input: C::Input) {
         self.members.push(member);
-        self.fingerprints.push(fingerprint);
         self.inputs.push(input);
         self.outputs.push(None);
         self.live_tasks += 1;
@@ -93,7 +91,6 @@ impl<C: Code> Group<C> {
             if !wanted(self.members[slot]) {
                 self.members.remove(slot);
                 self.inputs.remove(slot);
-                self.fingerprints.remove(slot);
                 self.outputs.remove(slot);
             }
         }
@@ -209,12 +206,12 @@ impl<C: Code> Groups<C> {
         &mut self,
         code: &Arc<C>,
         tenant: Tenant,
-        (member, input, fingerprint): (JobId, C::Input, Fingerprint),
+        (member, input): (JobId, C::Input),
         size: SizeId,
         output: C::Output,
     ) -> GroupId {
         let group = self.add(code, tenant, Parity::Arrived(size, output), None);
-        group.join(member, input, fingerprint);
+        group.join(member, input);
         group.id
     }
 
@@ -233,7 +230,6 @@ impl<C: Code> Groups<C> {
             tenant,
             members: Vec::with_capacity(size),
             inputs: Vec::with_capacity(size),
-            fingerprints: Vec::with_capacity(size),
             outputs: Vec::with_capacity(size),
             parity,
             trial,

@@ -134,11 +134,6 @@ impl Budget {
         most * (least / most).powf(self.saved.max(0.0) / MOST_SAVED)
     }
 
-    /// Whether a few servers fewer would be missed.
-    pub fn is_busy(&self) -> bool {
-        self.usage.busy >= 0.5
-    }
-
     pub fn is_saturated(&self) -> bool {
         self.saturated_reviews > 0
     }

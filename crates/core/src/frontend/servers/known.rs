@@ -1,7 +1,5 @@
 //! What is known of the servers: which hold a bundle, how they are, and how full.
 
-use rustc_hash::FxHashSet;
-
 use super::link::{Link, State};
 use super::{Flight, Health, ServerInfo, Servers};
 use crate::protocol::{LinkId, Load};
@@ -50,28 +48,6 @@ impl Servers {
     /// Whether our zone has healthy servers for the bundle, and is no fuller than the others.
     pub fn suffice_nearby(&self, bundle: Digest) -> bool {
         !self.spill.contains_key(&bundle) && self.healthy(bundle).any(|it| it.remote.is_none())
-    }
-
-    /// The same servers' places on the circle.
-    pub fn points(&self, bundle: Digest) -> Vec<u64> {
-        self.links.iter().filter(|link| link.serves(bundle)).map(Link::point).collect()
-    }
-
-    /// How many racks have such a server whose point `is_allowed`.
-    pub fn racks(&self, bundle: Digest, is_allowed: impl Fn(u64) -> bool) -> usize {
-        let links =
-            self.links.iter().filter(|link| link.serves(bundle) && is_allowed(link.point()));
-        FxHashSet::from_iter(links.map(|link| link.rack)).len()
-    }
-
-    /// The [`points`](Self::points), with those that had it when they were lost.
-    pub fn former_points(&self, bundle: Digest) -> Vec<u64> {
-        let had_it = |link: &&Link| link.bundles.contains(&bundle);
-        self.links.iter().filter(had_it).map(Link::point).collect()
-    }
-
-    pub fn up(&self) -> usize {
-        self.links.iter().filter(|link| link.is_up()).count()
     }
 
     fn healthy(&self, bundle: Digest) -> impl Iterator<Item = &Link> {

@@ -13,7 +13,7 @@ use super::queue::{Pace, Queue};
 use super::reserving::Reserved;
 use super::ring::ServerInfo;
 use super::zones::Remote;
-use crate::frontend::trust::{Culprit, Held};
+use crate::frontend::trust::Culprit;
 use crate::numerics::Numerics;
 use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId, Load, QUEUED_PER_LANE};
@@ -189,10 +189,6 @@ impl Link {
         self.is_up() && self.bundles.contains(&bundle)
     }
 
-    pub fn point(&self) -> u64 {
-        self.server_id.point().0
-    }
-
     pub fn culprit(&self, bundle: Digest) -> Culprit {
         Culprit { server: self.server_id, bundle }
     }
@@ -236,8 +232,7 @@ impl Link {
 
     pub fn is_stuck(&self, now: Time) -> bool {
         let is_quiet = now - self.last_heard > STUCK_AFTER / 2;
-        let is_in_use =
-            self.flights.iter().any(|it| it.may_end_quarantine || now < it.expires + STUCK_AFTER);
+        let is_in_use = self.flights.iter().any(|it| now < it.expires + STUCK_AFTER);
         let limit = if is_quiet || !is_in_use { STUCK_AFTER } else { FORGOTTEN_AFTER };
         self.flights.iter().any(|job| now >= job.expires + limit)
     }
@@ -263,15 +258,6 @@ impl Link {
 
     pub fn probed(&mut self, now: Time) {
         self.next_probe = now + PROBE_EVERY;
-    }
-
-    pub fn take_overdue_inputs(&mut self, now: Time) -> impl Iterator<Item = Held> {
-        let link = self.id;
-        let is_due = move |it: &&mut Flight| it.strike_at.is_some_and(|at| now > at);
-        self.flights.iter_mut().filter(is_due).flat_map(move |flight| {
-            flight.strike_at = None;
-            flight.held(link)
-        })
     }
 
     pub fn flights(&self) -> &[Flight] {

@@ -26,7 +26,7 @@ pub use ring::{Ring, ServerInfo};
 pub use routing::{LaneNeeds, Needs, Route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::trust::{Culprit, Held};
+use super::trust::Culprit;
 use crate::backoff::retry_after;
 use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId, Load};
@@ -288,10 +288,6 @@ impl Servers {
         Some((link.place(), link.flight(job)?))
     }
 
-    pub fn flights(&self, id: LinkId) -> &[Flight] {
-        self.link(id).map_or(&[], Link::flights)
-    }
-
     /// The server has ended the job.
     pub fn land(&mut self, id: LinkId, job: JobId, now: Time) -> Option<Flight> {
         let flight = self.link_mut(id)?.land(job)?;
@@ -356,11 +352,6 @@ impl Servers {
         if let Some(link) = self.link_mut(id) {
             link.probed(now);
         }
-    }
-
-    /// The inputs of the jobs that have gone overdue since the last call.
-    pub fn take_overdue_inputs(&mut self, now: Time) -> Vec<Held> {
-        self.links.iter_mut().flat_map(|link| link.take_overdue_inputs(now)).collect()
     }
 }
 

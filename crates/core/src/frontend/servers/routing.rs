@@ -5,7 +5,6 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::link::{Link, Place};
-use crate::frontend::trust::Fence;
 use crate::protocol::{LinkId, Priority};
 use crate::{Digest, Time};
 
@@ -35,8 +34,6 @@ pub struct Needs<'a> {
     pub lane: Option<LaneNeeds>,
     /// Whether to ignore the servers' load.
     pub blind: bool,
-    /// What keeps its tenant from some servers.
-    pub fence: Option<Fence>,
 }
 
 /// What a job that can wait for a lane needs besides.
@@ -56,7 +53,6 @@ impl Needs<'_> {
             && !link.is_full()
             && !self.tried.contains(&link.id)
             && !self.apart_from.iter().any(|place| place.server == link.server_id)
-            && self.fence.is_none_or(|fence| fence.admits(link.point()))
             && self.lane.is_none_or(|it| {
                 link.lag_for(self.turn) <= it.most_lag
                     && (it.may_leave_zone || link.remote.is_none())

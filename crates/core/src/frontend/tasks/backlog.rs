@@ -15,7 +15,6 @@ use super::timers::Timer;
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::Schedule;
 use crate::frontend::servers::{LaneNeeds, Needs};
-use crate::frontend::trust::Fence;
 use crate::protocol::{JobId, LinkId, Priority, QUEUED_PER_LANE, Reservation, ToServer};
 use crate::{Code, Digest, Time};
 
@@ -26,8 +25,8 @@ const MOST_COLLISIONS: usize = 6;
 /// A query yields only while it has time for this many of its jobs.
 const JOBS_TO_SPARE: u32 = 3;
 
-/// Jobs that can use the same servers: by priority, bundle, and tenant if that is kept from some.
-type QueueId = (Priority, Digest, Option<u64>);
+/// Jobs that can use the same servers: by priority and bundle.
+type QueueId = (Priority, Digest);
 
 #[derive(Default)]
 pub struct Backlog {
@@ -41,7 +40,6 @@ pub struct Backlog {
 pub struct Ticket {
     why: Why,
     queue: QueueId,
-    fence: Option<Fence>,
 }
 
 impl Backlog {
@@ -111,10 +109,9 @@ impl<C: Code, T> Tasks<C, T> {
         if why == Why::Precaution || self.is_hopeless(id, now) {
             return Err(Refusal::Overloaded);
         }
-        let fence = self.fence(id, now);
         let task = self.table.get_mut(&id).expect("it needs a job");
         let (bundle, Schedule { timing, expires, .. }) = (task.code.digest(), task.schedule);
-        let queue = (task.priority, bundle, fence.map(|_| task.owner.0));
+        let queue = (task.priority, bundle);
         // One that goes last is refused at once if it would be late though every lane were ours.
         let is_last = |jobs: &&BTreeSet<_>| jobs.last() < Some(&(expires, id));
         if let Some(jobs) = self.backlog.queues.get(&queue).filter(is_last)
@@ -126,7 +123,7 @@ impl<C: Code, T> Tasks<C, T> {
             }
         }
         task.suffer(Setback::Queued);
-        task.awaits_a_lane = Some(Ticket { why, queue, fence });
+        task.awaits_a_lane = Some(Ticket { why, queue });
         self.backlog.queues.entry(queue).or_default().insert((expires, id));
         Ok(())
     }
@@ -219,7 +216,7 @@ impl<C: Code, T> Tasks<C, T> {
         let round_trip = self.table[&most_urgent].schedule.timing.round_trip;
         let first = self.backlog.first().into_iter().map(|(.., id)| (id, self.lane_needs(id, now)));
         let first = SmallVec::<[_; 8]>::from_iter(first).into_iter().map(|(id, lane)| {
-            let Task { code, tried, schedule, awaits_a_lane, .. } = &self.table[&id];
+            let Task { code, tried, schedule, .. } = &self.table[&id];
             let Schedule { timing, expires, .. } = *schedule;
             let needs = Needs {
                 bundle: code.digest(),
@@ -229,7 +226,6 @@ impl<C: Code, T> Tasks<C, T> {
                 tried,
                 lane: Some(lane),
                 blind: false,
-                fence: awaits_a_lane.and_then(|it| it.fence),
             };
             let (slack, hold) = ((expires - timing.median) - now, timing.round_trip + timing.grace);
             (needs, Reservation { priority: lane.priority, slack, hold })

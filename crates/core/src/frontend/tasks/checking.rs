@@ -10,8 +10,8 @@ use super::Tasks;
 use super::sending::{CHECK_TIME, SLOWEST_HEARTBEAT};
 use super::task::Task;
 use crate::frontend::api::{Action, Answer, Miss, Tenant};
+use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::{Flight, Needs};
-use crate::frontend::trust::Leave;
 use crate::protocol::{Job, JobId, Priority};
 use crate::{Code, Role, Time};
 
@@ -57,17 +57,14 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Runs the task's input once more, for no client.
     fn send_check(&mut self, id: JobId, takes: Duration, now: Time) -> Option<JobId> {
-        let fence = self.fence(id, now);
-        let Task { code, input, fingerprints, owner, servers_left, .. } = &self.table[&id];
-        let fingerprint = fingerprints[0];
-        // An input with a strike may be harmful, so its check is one of its query's three servers.
-        if self.strikes.has_any(fingerprint) && *servers_left == 0
-            || self.strikes.leave(fingerprint, *owner, now) != Leave::Go
+        let task @ Task { code, input, owner, .. } = &self.table[&id];
+        // Its input may have caused the trouble, so the check is one of its query's servers.
+        if task.had_trouble() && task.servers_left == 0
+            || self.limit_of(id, now) == Limit::Quarantined
         {
             return None;
         }
-        let (bundle, input, inputs, owner) =
-            (code.digest(), input.clone(), fingerprints.clone(), Some(*owner));
+        let (bundle, input, tenant) = (code.digest(), input.clone(), owner.0);
         let needs = Needs {
             bundle,
             turn: takes,
@@ -76,7 +73,6 @@ impl<C: Code, T> Tasks<C, T> {
             tried: &[],
             lane: None,
             blind: false,
-            fence,
         };
         let link = self.servers.route(&needs, &mut self.rng, now)?.place.link;
         let job = Job {
@@ -91,13 +87,11 @@ impl<C: Code, T> Tasks<C, T> {
             priority: Priority::LIVE,
             heartbeat: Some(SLOWEST_HEARTBEAT),
             quiet: Duration::ZERO,
-            tenant: 0,
+            tenant,
             keep: None,
         };
         let (check, expires) = (job.id, job.start_by + 2 * takes);
-        let flight =
-            Flight { inputs, owner, strike_at: Some(expires), ..Flight::of(&job, expires) };
-        self.count_taker(link, &flight, takes);
+        let flight = Flight::of(&job, expires);
         self.launch(link, job, flight, None);
         Some(check)
     }

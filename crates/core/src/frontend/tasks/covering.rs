@@ -12,7 +12,6 @@ use crate::frontend::api::Refusal;
 use crate::frontend::groups::{Group, GroupId};
 use crate::frontend::plan::{Plan, Schedule, Seat};
 use crate::frontend::servers::Place;
-use crate::frontend::trust::Leave;
 use crate::protocol::JobId;
 use crate::{Code, Role, SizeId, Time};
 
@@ -57,10 +56,8 @@ impl<C: Code, T> Tasks<C, T> {
         let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
         // Parity needs a server of its own.
         let room = self.servers.holding_nearby(code.digest()).saturating_sub(1);
-        let may_go = |input| self.strikes.leave(input, task.owner, now) == Leave::Go;
-        let (input, expires) = (task.fingerprints[0], task.schedule.expires);
-        let has_server = task.servers_left > 0 && may_go(input) && may_go(input.in_parity());
-        let Some(tenant) = task.tenant.filter(|_| room > 0 && has_server) else {
+        let expires = task.schedule.expires;
+        let Some(tenant) = task.tenant.filter(|_| room > 0 && task.servers_left > 0) else {
             return;
         };
 
@@ -80,7 +77,7 @@ impl<C: Code, T> Tasks<C, T> {
             return;
         };
         (task.cover, task.servers_left) = (Cover::Group(group), task.servers_left - 1);
-        joined.join(id, task.input.clone(), task.fingerprints[0]);
+        joined.join(id, task.input.clone());
         if joined.members().len() >= if must_fill { seat.members } else { seat.members.min(room) } {
             self.seal(group, now);
         } else if must_fill {
@@ -151,12 +148,12 @@ impl<C: Code, T> Tasks<C, T> {
     fn send_parity(&mut self, id: GroupId, size: SizeId, now: Time) {
         let group = self.groups.get_mut(id).expect("it has live tasks");
         let members = || group.members().iter().filter_map(|member| self.table.get(member));
-        let (fingerprints, owner) = (group.fingerprints().into(), group.tenant());
+        let (inputs, owner) = (group.inputs().to_vec(), group.tenant());
         let most_patient = members().max_by_key(|task| task.schedule.expires).expect("one waits");
         let (code, role, expires) =
             (group.code().clone(), Role::Parity(size), most_patient.schedule.expires);
         let plan = Plan { backup_after: None, seat: None, ..most_patient.plan };
-        let (batch, fence) = (most_patient.batch, most_patient.fence);
+        let batch = most_patient.batch;
         let priority = members().map(|task| task.priority).min().unwrap_or_default();
         let version = self.versions.get_or_add(&code);
         let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);
@@ -167,10 +164,9 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.add(Task {
             cover: Cover::Group(id),
             priority,
-            fingerprints,
+            members: inputs,
             owner,
             batch,
-            fence,
             servers_left: SERVERS_FOR_PARITY,
             ..task
         });

@@ -11,6 +11,7 @@ use super::timers::Timer;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
 use crate::frontend::groups::Group;
 use crate::frontend::plan::Schedule;
+use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::Flight;
 use crate::protocol::{JobId, Priority};
 use crate::{Code, Role, Time};
@@ -71,7 +72,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = &self.table[&id];
         let (tenant, least) = (task.tenant?, task.waiting.as_ref()?.min_confidence);
         let agreement = self.versions.get_or_add(&task.code).tenants.agreement_of(tenant);
-        if agreement.is_too_low() || self.failures.contains(task.fingerprints[0]) {
+        if agreement.is_too_low() || self.quarantine.has_failed(|| task.fingerprint()) {
             return None;
         }
         let answer = self.group_of(id)?.rebuild_member(id)?;
@@ -143,10 +144,7 @@ impl<C: Code, T> Tasks<C, T> {
         if task.waiting.is_some() && self.hold_until(id) > now {
             self.timers.set(self.hold_until(id), Timer::Release(id));
         }
-        if task.awaits_a_copy
-            || task.awaits_a_lane.is_some()
-            || self.flights_of(id).next().is_some()
-        {
+        if task.awaits_a_lane.is_some() || self.flights_of(id).next().is_some() {
             return;
         }
         match task.group() {
@@ -185,12 +183,15 @@ impl<C: Code, T> Tasks<C, T> {
             task.suffer(Setback::Stalled);
         }
         let servers = self.servers.holding(task.code.digest());
-        let is_in_quarantine = || self.strikes.is_in_quarantine(task.fingerprints[0]);
+        let is_in_quarantine =
+            || self.quarantine.limit(|| task.fingerprint(), now) == Limit::Quarantined;
         let refusal = match refusal {
             _ if task.failed_on.len() >= 2 => Refusal::ModelFailed,
             Refusal::Overloaded if servers == 0 => Refusal::Unavailable,
             // A client with time left would take an `unavailable` input to the next frontend.
-            Refusal::Unavailable if servers > 0 && is_in_quarantine() => Refusal::Quarantined,
+            Refusal::Unavailable if task.waiting.is_some() && servers > 0 && is_in_quarantine() => {
+                Refusal::Quarantined
+            }
             refusal => refusal,
         };
         let cause = task.cause(refusal, self.paused);
@@ -202,7 +203,8 @@ impl<C: Code, T> Tasks<C, T> {
         self.cancel(id);
         self.leave_backlog(id);
         self.check_later(id, &outcome, now);
-        let task = self.table.remove(&id).expect("only a task that we have can end");
+        let has_jobs = self.flights_of(id).next().is_some();
+        let mut task = self.table.remove(&id).expect("only a task that we have can end");
         let version = self.versions.get_or_add(&task.code);
         match (&outcome, task.role) {
             (Ok(answer), Role::Model) => {
@@ -220,7 +222,6 @@ impl<C: Code, T> Tasks<C, T> {
                     };
                     version.tenants.stream(task.owner).rebuilt.answered(silent);
                 }
-                self.pen.answered(task.owner, timing.measured.then_some(timing.median));
                 self.stats.rebuilt_for_room += u64::from(for_want_of_room);
             }
             (Err(Miss { cause: Cause::NoRoom | Cause::ServerQueue, .. }), Role::Model)
@@ -238,6 +239,9 @@ impl<C: Code, T> Tasks<C, T> {
             let news = version.watch(group.tenant(), |agreement| agreement.sample(group, now));
             self.actions.extend(news.map(Action::CrossedFloor));
         }
-        self.actions.extend(task.waiting.map(|waiting| waiting.respond(outcome, now)));
+        self.actions.extend(task.waiting.take().map(|waiting| waiting.respond(outcome, now)));
+        if has_jobs {
+            self.ended.insert(id, task);
+        }
     }
 }

@@ -7,7 +7,7 @@ use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::Sample;
 use crate::frontend::servers::{Disconnect, Flight};
 use crate::protocol::{DropReason, JobId, LinkId, ToFrontend, Update};
-use crate::{Code, Digest, Role, SizeId, Time};
+use crate::{Code, Digest, Fingerprint, Role, SizeId, Time};
 
 impl<C: Code, T> Tasks<C, T> {
     pub fn hear(&mut self, link: LinkId, message: ToFrontend<C::Output>, now: Time) {
@@ -43,13 +43,9 @@ impl<C: Code, T> Tasks<C, T> {
                     // It has been contradicted since it was sent the job.
                     self.job_dropped(link, &flight, DropReason::Faulty, now);
                 }
-                self.wake_copies(&flight.inputs, now);
             }
             Update::Dropped { job, why } => match self.servers.land(link, job, now) {
-                Some(flight) => {
-                    self.job_dropped(link, &flight, why, now);
-                    self.wake_copies(&flight.inputs, now);
-                }
+                Some(flight) => self.job_dropped(link, &flight, why, now),
                 None => self.cut_off(link, Disconnect::Garbage, now),
             },
             update @ (Update::Class(_) | Update::Tolerates(_)) => {
@@ -106,14 +102,8 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn job_done(&mut self, link: LinkId, flight: &Flight, output: C::Output, now: Time) {
         let id = flight.job;
-        for held in flight.held(link) {
-            // That the parity model can run an input says nothing of the model itself.
-            if held.input.is_in_parity() == flight.role.is_parity() {
-                self.strikes.clear(held.input, held.tenant, now);
-                self.failures.remove(held.input);
-            } else {
-                self.strikes.pardon(held, now);
-            }
+        if !self.quarantine.is_empty() {
+            self.inputs_of(flight).for_each(|input| self.quarantine.clear(input));
         }
         self.check_with(flight, Some(&output), now);
         self.compare(id, link, &output, now);
@@ -129,15 +119,13 @@ impl<C: Code, T> Tasks<C, T> {
             }
         }
         self.spot_check(id, link, &output, now);
-        let copies = self.copies_of(id);
-        self.take_output(id, output.clone(), now);
-        self.share_output(copies, &output, now);
+        self.take_output(id, output, now);
     }
 
     fn smaller_job_done(&mut self, id: JobId, size: SizeId, output: C::Output, now: Time) {
         let task = self.table.get_mut(&id).expect("its job was just done");
         if let (Cover::Alone, Some(tenant)) = (&task.cover, task.tenant) {
-            let member = (id, task.input.clone(), task.fingerprints[0]);
+            let member = (id, task.input.clone());
             task.cover = Cover::Group(self.groups.of_one(&task.code, tenant, member, size, output));
         }
         self.release(id, now);
@@ -153,10 +141,16 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn job_dropped(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
         let id = flight.job;
+        if matches!(why, DropReason::Crashed | DropReason::Lost | DropReason::Failed) {
+            self.inputs_of(flight)
+                .for_each(|input| self.quarantine.report(input, why, flight, now));
+        }
         if matches!(why, DropReason::Lost | DropReason::Crashed) {
-            let jobs = self.servers.flights(link).iter().chain([flight]);
-            self.pen.blame(link, jobs.filter_map(Flight::suspect), now);
-            self.strike(link, flight, now);
+            // Nobody's parity is worth a second crash.
+            if let Some(parity) = self.table.get_mut(&id).filter(|it| it.role.is_parity()) {
+                parity.servers_left = 0;
+            }
+            self.gave_no_output(flight, true, now);
             return self.job_in_trouble(id, true, now);
         }
         // The others have an output for this input, so to fail on it is to differ.
@@ -166,19 +160,12 @@ impl<C: Code, T> Tasks<C, T> {
             pending.ran(false);
             return self.review_rechecks(now);
         }
-        self.pardon(link, flight, now);
-        if why == DropReason::Failed && flight.role == Role::Model {
-            flight.inputs.iter().for_each(|&input| self.failures.add(input));
-        }
+        self.gave_no_output(flight, false, now);
         let Some(task) = self.table.get_mut(&id) else { return };
         let refusal = match why {
             DropReason::Failed if flight.role == Role::Model => {
                 task.failed_on.push(link);
                 task.tenant = None;
-                if task.failed_on.len() >= 2 {
-                    // That is an answer too, and has harmed nobody, so its copies need not wait.
-                    self.strikes.clear(task.fingerprints[0], task.owner, now);
-                }
                 if self.servers.holding(flight.bundle) == 1 {
                     task.tried.retain(|tried| *tried != link);
                 }
@@ -231,45 +218,38 @@ impl<C: Code, T> Tasks<C, T> {
         self.lose_jobs(link, false, now);
     }
 
-    /// If the server `might_have_woken`, its queries are lost by our doing, so every policy asks again.
+    /// If the server `might_have_woken`, its queries are lost by our doing. So it does not count among
+    /// their servers, and every policy asks again.
     fn lose_jobs(&mut self, link: LinkId, might_have_woken: bool, now: Time) {
-        let flights = self.servers.link_down(link, now);
-        self.pen.blame(link, flights.iter().filter_map(Flight::suspect), now);
-        for flight in flights {
-            self.strike(link, &flight, now);
-            self.allow_second_tries(flight.job);
+        for flight in self.servers.link_down(link, now) {
+            self.lose_job(&flight, might_have_woken);
+            self.gave_no_output(&flight, true, now);
             let is_owed = might_have_woken && !self.rules.resends && flight.role == Role::Model;
             if is_owed && self.is_needed(flight.job) && self.counted_on(flight.job) == 0 {
                 _ = self.next_job(flight.job, Why::Trouble, now);
             }
             self.job_in_trouble(flight.job, true, now);
-            self.wake_copies(&flight.inputs, now);
-        }
-        if self.servers.up() == 0 {
-            self.strikes.excuse_trusted(now);
         }
     }
 
     /// Its jobs never got there, for all we know, so they have harmed nobody.
     pub fn unreachable(&mut self, link: LinkId, now: Time) {
         for flight in self.servers.link_down(link, now) {
-            self.pardon(link, &flight, now);
-            self.table.entry(flight.job).and_modify(|task| task.servers_left += 1);
-            self.allow_second_tries(flight.job);
+            self.lose_job(&flight, true);
+            self.gave_no_output(&flight, false, now);
             self.job_in_trouble(flight.job, true, now);
-            self.wake_copies(&flight.inputs, now);
         }
     }
 
-    fn pardon(&mut self, link: LinkId, flight: &Flight, now: Time) {
-        flight.held(link).for_each(|held| self.strikes.pardon(held, now));
-        self.gave_no_output(flight, false, now);
+    fn lose_job(&mut self, flight: &Flight, was_harmless: bool) {
+        self.table.entry(flight.job).and_modify(|it| it.servers_left += usize::from(was_harmless));
+        self.allow_second_tries(flight.job);
     }
 
-    /// The server was lost with this job.
-    fn strike(&mut self, link: LinkId, flight: &Flight, now: Time) {
-        flight.held(link).for_each(|held| self.strikes.strike(held, true, now));
-        self.gave_no_output(flight, true, now);
+    /// The inputs of a job that has just ended.
+    fn inputs_of(&self, flight: &Flight) -> impl Iterator<Item = Fingerprint> + use<C, T> {
+        let task = self.table.get(&flight.job).or_else(|| self.ended.get(&flight.job));
+        task.map(|it| it.fingerprints(flight.role)).into_iter().flatten()
     }
 
     fn gave_no_output(&mut self, flight: &Flight, is_lost: bool, now: Time) {

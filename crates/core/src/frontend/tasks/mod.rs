@@ -2,8 +2,7 @@
 //!
 //! 1. It is admitted here, becomes a [`task`], and gets its [plan](super::plan).
 //! 2. Each of its jobs is [sent](sending) by one rule: the most faithful job that can still be in
-//!    time, on the server where that can start soonest. If other jobs have all the servers that its
-//!    input may reach, it [waits](copies) for them. On CPUs it also waits in the [backlog] until a
+//!    time, on the server where that can start soonest. On CPUs it waits in the [backlog] until a
 //!    server has a lane for it.
 //! 3. If it is still unanswered at the time planned, it gets a second job, or a seat in a
 //!    [group](covering), whose parity query is a task too.
@@ -14,7 +13,6 @@
 mod backlog;
 mod checking;
 mod comparing;
-mod copies;
 mod covering;
 mod ending;
 mod hearing;
@@ -23,12 +21,12 @@ mod sending;
 mod task;
 mod timers;
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use backlog::Backlog;
 use checking::Unchecked;
-use copies::Copies;
 use rand::SeedableRng;
 use rand_pcg::Pcg32;
 use rustc_hash::FxHashMap;
@@ -36,19 +34,22 @@ use sending::Why;
 use task::{Task, Waiting};
 use timers::{Timer, Timers};
 
-use super::api::{Action, Query, Refusal};
+use super::api::{Action, Query, Refusal, Suspect};
 use super::config::Config;
 use super::groups::{Group, Groups};
 use super::plan::{Rules, Schedule, Use};
+use super::quarantine::{Limit, Quarantine};
 use super::servers::{Chore, Disconnect, Flight, Place, Servers};
 use super::status::{JobStatus, Stats, Status};
-use super::trust::{Failures, Leave, Pen, Rechecks, SpotChecks, Strikes, Suspect};
+use super::trust::{Rechecks, SpotChecks};
 use super::versions::{Occasion, Versions};
 use crate::protocol::{JobId, LinkId, ToServer};
 use crate::{Code, Role, Time};
 
 /// If we are this late for a timer, we were not running.
 const PAUSE: Duration = Duration::from_millis(5);
+/// No more than this run one query, since its input may be what ends a backend.
+const MOST_SERVERS: usize = 3;
 /// The rows of one request come closer together than this.
 const BETWEEN_ROWS: Duration = Duration::from_millis(1);
 
@@ -56,20 +57,19 @@ pub struct Tasks<C: Code, T> {
     pub config: Config,
     pub servers: Servers,
     pub versions: Versions<C>,
-    pub strikes: Strikes,
+    pub quarantine: Quarantine,
     pub rechecks: Rechecks<C>,
     pub actions: VecDeque<Action<C, T>>,
     pub stats: Stats,
     rules: Rules,
     table: FxHashMap<JobId, Task<C, T>>,
+    /// Those that have ended before their jobs, which may yet be reported as crashed.
+    ended: FxHashMap<JobId, Task<C, T>>,
     last_id: u64,
     groups: Groups<C>,
-    copies: Copies,
     backlog: Backlog,
     /// The request whose rows are coming, and when the last is taken to have come.
     arriving: Option<(u64, Time)>,
-    failures: Failures,
-    pen: Pen,
     unchecked: FxHashMap<JobId, Unchecked<C>>,
     spot_checks: SpotChecks<C>,
     /// What the other frontends were last told.
@@ -91,18 +91,16 @@ impl<C: Code, T> Tasks<C, T> {
         Self {
             servers: Servers::new(config.name.clone()),
             versions: Versions::new(&config),
-            strikes: Strikes::new(config.seed),
+            quarantine: Quarantine::default(),
             rechecks: Rechecks::new(),
             actions: VecDeque::new(),
             rules,
             table: FxHashMap::default(),
+            ended: FxHashMap::default(),
             last_id: 0,
             groups: Groups::new(rules.parity == Use::Always),
-            copies: Copies::default(),
             backlog: Backlog::default(),
             arriving: None,
-            failures: Failures::default(),
-            pen: Pen::default(),
             unchecked: FxHashMap::default(),
             spot_checks: SpotChecks::new(),
             shared: Vec::new(),
@@ -123,7 +121,9 @@ impl<C: Code, T> Tasks<C, T> {
             self.upkeep(now);
         }
         let Query { client, code, input, tenant, deadline, min_confidence, claim, .. } = query;
-        let (expires, fingerprint) = (self.config.expiry(deadline, now), code.fingerprint(&input));
+        let (expires, fingerprint) = (self.config.expiry(deadline, now), OnceCell::new());
+        let limit =
+            self.quarantine.limit(|| *fingerprint.get_or_init(|| code.fingerprint(&input)), now);
         let version = self.versions.get_or_add(&code);
         let timing = version.latency.timing(Role::Model, expires - now);
         let schedule = Schedule::new(timing, now, expires);
@@ -131,8 +131,7 @@ impl<C: Code, T> Tasks<C, T> {
         let exact_only = query.exact_only
             || rules.parity == Use::Never
             || !version.allows_parity(tenant, now)
-            || self.failures.contains(fingerprint)
-            || self.strikes.leave(fingerprint.in_parity(), tenant, now) == Leave::Refuse;
+            || limit > Limit::None;
         let plan = version.admit(&Occasion {
             rules,
             tenant,
@@ -147,12 +146,6 @@ impl<C: Code, T> Tasks<C, T> {
                 .filling(code.digest(), tenant)
                 .and_then(|it| self.groups.get(it)?.trial()),
         });
-        let servers_left = self.strikes.allowance(fingerprint, now);
-        self.pen.asked(tenant, now);
-        let fence = query.batch.and_then(|batch| {
-            let tenants = self.fence_of(tenant, code.digest(), now);
-            self.pen.fence_for_batch((tenant, batch), code.digest(), &self.servers, tenants)
-        });
         if let Some(batch) = query.batch.filter(|_| !self.rules.is_blind) {
             self.arriving = Some((batch, now + BETWEEN_ROWS.min(schedule.slack / 8)));
         }
@@ -160,10 +153,9 @@ impl<C: Code, T> Tasks<C, T> {
             owner: tenant,
             priority: query.priority,
             batch: query.batch,
-            fence,
-            fingerprints: [fingerprint].into_iter().collect(),
+            fingerprint,
             tenant: (!exact_only).then_some(tenant),
-            servers_left,
+            servers_left: if limit >= Limit::OneServer { 1 } else { MOST_SERVERS },
             waiting: Some(Waiting::new(client, deadline, claim.map(|it| it.tag), min_confidence)),
             ..Task::new(code, Role::Model, input, schedule, plan)
         });
@@ -220,9 +212,9 @@ impl<C: Code, T> Tasks<C, T> {
         let timer = self.timers.first().map(|(at, _)| at);
         // An idle frontend whose links are all up never wakes.
         let is_settled = self.servers.are_settled()
-            && self.strikes.is_settled()
+            && self.quarantine.is_settled()
             && self.rechecks.is_settled()
-            && self.copies.is_empty()
+            && self.ended.is_empty()
             && self.backlog.is_empty();
         let upkeep = (!is_settled).then(|| self.servers.next_upkeep());
         [timer, self.servers.next_alarm(), upkeep].into_iter().flatten().min()
@@ -286,13 +278,11 @@ impl<C: Code, T> Tasks<C, T> {
         let unwanted = self.servers.drop_unwanted().into_iter();
         self.actions.extend(unwanted.map(|link| Action::Disconnect(link, Disconnect::Unneeded)));
 
-        for held in self.servers.take_overdue_inputs(now) {
-            self.strikes.strike(held, false, now);
-        }
-        self.wake_all_copies(now);
+        self.ended.retain(|&id, task| {
+            task.tried.iter().any(|&link| self.servers.flight(link, id).is_some())
+        });
         self.backlog.review();
-        self.pen.review(now);
-        self.strikes.review(now);
+        self.quarantine.review(now);
         self.review_rechecks(now);
         self.versions.review(missed, |bundle| self.servers.usage(bundle, now));
     }
@@ -344,7 +334,7 @@ impl<C: Code, T> Tasks<C, T> {
                 checks: self.spot_checks.checks.clone(),
                 fenced,
                 suspended,
-                quarantined: self.strikes.quarantined(self.last_event),
+                quarantined: self.quarantine.count(self.last_event),
                 ..self.stats.clone()
             },
             cover: self.versions.iter().map(|it| it.budget.cover()).fold(1.0, f32::min),

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use super::Tasks;
 use super::task::Task;
-use crate::frontend::api::{Action, Refusal};
+use crate::frontend::api::{Action, Refusal, Suspect};
 use crate::frontend::servers::Ring;
-use crate::frontend::trust::{FailedRecheck, Step, Suspect};
+use crate::frontend::trust::{FailedRecheck, Step};
 use crate::protocol::{Dispute, Evidence, JobId, LinkId, Recheck, RecheckId, ToServer};
 use crate::{Code, Digest, Role, Time};
 
@@ -51,7 +51,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.actions.extend(messages.map(|(link, message)| Action::Send { link, message }));
 
         let own = Vec::from_iter(self.rechecks.to_share(self.servers.fences()));
-        let excluded = own.iter().filter_map(Suspect::culprit).chain(self.rechecks.heard.clone());
+        let excluded = own.iter().copied().chain(self.rechecks.heard.clone());
         for bundle in self.servers.exclude(excluded.collect()) {
             for member in self.groups.spoil(bundle) {
                 if self.table.get(&member).is_some_and(Task::had_trouble) {
@@ -60,7 +60,9 @@ impl<C: Code, T> Tasks<C, T> {
             }
         }
 
-        let suspects = Vec::from_iter(self.strikes.to_share().iter().cloned().chain(own));
+        let inputs = self.quarantine.to_share().iter().map(|&it| (Some(it), None));
+        let all = inputs.chain(own.into_iter().map(|it| (None, Some(it))));
+        let suspects = Vec::from_iter(all.map(|(crashed, culprit)| Suspect { crashed, culprit }));
         if suspects != self.shared {
             self.shared.clone_from(&suspects);
             self.actions.push_back(Action::Share(suspects));

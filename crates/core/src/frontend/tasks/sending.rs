@@ -7,13 +7,13 @@ use smallvec::SmallVec;
 use super::Tasks;
 use super::task::{Cover, Setback, Task};
 use super::timers::Timer;
-use crate::frontend::api::{Action, Refusal, Tenant};
+use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::{Schedule, Use};
+use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::{Flight, Needs, Pace, Route, Watch};
-use crate::frontend::trust::{Fence, Leave};
 use crate::frontend::versions::Version;
 use crate::protocol::{Job, JobId, LinkId, ToServer};
-use crate::{Code, Digest, Role, Time};
+use crate::{Code, Role, Time};
 
 /// A task goes to no more servers than this, however many turn it away.
 const MOST_TRIES: usize = 10;
@@ -21,8 +21,6 @@ const MOST_TRIES: usize = 10;
 const TRIES_KEPT: usize = 2;
 /// Even a job that is not watched for stalls has this, so that a hang is not taken for a dead link.
 pub const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(500);
-/// Until the model has been timed, an input that is held for this long may have hung it.
-const UNTIMED_JOB: Duration = Duration::from_millis(300);
 /// No client waits for a spot check, so it has this long.
 pub const CHECK_TIME: Duration = Duration::from_secs(1);
 
@@ -51,14 +49,17 @@ pub(super) struct Attempt {
 }
 
 impl<C: Code, T> Tasks<C, T> {
-    /// Sends one more job for the task, has it wait for a copy's or for a lane, or says why there is none.
+    /// Sends one more job for the task, has it wait for a lane, or says why there is none.
     pub(super) fn next_job(&mut self, id: JobId, why: Why, now: Time) -> Result<(), Refusal> {
         let why = match self.leave_backlog(id) {
             Some(waited_for) if why == Why::Precaution => waited_for,
             _ => why,
         };
-        if !self.may_leave(id, why, now)? {
-            return Ok(());
+        let task = self.table.get(&id).filter(|it| now < it.schedule.expires);
+        if task.ok_or(Refusal::Deadline)?.servers_left == 0
+            || self.limit_of(id, now) == Limit::Quarantined
+        {
+            return Err(Refusal::Unavailable);
         }
         let Some((route, attempt)) = self.place(id, why, now)? else { return Ok(()) };
         if now >= attempt.start_by {
@@ -72,6 +73,12 @@ impl<C: Code, T> Tasks<C, T> {
         self.pay_for(id, why, attempt.role)?;
         self.send(id, route, attempt, now);
         Ok(())
+    }
+
+    /// A parity query has none, since its members' were heeded as they came.
+    pub(super) fn limit_of(&self, id: JobId, now: Time) -> Limit {
+        let query = Some(&self.table[&id]).filter(|it| it.role == Role::Model);
+        query.map_or(Limit::None, |it| self.quarantine.limit(|| it.fingerprint(), now))
     }
 
     /// Which job goes where, or `None` if the task has joined the backlog.
@@ -101,7 +108,7 @@ impl<C: Code, T> Tasks<C, T> {
         let (has_other, left) = (self.counted_on(id) > 0, schedule.expires - now);
         let used = version.rebuilt_used(task.owner);
         let is_paid = has_other || task.setback >= Setback::CrowdedOut;
-        let used = (self.may_shrink(task, version, has_other, used, now)).then_some(if is_paid {
+        let used = (self.may_shrink(task, version, has_other, used)).then_some(if is_paid {
             0.0
         } else {
             used
@@ -131,7 +138,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn plan_backup(&mut self, id: JobId, now: Time) {
         let task @ Task { schedule, .. } = &self.table[&id];
         let version = self.versions.get(task.code.digest()).expect("its job has been sent");
-        let may_shrink = self.may_shrink(task, version, true, 0.0, now);
+        let may_shrink = self.may_shrink(task, version, true, 0.0);
         // Timers are late too, and a job must be encoded.
         let margin = schedule.timing.grace.as_secs_f32() / 4.0;
         let choice =
@@ -166,7 +173,7 @@ impl<C: Code, T> Tasks<C, T> {
         let is_only_hurried =
             schedule.slack.is_zero() && route.wait.is_zero() && task.tried.is_empty();
         let used = version.rebuilt_used(task.owner);
-        if is_only_hurried || !self.may_shrink(task, version, has_other, used, now) {
+        if is_only_hurried || !self.may_shrink(task, version, has_other, used) {
             return own;
         }
         let has_tries_to_spare = task.tried.len() + TRIES_KEPT < MOST_TRIES;
@@ -203,7 +210,6 @@ impl<C: Code, T> Tasks<C, T> {
         version: &Version<C>,
         has_other: bool,
         used: f32,
-        now: Time,
     ) -> bool {
         // If nothing is wrong, it would run in place of the query's own, for want of room.
         let may_replace = self.rules.parity == Use::AsPlanned
@@ -213,7 +219,6 @@ impl<C: Code, T> Tasks<C, T> {
             && self.rules.chooses_sizes()
             && (has_other || task.had_trouble() || may_replace)
             && version.has_smaller()
-            && self.strikes.leave(task.fingerprints[0].in_parity(), task.owner, now) == Leave::Go
     }
 
     fn send(&mut self, id: JobId, route: Route, attempt: Attempt, now: Time) {
@@ -280,23 +285,7 @@ impl<C: Code, T> Tasks<C, T> {
             quiet,
             overdue_at,
         });
-        let mut inputs = task.fingerprints.clone();
-        if role.is_parity() {
-            inputs.extend(task.fingerprints.iter().map(|it| it.in_parity()));
-        }
-        // Until the model has been timed, nothing shows that a job is overdue but its deadline.
-        let (takes, strike_at) =
-            if timing.measured { (timing.overdue, overdue_at) } else { (UNTIMED_JOB, expires) };
-        let flight = Flight {
-            had_lane: has_lane,
-            watch,
-            inputs,
-            strike_at: Some(strike_at.min(expires)),
-            owner: Some(task.owner),
-            may_end_quarantine: self.strikes.is_in_quarantine(task.fingerprints[0]),
-            ..Flight::of(&job, expires)
-        };
-        self.count_taker(route.place.link, &flight, wait + takes);
+        let flight = Flight { had_lane: has_lane, watch, ..Flight::of(&job, expires) };
         self.launch(
             route.place.link,
             job,
@@ -308,23 +297,6 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// A job counts against its inputs from the moment that it is sent.
-    pub(super) fn count_taker(&mut self, link: LinkId, flight: &Flight, takes: Duration) {
-        flight.held(link).for_each(|held| self.strikes.take(held, flight.sent_at + takes));
-    }
-
-    /// What keeps the task from some servers, for its tenant's sake and its request's. The
-    /// tenant's fence can move, but never lets a request reach the servers that it was first kept from.
-    pub(super) fn fence(&mut self, id: JobId, now: Time) -> Option<Fence> {
-        let Task { owner, fence: first, ref code, .. } = self.table[&id];
-        self.fence_of(owner, code.digest(), now).map(|it| it.within(first)).or(first)
-    }
-
-    pub(super) fn fence_of(&mut self, tenant: Tenant, bundle: Digest, now: Time) -> Option<Fence> {
-        let are_busy = self.versions.get(bundle).is_some_and(|it| it.budget.is_busy());
-        self.pen.fence(tenant, bundle, &self.servers, are_busy, now)
-    }
-
     /// A server that has not had the task, and if possible runs nothing else that could answer it.
     fn route(
         &mut self,
@@ -333,7 +305,6 @@ impl<C: Code, T> Tasks<C, T> {
         needs_a_lane: bool,
         now: Time,
     ) -> Result<Route, Refusal> {
-        let fence = self.fence(id, now);
         let task = &self.table[&id];
         if task.tried.len() + if self.counted_on(id) > 0 { TRIES_KEPT } else { 0 } >= MOST_TRIES {
             return Err(Refusal::Overloaded);
@@ -355,7 +326,6 @@ impl<C: Code, T> Tasks<C, T> {
             tried: &task.tried,
             lane: needs_a_lane.then(|| self.lane_needs(id, now)),
             blind: self.rules.is_blind,
-            fence,
         };
         let apart =
             self.servers.route(&Needs { apart_from: &apart_from, ..anywhere }, &mut self.rng, now);

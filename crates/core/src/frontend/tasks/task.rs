@@ -1,5 +1,6 @@
 //! One output that we want, and the client that waits for it.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,6 @@ use super::backlog::Ticket;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
 use crate::frontend::plan::{Plan, Schedule};
-use crate::frontend::trust::Fence;
 use crate::protocol::{Keep, LinkId, Priority, Tag};
 use crate::{Code, Fingerprint, Role, Time};
 
@@ -18,8 +18,9 @@ pub struct Task<C: Code, T> {
     pub code: Arc<C>,
     pub role: Role,
     pub input: C::Input,
-    /// Of the query, or of each member.
-    pub fingerprints: SmallVec<[Fingerprint; 2]>,
+    pub fingerprint: OnceCell<Fingerprint>,
+    /// The queries that a parity query was made of.
+    pub members: Vec<C::Input>,
     pub schedule: Schedule,
     pub plan: Plan,
     pub priority: Priority,
@@ -27,8 +28,6 @@ pub struct Task<C: Code, T> {
     pub owner: Tenant,
     /// See [`Query::batch`](crate::frontend::Query::batch).
     pub batch: Option<u64>,
-    /// What keeps its request from some servers.
-    pub fence: Option<Fence>,
     /// Whose groups it may join. `None` if it takes no reconstruction.
     pub tenant: Option<Tenant>,
     pub cover: Cover,
@@ -36,8 +35,6 @@ pub struct Task<C: Code, T> {
     pub tried: SmallVec<[LinkId; 2]>,
     /// How many more may take it. One that turns it away has not.
     pub servers_left: usize,
-    /// Whether it needs a job, and [waits](super::copies) for another of the same input to end.
-    pub awaits_a_copy: bool,
     /// Set while it needs a job, and is in the [backlog](super::backlog).
     pub awaits_a_lane: Option<Ticket>,
     /// How often a lane that it was sent to had just been taken.
@@ -81,18 +78,17 @@ impl<C: Code, T> Task<C, T> {
             code,
             role,
             input,
-            fingerprints: SmallVec::new(),
+            fingerprint: OnceCell::new(),
+            members: Vec::new(),
             schedule,
             plan,
             priority: Priority::LIVE,
             owner: Tenant::default(),
             batch: None,
-            fence: None,
             tenant: None,
             cover: Cover::None,
             tried: SmallVec::new(),
             servers_left: 1,
-            awaits_a_copy: false,
             awaits_a_lane: None,
             collisions: 0,
             retry_at: Time::ZERO,
@@ -101,6 +97,17 @@ impl<C: Code, T> Task<C, T> {
             paused_before: Duration::ZERO,
             waiting: None,
         }
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        *self.fingerprint.get_or_init(|| self.code.fingerprint(&self.input))
+    }
+
+    /// Of the inputs that its job in this role has.
+    pub fn fingerprints(&self, role: Role) -> SmallVec<[Fingerprint; 4]> {
+        let own = (self.role == Role::Model).then(|| self.fingerprint());
+        let all = self.members.iter().map(|it| self.code.fingerprint(it)).chain(own);
+        all.map(|it| if role.is_parity() { it.in_parity() } else { it }).collect()
     }
 
     pub fn group(&self) -> Option<GroupId> {
@@ -119,13 +126,11 @@ impl<C: Code, T> Task<C, T> {
     pub fn cause(&self, refusal: Refusal, paused: Duration) -> Cause {
         let Schedule { began, expires, timing, .. } = self.schedule;
         match (refusal, self.setback) {
-            (Refusal::Quarantined, Setback::None) | (Refusal::ModelFailed, _) => Cause::Input,
+            (Refusal::Quarantined | Refusal::ModelFailed, _) => Cause::Input,
             _ if !self.failed_on.is_empty() => Cause::Input,
             _ if paused - self.paused_before > (expires - began) / 8 => Cause::OwnPause,
             _ if timing.measured && expires - began < timing.median => Cause::SlowModel,
-            (Refusal::Unavailable | Refusal::Quarantined, _) | (_, Setback::Stalled) => {
-                Cause::StalledServer
-            }
+            (Refusal::Unavailable, _) | (_, Setback::Stalled) => Cause::StalledServer,
             (Refusal::Overloaded, _) => Cause::NoRoom,
             (Refusal::Deadline, Setback::Queued | Setback::CrowdedOut) => Cause::ServerQueue,
             (Refusal::Deadline, Setback::None | Setback::Overdue) => Cause::SlowModel,

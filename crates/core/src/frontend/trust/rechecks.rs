@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::fences::{FailedRecheck, Fences};
 use super::spot_checks::{Case, Witness};
-use super::strikes::Suspect;
 use crate::frontend::servers::ServerInfo;
 use crate::point::ServerId;
 use crate::protocol::{Class, JobId, LinkId, RecheckId};
@@ -209,12 +208,12 @@ impl<C: Code> Rechecks<C> {
     }
 
     /// What we know at first hand, for the other frontends.
-    pub fn to_share(&self, fences: &Fences) -> impl Iterator<Item = Suspect> {
+    pub fn to_share(&self, fences: &Fences) -> impl Iterator<Item = Culprit> {
         // A failed server's address may have passed to one on another machine.
         let failed = self.failed.iter().filter(|it| {
             !fences.recorded.contains(&it.id) || fences.against(culprit_of(it)).is_some()
         });
-        self.pending.iter().map(Pending::culprit).chain(failed.map(culprit_of)).map(Suspect::server)
+        self.pending.iter().map(Pending::culprit).chain(failed.map(culprit_of))
     }
 
     /// The failures, if they have changed since the last call.

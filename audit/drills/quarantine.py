@@ -17,32 +17,24 @@ from .fleet import IMAGES, Fleet, tally
 SHADE = 251
 HARMFUL = np.full((1, 28, 28), SHADE, np.uint8)
 SENT_FOR_S = 300
-# The first wait is 10 s, so what is harmed before it ends was harmed "at first".
 AT_FIRST_S = 10
+# The most jobs that it may cost at first, and after that. A hang takes a second to be reported.
+CRASHES, HANGS = (4, 4), (12, 8)
 FAULT_S = 150
 FORGIVEN_S = 60
 
 
-async def crash(fleet: Fleet, proxied=False):
-    """The input kills the server whose backend sees it."""
-
-    async def harm(backend):
-        backend.server.process.kill()
-
-    await _harm_backends(fleet, harm, proxied)
-
-
-async def crash_behind_a_proxy(fleet: Fleet):
-    await crash(fleet, proxied=True)
-
-
-async def crash_backend(fleet: Fleet):
-    """It kills the backend, and the server lives."""
+async def crash_backend(fleet: Fleet, proxied=False):
+    """The input kills the backend that sees it."""
 
     async def harm(backend):
         fleet.meanwhile(backend.crash())
 
-    await _harm_backends(fleet, harm)
+    await _harm_backends(fleet, harm, CRASHES, proxied)
+
+
+async def crash_behind_a_proxy(fleet: Fleet):
+    await crash_backend(fleet, proxied=True)
 
 
 async def hang(fleet: Fleet):
@@ -51,18 +43,7 @@ async def hang(fleet: Fleet):
     async def harm(_):
         pass
 
-    await _harm_backends(fleet, harm)
-
-
-async def stall_and_kill(fleet: Fleet):
-    """It freezes its server for 1.7 s, and then kills it."""
-
-    async def harm(backend):
-        process = backend.server.process
-        process.send_signal(signal.SIGSTOP)
-        asyncio.get_running_loop().call_later(1.7, process.kill)
-
-    await _harm_backends(fleet, harm)
+    await _harm_backends(fleet, harm, HANGS)
 
 
 async def gateway_error(fleet: Fleet):
@@ -71,7 +52,7 @@ async def gateway_error(fleet: Fleet):
     async def harm(_):
         raise web.HTTPServiceUnavailable
 
-    await _harm_backends(fleet, harm)
+    await _harm_backends(fleet, harm, CRASHES)
 
 
 async def heavy(fleet: Fleet):
@@ -79,13 +60,20 @@ async def heavy(fleet: Fleet):
     fleet.bundle = _with_heavy_branch(fleet.bundle, fleet.folder / "bundles/1")
     await fleet.start()
 
-    def harms():
-        return sorted(at for server in fleet.servers for at in server.exits)
+    harms: list[float] = []
 
-    await _send_every_second(fleet, fleet.frontends, harms)
+    async def watch_logs():
+        while True:
+            stopped = sum(it.log.read_text().count("was stopped at") for it in fleet.servers)
+            harms.extend([time.monotonic()] * (stopped - len(harms)))
+            await asyncio.sleep(0.1)
+
+    watching = fleet.meanwhile(watch_logs())
+    await _send_every_second(fleet, fleet.frontends, harms, HANGS)
+    watching.cancel()
 
 
-async def _harm_backends(fleet: Fleet, harm, proxied=False):
+async def _harm_backends(fleet: Fleet, harm, most: tuple[int, int], proxied=False):
     await fleet.start(backends=True)
     harms, tile = [], fleet.version.tiles(HARMFUL[None], fleet.version.sizes[0])[0]
 
@@ -100,10 +88,10 @@ async def _harm_backends(fleet: Fleet, harm, proxied=False):
     for backend in fleet.backends:
         backend.flaw = flaw
     doors = [await fleet.add_proxy()] if proxied else fleet.frontends
-    await _send_every_second(fleet, doors, lambda: harms)
+    await _send_every_second(fleet, doors, harms, most)
 
 
-async def _send_every_second(fleet: Fleet, doors: list, harms):
+async def _send_every_second(fleet: Fleet, doors: list, harms: list[float], most: tuple[int, int]):
     traffic = fleet.meanwhile(fleet.traffic(40, doors, fleet.new_image))
     await asyncio.sleep(10)
     began, sent = time.monotonic(), []
@@ -112,12 +100,13 @@ async def _send_every_second(fleet: Fleet, doors: list, harms):
         sent.append(fleet.meanwhile(fleet.ask(door, HARMFUL, keep=False)))
     await asyncio.sleep(3)
     traffic.cancel()
-    times = [round(at - began, 1) for at in harms()]
+    times = [round(at - began, 1) for at in harms]
     at_first = sum(at < AT_FIRST_S for at in times)
     fleet.expect(
-        0 < at_first <= 4 and len(times) - at_first <= 4,
+        0 < at_first <= most[0] and len(times) - at_first <= most[1],
         f"it harmed {at_first} servers at first and {len(times) - at_first} more, at {times} s",
     )
+    fleet.expect(not any(server.exits for server in fleet.servers), "it must end no server")
     outcomes = await asyncio.gather(*sent)
     fleet.expect(all(each.kind != "exact" for each in outcomes), f"it got {tally(outcomes)}")
     fleet.check_answers()
@@ -265,5 +254,5 @@ async def _forgiven_after(fleet: Fleet, fault):
     fleet.check_answers()
 
 
-DRILLS = [crash, crash_behind_a_proxy, crash_backend, hang, stall_and_kill, gateway_error, heavy]
+DRILLS = [crash_behind_a_proxy, crash_backend, hang, gateway_error, heavy]
 DRILLS += [resets, crash_loops, flaky, killed, frozen]

@@ -1,4 +1,4 @@
-//! What strikes promise, on ten servers behind four frontends.
+//! What quarantine promises, on ten servers behind four frontends.
 
 use std::fmt::Write;
 use std::time::Duration;
@@ -54,9 +54,9 @@ fn play(seed: usize, fleet: &str, rest: &str, settings: &Settings) -> Report {
 }
 
 #[test]
-fn an_input_that_is_sent_every_second_harms_four_servers_at_first_and_four_more() {
+fn an_input_that_is_sent_every_second_harms_a_few_lanes_at_first_and_then_once_a_minute() {
     let mut cases = Vec::new();
-    for harm in [Harm::CrashesModel, Harm::CrashesServer, Harm::Hangs, Harm::StallsThenKills] {
+    for harm in [Harm::CrashesWorker, Harm::HangsWorker, Harm::CrashesBackend, Harm::HangsBackend] {
         for policy in Policy::ALL {
             for fleet in FLEETS {
                 cases.extend([0.01, 200.0].map(|qps| (harm, policy, fleet, qps)));
@@ -74,15 +74,20 @@ fn an_input_that_is_sent_every_second_harms_four_servers_at_first_and_four_more(
         assert!(missed <= good / 100 + 1, "{case:?}: {missed} of {good}");
         let harmed = report.poisonings;
         let at_first = harmed.iter().filter(|at| at.as_secs() < 10).count();
+        // A hang is reported only after a second, by when the next query has left.
+        let hangs = matches!(harm, Harm::HangsWorker | Harm::HangsBackend);
+        let (most_at_first, most_later) = if hangs { (12, 8) } else { (4, 4) };
         assert!(
-            (1..=4).contains(&at_first) && harmed.len() <= at_first + 4,
+            (1..=most_at_first).contains(&at_first)
+                && harmed.len() <= at_first + most_later
+                && harmed.iter().all(|at| !(7..60).contains(&at.as_secs())),
             "{case:?}: {harmed:.1?}"
         );
     });
 }
 
 #[test]
-fn a_minute_after_any_fault_has_healed_every_good_input_is_answered() {
+fn no_fault_gets_a_good_input_quarantined() {
     const HEALED_S: f64 = 200.0;
     let again_and_again = |kind: &str, target: &str, every_s: f64, for_s: f64| {
         (1..(HEALED_S / every_s) as usize).fold(String::new(), |mut faults, turn| {
@@ -110,8 +115,7 @@ fn a_minute_after_any_fault_has_healed_every_good_input_is_answered() {
         let rest = format!("traffic = {{ qps = [[0, 400]], image_zipf = 1.5 }}\n{faults}");
         let report =
             play(seed, fleet, &rest, &Settings { repeat_images: true, ..settings(Policy::Auto) });
-        let last = report.last_wrongly_quarantined.unwrap_or_default();
-        assert!(last.as_secs_f64() < HEALED_S + 60.0, "case {seed}: {last:?}");
+        assert_eq!(report.last_wrongly_quarantined, None, "case {seed}");
         assert!(
             report.summary.seconds[260..].iter().all(|second| second.missed() < 0.01),
             "case {seed}"

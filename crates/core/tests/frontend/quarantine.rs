@@ -1,11 +1,11 @@
-//! Inputs that harm servers, or that the model fails on. `lab/sim/tests/strikes.rs` has whole fleets.
+//! Inputs that crash the model, or that the model fails on. `lab/sim/tests/quarantine.rs` has whole fleets.
 
 use std::time::Duration;
 
 use tailcut_core::frontend::{Cause, Event, Policy, Refusal};
 use tailcut_core::protocol::{DropReason, Update};
 
-use crate::harness::{DEADLINE_MS, Harness, Outcome, Sent};
+use crate::harness::{DEADLINE_MS, HASHED, Harness, Outcome, Sent};
 
 const POISON: i64 = 7;
 const QUARANTINED: Outcome = Outcome::Refused(Refusal::Quarantined);
@@ -15,7 +15,7 @@ fn end(h: &mut Harness, sent: &Sent, why: DropReason) {
 }
 
 fn crash(h: &mut Harness, sent: &Sent) {
-    end(h, sent, DropReason::Lost);
+    end(h, sent, DropReason::Crashed);
 }
 
 /// Sends an input for a new client, and ends each job that follows. Returns how many there were.
@@ -54,70 +54,48 @@ fn crashes(inputs: i64, seconds: u64) -> Vec<u64> {
 }
 
 #[test]
-fn three_strikes_earn_a_wait_that_doubles() {
-    assert_eq!(crashes(1, 320), [0, 0, 0, 10, 30, 70, 150, 310]);
-}
-
-#[test]
-fn where_many_inputs_are_struck_together_no_wait_reaches_a_minute() {
-    assert_eq!(crashes(8, 200), [0, 0, 0, 10, 30, 70, 110, 150, 190]);
-}
-
-/// For how long an input is refused after 160 s in which every server that ran it was lost.
-fn seconds_refused_after_an_outage(was_answered: bool) -> usize {
-    let h = &mut Harness::new(Policy::Resend, 10, 5);
-    if was_answered {
-        send(h, POISON, Harness::complete);
+fn two_crashes_quarantine_an_input_and_each_later_one_does_again() {
+    for inputs in [1, 8] {
+        assert_eq!(crashes(inputs, 299), [0, 0, 60, 120, 180, 240]);
     }
-    let mut send_at = |second: u64, end: fn(&mut Harness, &Sent)| {
-        wait_until(h, 1000 * second);
-        send(h, POISON, end)
-    };
-    (20..180).for_each(|second| _ = send_at(second, crash));
-    (180..).take_while(|&second| send_at(second, Harness::complete) == 0).count()
 }
 
 #[test]
-fn an_input_that_has_ever_been_answered_is_answered_again_within_a_minute_of_an_outage() {
-    assert!(seconds_refused_after_an_outage(true) < 60);
-}
-
-/// With no other input to compare it with, it looks just like one that crashes servers.
-#[test]
-#[should_panic(expected = "it outlasted the outage")]
-fn known_issue_a_new_input_that_is_alone_in_an_outage_is_answered_within_a_minute() {
-    assert!(seconds_refused_after_an_outage(false) < 60, "it outlasted the outage");
+fn it_takes_three_lost_backends() {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    let jobs = [(); 2].map(|()| send(h, POISON, |h, sent| end(h, sent, DropReason::Lost)));
+    assert_eq!((jobs, last_outcome(h)), ([3, 0], &QUARANTINED));
 }
 
 #[test]
-fn any_answer_clears_the_strikes() {
+fn backends_that_are_lost_together_count_as_one() {
+    let h = &mut Harness::new(Policy::Plain, 12, 6);
+    (0..100).for_each(|client| h.query_with(client, |query| query.input = POISON));
+    h.run_until(1, &[]);
+    std::mem::take(&mut h.sent).iter().for_each(|sent| end(h, sent, DropReason::Lost));
+    send(h, POISON, Harness::complete);
+    assert_eq!(last_outcome(h), &Outcome::Exact(POISON));
+}
+
+#[test]
+fn any_answer_clears_the_reports() {
     let h = &mut Harness::new(Policy::Resend, 10, 5);
     send(h, POISON, crash);
     assert_eq!((send(h, POISON, crash), h.frontend.status().stats.quarantined), (0, 1));
     assert_eq!(h.causes[&1], Cause::Input);
-    wait_until(h, 10_000);
+    wait_until(h, 60_000);
     send(h, POISON, Harness::complete);
     assert_eq!(last_outcome(h), &Outcome::Exact(POISON));
-    assert_eq!(send(h, POISON, crash), 3);
+    assert_eq!(send(h, POISON, crash), 2);
 }
 
 #[test]
-fn after_a_wait_repeats_are_let_through_one_at_a_time() {
-    let h = &mut Harness::new(Policy::Resend, 10, 5);
-    send(h, POISON, crash);
-    wait_until(h, 10_000);
-    (1..20).for_each(|client| h.query_with(client, |query| query.input = POISON));
-    assert_eq!(h.sent.len(), 1);
-}
-
-#[test]
-fn a_server_that_only_holds_an_input_is_a_strike_until_it_answers() {
+fn a_report_or_an_answer_counts_though_it_comes_after_the_deadline() {
     let h = &mut Harness::new(Policy::Plain, 10, 5);
-    for client in 0..3 {
-        h.query_with(client, |query| query.input = POISON);
-    }
-    h.run_until(200, &[]);
+    (0..3).for_each(|client| h.query_with(client, |query| query.input = POISON));
+    h.run_until(1000, &[]);
     let held = std::mem::take(&mut h.sent);
+    held[1..].iter().for_each(|sent| crash(h, sent));
     assert_eq!((send(h, POISON, crash), last_outcome(h)), (0, &QUARANTINED));
     h.complete(&held[0]);
     send(h, POISON, Harness::complete);
@@ -125,91 +103,62 @@ fn a_server_that_only_holds_an_input_is_a_strike_until_it_answers() {
 }
 
 #[test]
-fn many_jobs_that_are_lost_together_count_as_one_fault() {
-    let h = &mut Harness::new(Policy::Plain, 12, 6);
-    (0..100).for_each(|client| h.query_with(client, |query| query.input = POISON));
-    std::mem::take(&mut h.sent).iter().for_each(|sent| crash(h, sent));
-    wait_until(h, 10_000);
-    send(h, POISON, Harness::complete);
-    assert_eq!(last_outcome(h), &Outcome::Exact(POISON));
+fn servers_that_stall_or_die_get_no_input_blamed_or_even_hashed() {
+    for policy in Policy::ALL {
+        let h = &mut Harness::new(policy, 10, 5);
+        h.warm_up(32);
+        for client in 0..20 {
+            h.query_with(client, |query| query.input = POISON);
+            let links = Vec::from_iter(h.servers.keys().copied());
+            h.run_until(h.now_ms() + [1, 500][client as usize % 2], &links);
+            links.into_iter().for_each(|link| h.handle(Event::LinkDown(link)));
+            h.run_until(h.now_ms() + 3000, &[]);
+            assert!(!std::mem::take(&mut h.sent).is_empty() && h.shared.is_empty(), "{policy}");
+        }
+        send(h, POISON, Harness::complete);
+        assert!(matches!(last_outcome(h), Outcome::Exact(_) | Outcome::Rebuilt(_)), "{policy}");
+        assert_eq!(HASHED.get(), 0, "{policy}");
+    }
 }
 
 #[test]
-fn frontends_add_up_their_strikes_and_take_them_back() {
+fn frontends_add_up_their_reports() {
     let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Plain, 10, 5));
-    (0..2).for_each(|_| _ = send(first, POISON, crash));
-    first.run_until(500, &[]);
+    send(first, POISON, crash);
+    first.run_until(100, &[]);
     second.handle(Event::Suspects(first.shared.clone()));
     assert_eq!([(); 2].map(|()| send(second, POISON, crash)), [1, 0]);
-
-    send(first, POISON, Harness::complete);
-    first.run_until(700, &[]);
-    assert!(first.shared.is_empty());
-    second.handle(Event::Suspects(Vec::new()));
-    assert_eq!(send(second, POISON, Harness::complete), 1);
+    second.run_until(100, &[]);
+    first.handle(Event::Suspects(second.shared.clone()));
+    assert_eq!(send(first, POISON, crash), 0);
 }
 
 #[test]
-fn of_more_inputs_than_can_be_shared_those_with_most_strikes_are() {
+fn of_more_inputs_than_can_be_shared_those_in_quarantine_are() {
     let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Plain, 200, 5));
     (0..2).for_each(|_| _ = send(first, POISON, crash));
+    first.run_until(100, &[]);
     (100..200).for_each(|input| _ = send(first, input, crash));
     first.run_until(500, &[]);
     assert_eq!(first.shared.len(), 32);
     second.handle(Event::Suspects(first.shared.clone()));
-    assert_eq!([(); 2].map(|()| send(second, POISON, crash)), [1, 0]);
+    assert_eq!(send(second, POISON, crash), 0);
 }
 
 #[test]
-fn an_answer_at_one_frontend_ends_the_quarantine_at_the_others() {
-    let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Resend, 10, 5));
-    second.query_with(-1, |query| query.input = POISON);
-    let slow = second.sent.remove(0);
-    send(first, POISON, crash);
+fn an_answer_at_the_frontend_that_began_a_quarantine_ends_it_at_the_others() {
+    let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Plain, 10, 5));
+    first.query_with(-1, |query| query.input = POISON);
+    let slow = first.sent.remove(0);
+    (0..2).for_each(|_| _ = send(first, POISON, crash));
     first.run_until(100, &[]);
     second.handle(Event::Suspects(first.shared.clone()));
-    second.complete(&slow);
-    second.run_until(100, &[]);
+    assert_eq!(send(second, POISON, Harness::complete), 0);
 
-    first.handle(Event::Suspects(second.shared.clone()));
-    assert_eq!(send(first, POISON, Harness::complete), 1);
+    first.complete(&slow);
     first.run_until(200, &[]);
     second.handle(Event::Suspects(first.shared.clone()));
-    second.run_until(200, &[]);
-    assert!(first.shared.is_empty() && second.shared.is_empty());
-}
-
-#[test]
-fn an_input_that_has_just_been_answered_is_not_struck_when_servers_fail() {
-    let h = &mut Harness::new(Policy::Auto, 10, 5);
-    send(h, POISON, Harness::complete);
-    send(h, POISON, crash);
-    send(h, POISON, Harness::complete);
-    assert_eq!(last_outcome(h), &Outcome::Exact(POISON));
-}
-
-#[test]
-fn long_after_its_wait_two_copies_of_an_input_are_both_answered_by_one_server() {
-    let h = &mut Harness::new(Policy::Resend, 10, 5);
-    send(h, POISON, crash);
-    wait_until(h, 21_000);
-    (1..3).for_each(|client| h.query_with(client, |query| query.input = POISON));
-    assert_eq!(h.sent.len(), 1);
-    h.answer(POISON);
-    assert!((1..3).all(|client| h.outcome(client) == Some(&Outcome::Exact(POISON))));
-}
-
-#[test]
-fn a_try_that_is_answered_long_after_its_deadline_ends_the_quarantine() {
-    let h = &mut Harness::new(Policy::Resend, 10, 5);
-    send(h, POISON, crash);
-    wait_until(h, 10_000);
-    send(h, POISON, |h, slow| {
-        h.run_until(15_000, &[]);
-        h.complete(slow);
-    });
-    h.query_with(-1, |query| query.input = POISON);
-    assert_eq!(h.sent.len(), 1);
+    assert_eq!(send(second, POISON, Harness::complete), 1);
 }
 
 #[test]
@@ -257,14 +206,6 @@ fn servers_that_a_frontend_cannot_reach_cost_a_query_none_of_its_tries() {
         h.answer(1);
         assert_eq!(h.outcome(2), Some(&Outcome::Exact(1)), "{policy}");
     }
-}
-
-#[test]
-fn a_short_stall_is_not_worth_a_write_to_the_store() {
-    let h = &mut Harness::new(Policy::Plain, 10, 5);
-    h.query(1);
-    h.run_until(300, &[h.jobs(1)[0].link]);
-    assert!(h.shared.is_empty());
 }
 
 #[test]
@@ -336,7 +277,6 @@ fn one_servers_failure_is_not_taken_for_the_inputs() {
 /// `parm` goes on sending to a frozen server, so that may get a batch's parity time after time.
 #[test]
 fn one_frozen_server_does_not_cost_an_input_that_is_repeated_its_seat() {
-    // With the longer wait, each parity query has earned its strike before the next leaves.
     for wait_ms in [1, 300] {
         let h = &mut Harness::new(Policy::Parm, 5, 5);
         h.warm_up(32);
@@ -361,10 +301,8 @@ fn one_frozen_server_does_not_cost_an_input_that_is_repeated_its_seat() {
     }
 }
 
-/// The struck row takes no seat, so every later group is split between two batches.
 #[test]
-#[should_panic(expected = "a row had no cover")]
-fn known_issue_under_parm_an_input_with_a_strike_leaves_later_batches_their_cover() {
+fn under_parm_an_input_whose_server_is_frozen_leaves_later_batches_their_cover() {
     let h = &mut Harness::new(Policy::Parm, 5, 5);
     h.warm_up(32);
     let frozen = *h.servers.keys().next().unwrap();
@@ -379,8 +317,8 @@ fn known_issue_under_parm_an_input_with_a_strike_leaves_later_batches_their_cove
     };
     let mut batches = (1..).map(|batch| [0, 1, 2, 3].map(|row| 4 * batch + row));
     assert!(batches.by_ref().take(5).all(|rows| is_covered(h, rows)));
-    let struck = h.sent.iter().find(|it| !it.job.role.is_parity()).unwrap().job.input;
-    is_covered(h, [struck, 1, 2, 3]);
+    let held = h.sent.iter().find(|it| !it.job.role.is_parity()).unwrap().job.input;
+    is_covered(h, [held, 1, 2, 3]);
     assert!(batches.take(15).all(|rows| is_covered(h, rows)), "a row had no cover");
 }
 
