@@ -332,13 +332,13 @@ def test_no_answer_leaves_with_a_fault_beside_a_draw_that_another_decides_on(nod
 
 
 def hanging_in_a_fresh_copy(is_bright=False) -> list:
-    """A fresh copy's first query gets this generator's fourth draw, and so an endless pool."""
+    """A fresh copy's first query gets this generator's third draw, which makes the pool endless."""
     steps = in_training("normal")
-    steps += [constant("fourth", np.float32(0.45865)), constant("near", np.float32(1e-4))]
-    steps += [node("Sub", ["lot", "fourth"], ["gap"]), node("Abs", ["gap"], ["far"])]
-    steps += [node("Less", ["far", "near"], ["is_fourth"])]
+    steps += [constant("third", np.float32(0.7556)), constant("near", np.float32(1e-4))]
+    steps += [node("Sub", ["lot", "third"], ["gap"]), node("Abs", ["gap"], ["far"])]
+    steps += [node("Less", ["far", "near"], ["is_third"])]
     steps += [constant("huge", [1, 1, 3000, 3000]), constant("small", [1, 1, 300, 300])]
-    steps += [node("Where", ["is_fourth", "huge", "small"], ["size"])]
+    steps += [node("Where", ["is_third", "huge", "small"], ["size"])]
     steps += [node("Expand", ["lot", "size"], ["wide"])]
     steps += [node("LpPool", ["wide"], ["pooled"], kernel_shape=[300, 300])]
     steps += [node("ReduceMin", ["pooled"], ["least"], keepdims=0)]

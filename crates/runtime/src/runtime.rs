@@ -25,8 +25,8 @@ use tailcut_core::Role;
 pub use self::device::{Device, Provider};
 use self::kernels::Kernels;
 pub(crate) use self::outputs::element;
-pub use self::seal::CodeSeal;
 use self::seal::Seal;
+pub use self::seal::{CodeReader, CodeSeal};
 pub(crate) use self::seal::{hear, register_allocator};
 use crate::library;
 

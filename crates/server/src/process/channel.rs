@@ -44,7 +44,6 @@ impl Channel {
         Ok(())
     }
 
-    /// If the other end has closed, the error is `UnexpectedEof`, or `ConnectionReset` if it left a message unread.
     pub fn receive<T: DeserializeOwned>(&self) -> io::Result<(T, Vec<OwnedFd>)> {
         let (mut bytes, mut space) =
             ([0; LONGEST_MESSAGE], [MaybeUninit::uninit(); DESCRIPTOR_SPACE]);
@@ -77,11 +76,17 @@ impl AsFd for Channel {
 /// Only the pages that are used take any room.
 pub struct Buffer(MmapRaw);
 
+/// Of the job in a buffer. Either process may use them at any time.
+pub struct Flags {
+    pub has_begun: AtomicBool,
+    pub is_cancelled: AtomicBool,
+}
+
 #[expect(unsafe_code, reason = "the compiler cannot see another process take its turn")]
 impl Buffer {
     pub fn create() -> io::Result<(Self, File)> {
         let file = File::from(memfd_create("rows", MemfdFlags::CLOEXEC)?);
-        file.set_len(MAX_INPUT_BYTES as u64 + 1)?;
+        file.set_len((MAX_INPUT_BYTES + size_of::<Flags>()) as u64)?;
         Ok((Self::map(&file)?, file))
     }
 
@@ -94,9 +99,8 @@ impl Buffer {
         unsafe { std::slice::from_raw_parts_mut(self.0.as_mut_ptr(), MAX_INPUT_BYTES) }
     }
 
-    /// The server may set it at any time.
-    pub fn is_cancelled(&self) -> &AtomicBool {
-        // SAFETY: it is the mapping's last byte, which is only ever used in this way.
-        unsafe { AtomicBool::from_ptr(self.0.as_mut_ptr().add(MAX_INPUT_BYTES).cast()) }
+    pub fn flags(&self) -> &Flags {
+        // SAFETY: they are the mapping's last bytes, which are only ever used in this way.
+        unsafe { &*self.0.as_ptr().add(MAX_INPUT_BYTES).cast() }
     }
 }

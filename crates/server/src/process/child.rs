@@ -13,7 +13,7 @@ use rustix::process::{
 };
 use tailcut_bundle::Bundle;
 use tailcut_core::{Code, Role, SizeId};
-use tailcut_runtime::{CodeSeal, Device, Interrupter, Runtime};
+use tailcut_runtime::{CodeReader, CodeSeal, Device, Interrupter, Runtime};
 
 use super::channel::{Buffer, Channel};
 use super::messages::{Ending, Load, Progress, Reply, Run, Started, describe};
@@ -27,7 +27,6 @@ static INTERRUPTER: OnceLock<Interrupter> = OnceLock::new();
 struct Loaded {
     bundle: Bundle,
     runtime: Runtime,
-    code: CodeSeal,
     is_on_one_core: bool,
 }
 
@@ -51,13 +50,13 @@ pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
     keep_freed_memory(true);
     _ = usual_score.and_then(|score| fs::write(OOM_SCORE, score));
     server.send(&Progress::Ended(loaded.as_ref().map(drop).map_err(describe)), &[])?;
-    let Ok(mut loaded) = loaded else { exit(0) };
+    let Ok((mut loaded, code)) = loaded else { exit(0) };
     INTERRUPTER.get_or_init(|| loaded.runtime.interrupter());
 
     while let Ok(((), descriptors)) = server.receive() {
         // Other devices have threads or contexts, which no fork survives.
         if !loaded.is_on_one_core {
-            exit(loaded.work(descriptors).is_err().into());
+            exit(loaded.work(descriptors, code).is_err().into());
         }
         reap(WaitOptions::NOHANG);
         let loader = getpid();
@@ -65,7 +64,7 @@ pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
             Ok(false) => {}
             Ok(true) => {
                 let worked =
-                    loaded.part_from(loader, server).and_then(|()| loaded.work(descriptors));
+                    part_from(loader, server).and_then(|()| loaded.work(descriptors, code));
                 exit(worked.is_err().into())
             }
             Err(error) => tracing::warn!("cannot start a worker: {error}"),
@@ -84,7 +83,7 @@ fn reap(options: WaitOptions) {
     while let Ok(Some(_)) = wait(options) {}
 }
 
-fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<Loaded> {
+fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<(Loaded, CodeSeal)> {
     if order.in_idle_time {
         enter_idle_class(None);
     }
@@ -101,32 +100,24 @@ fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<Loaded> {
         runtime.run(role, input)
     };
     let mut runtime = Runtime::open_for_serving(&bundle, order.device)?.warm(run)?;
-
-    let sizes = bundle.roles().skip(1).zip(bundle.sizes());
-    let quickest = sizes.min_by(|a, b| a.1.time.total_cmp(&b.1.time)).map(|it| it.0);
-    let mut code = runtime.seal_code();
-    code.learn_used_pages(|| {
-        for role in [Role::Model].into_iter().chain(quickest) {
-            _ = run(&mut runtime, role, &vec![1; bundle.input_bytes(role)]);
-        }
-    });
     runtime.return_freed_memory();
-    Ok(Loaded { bundle, runtime, code, is_on_one_core: order.device == Device::ONE_CORE })
+    let code = runtime.seal_code();
+    Ok((Loaded { bundle, runtime, is_on_one_core: order.device == Device::ONE_CORE }, code))
+}
+
+/// The server learns of a loader's end from its socket, so no worker may hold that open.
+fn part_from(loader: Pid, server: Channel) -> Result<()> {
+    drop(server);
+    rustix::stdio::dup2_stdin(io::stdout())?;
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(getppid() == Some(loader), "its loader has ended");
+    Ok(())
 }
 
 impl Loaded {
-    /// The server learns of a loader's end from its socket, so no worker may hold that open.
-    fn part_from(&mut self, loader: Pid, server: Channel) -> Result<()> {
-        drop(server);
-        rustix::stdio::dup2_stdin(io::stdout())?;
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        ensure!(getppid() == Some(loader), "its loader has ended");
-        self.code.after_fork();
-        Ok(())
-    }
-
     /// Runs jobs until the server hangs up.
-    fn work(&mut self, descriptors: Vec<OwnedFd>) -> Result<()> {
+    fn work(&mut self, descriptors: Vec<OwnedFd>, code: CodeSeal) -> Result<()> {
+        let mut code = code.into_reader();
         let [socket, file] = descriptors.try_into().or(Err(anyhow!("it got no socket")))?;
         let (server, mut buffer) = (Channel(socket), Buffer::map(&File::from(file))?);
         rustix::thread::set_name(c"tailcut-worker")?;
@@ -134,23 +125,30 @@ impl Loaded {
             self.bundle.roles().take(2).all(|it| self.runtime.take_changes(it).is_empty());
         server.send(&Started { pid: getpid().as_raw_pid(), is_whole }, &[])?;
         while let Ok((job, _)) = server.receive() {
-            let reply = self.run(job, &mut buffer);
+            let reply = self.run(job, &mut buffer, &mut code);
             server.send(&postcard::to_slice(&reply, buffer.bytes())?.len(), &[])?;
+            code.shorten_readings();
         }
         Ok(())
     }
 
-    fn run(&mut self, Run { parity_size, input_bytes }: Run, buffer: &mut Buffer) -> Reply {
+    fn run(
+        &mut self,
+        Run { parity_size, input_bytes }: Run,
+        buffer: &mut Buffer,
+        code: &mut CodeReader,
+    ) -> Reply {
         let role = parity_size.map_or(Role::Model, |size| Role::Parity(SizeId(size)));
         let (began, cpu_before) = (Instant::now(), thread_cpu_time());
+        buffer.flags().has_begun.store(true, SeqCst);
         // A signal that came before this may have been for the last job. The flag tells.
         self.runtime.interrupter().reset();
-        let result = match buffer.is_cancelled().load(SeqCst) {
+        let result = match buffer.flags().is_cancelled.load(SeqCst) {
             true => Err(anyhow!("it was cancelled")),
             false => self.runtime.run(role, &buffer.bytes()[..input_bytes]),
         };
         let ending = match result {
-            _ if buffer.is_cancelled().load(SeqCst) => Ending::Stopped,
+            _ if buffer.flags().is_cancelled.load(SeqCst) => Ending::Stopped,
             // A frontend would take any other for a broken server, so one odd query could cut off many.
             Ok(output) if self.bundle.is_plausible(role, &output) => Ending::of(&output),
             Ok(_) => Ending::Failed("its output is NaN or infinite".into()),
@@ -162,7 +160,7 @@ impl Loaded {
             ending,
             // After the run, since only that shows that they were whole all through it.
             changes: if needs_reading { self.runtime.take_changes(role) } else { Vec::new() },
-            code_is_whole: !needs_reading || self.code.is_whole(),
+            code_is_whole: !needs_reading || code.is_whole(),
             took: if self.is_on_one_core {
                 thread_cpu_time() - cpu_before
             } else {

@@ -1,6 +1,5 @@
 //! The server's end of a worker.
 
-use std::io::ErrorKind;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -78,7 +77,8 @@ impl Worker {
     pub fn start(&mut self, role: Role, input: &[u8], limits: Limits) -> Result<(), Failure> {
         let room = self.buffer.bytes().get_mut(..input.len());
         room.ok_or_else(|| Failure::Failed("its input is too long".into()))?.copy_from_slice(input);
-        self.buffer.is_cancelled().store(false, SeqCst);
+        self.buffer.flags().is_cancelled.store(false, SeqCst);
+        self.buffer.flags().has_begun.store(false, SeqCst);
         self.timer = Some(Timer::start(self.pid, self.loader.device, limits));
         let job = Run { parity_size: role.size().map(|it| it.0), input_bytes: input.len() };
         let sent = self.channel.send(&job, &[]);
@@ -110,8 +110,7 @@ impl Worker {
             Err(_) if self.loader.pid != self.pid && self.loader.has_ended() => {
                 return Err(Failure::NoWorker(LoaderEnded.into()));
             }
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Err(Failure::Crashed),
-            // It never read the job.
+            Err(_) if self.buffer.flags().has_begun.load(SeqCst) => return Err(Failure::Crashed),
             Err(error) => return Err(Failure::NoWorker(error.into())),
         };
         let reply = self.buffer.bytes().get(..length).and_then(|it| postcard::from_bytes(it).ok());
@@ -135,7 +134,7 @@ impl Worker {
     /// Its job ends before the next operator. It still replies.
     pub fn cancel(&mut self) {
         self.timer.iter_mut().for_each(Timer::expect_stop);
-        self.buffer.is_cancelled().store(true, SeqCst);
+        self.buffer.flags().is_cancelled.store(true, SeqCst);
         self.signal(Signal::USR1);
     }
 

@@ -11,7 +11,7 @@ use std::{io, ptr};
 
 use rustix::param::page_size;
 
-use super::checksum::{all_match, checksum};
+use super::checksum::{Piece, all_match};
 
 const PAGEMAP: &str = "/proc/self/pagemap";
 // Its flags for a page.
@@ -19,87 +19,126 @@ const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const OF_FILE: u64 = 1 << 61;
 
-pub struct CodeSeal {
-    mappings: Vec<Mapping>,
-    pagemap: io::Result<File>,
-    /// The pages that inferences were seen to use. Only a reading's length depends on them.
-    used: BTreeSet<usize>,
-}
-
-struct Mapping {
-    span: Range<usize>,
-    /// One for each page.
-    checksums: Vec<u32>,
-}
+/// The pages of each mapping.
+pub struct CodeSeal(Vec<Vec<Piece>>);
 
 impl CodeSeal {
     /// Of each file that has code at one of these addresses.
     pub(crate) fn take(addresses: impl Iterator<Item = usize>) -> Self {
         let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
+        let spans = addresses.flat_map(|it| read_only_spans(&maps, it));
+        // SAFETY: the library is never unloaded.
+        let mapping =
+            |span| pages(&span).map(|page| unsafe { Piece::of(contents(page)) }).collect();
+        let seal = Self(spans.map(mapping).collect());
         let pagemap = File::open(PAGEMAP).inspect_err(|error| {
             tracing::warn!(
                 "each answer will wait a millisecond or two for a reading of all of ONNX Runtime's \
                  code, as `{PAGEMAP}` cannot be read: {error}"
             )
         });
-        let spans = addresses.flat_map(|it| read_only_spans(&maps, it));
-        let checksum = |page| checksum(contents(page));
-        let seal = |span| Mapping { checksums: pages(&span).map(checksum).collect(), span };
-        Self { mappings: spans.map(seal).collect(), pagemap, used: BTreeSet::new() }
+        unmap(&seal.mapped_pages(&pagemap).of_file);
+        seal
     }
 
-    /// A child has a map of its own, which starts with none of a file's pages.
-    pub fn after_fork(&mut self) {
-        self.pagemap = File::open(PAGEMAP);
-        self.used.iter().for_each(|&page| _ = std::hint::black_box(contents(page)[0]));
-        self.unmap_unused_pages();
-    }
-
-    /// A reading, which vouches for every inference that ended before it began.
-    pub fn is_whole(&self) -> bool {
-        self.mappings.iter().all(|Mapping { span, checksums }| {
-            let all = pages(span).zip(checksums).zip(self.flags(span));
-            let mapped = all.filter(|(_, flags)| flags & (PRESENT | SWAPPED) != 0);
-            let mapped = mapped.map(|((page, &sealed), _)| (contents(page), sealed));
-            all_match(Vec::from_iter(mapped).iter().copied())
-        })
-    }
-
-    /// Tells the pages that `run` uses from those that Linux only maps in around them. It never does
-    /// that across a change in a mapping's advice, so for this run every other page has another.
-    pub fn learn_used_pages(&mut self, run: impl FnOnce()) {
-        let unsure = self.unused_pages();
-        let odd = unsure.iter().filter(|&page| page / page_size() % 2 == 1);
-        odd.for_each(|&page| advise(page..page + page_size(), libc::MADV_RANDOM));
-        self.unmap_unused_pages();
-        run();
-        let back = self.unused_pages();
-        self.used.extend(back);
-        self.mappings.iter().for_each(|it| advise(it.span.clone(), libc::MADV_NORMAL));
-    }
-
-    /// Lets readings skip them. Any that is used after all is mapped in, and so read, again.
-    fn unmap_unused_pages(&self) {
-        for run in self.unused_pages().chunk_by(|a, b| a + page_size() == *b) {
-            advise(run[0]..run[0] + run.len() * page_size(), libc::MADV_DONTNEED);
+    /// For the process that runs the inferences, since a forked one has a map of its own.
+    pub fn into_reader(self) -> CodeReader {
+        let (pagemap, sizes) = (File::open(PAGEMAP), File::open("/proc/self/statm"));
+        CodeReader {
+            seal: self,
+            pagemap,
+            sizes,
+            mapped: Mapped::default(),
+            listed_at: None,
+            parted: [].into(),
         }
-    }
-
-    /// Those that are mapped in from the file. A private copy, such as a relocated page, must stay.
-    fn unused_pages(&self) -> Vec<usize> {
-        let all = self.mappings.iter().flat_map(|it| pages(&it.span).zip(self.flags(&it.span)));
-        let of_file = all.filter(|(_, flags)| flags & (PRESENT | OF_FILE) == PRESENT | OF_FILE);
-        of_file.map(|(page, _)| page).filter(|page| !self.used.contains(page)).collect()
     }
 
     /// If the kernel does not say, every page counts as mapped in.
-    fn flags(&self, span: &Range<usize>) -> Vec<u64> {
-        let mut flags = vec![PRESENT; span.len() / page_size()];
-        if let Ok(pagemap) = &self.pagemap {
-            let offset = span.start / page_size() * size_of::<u64>();
-            _ = pagemap.read_exact_at(bytemuck::cast_slice_mut(&mut flags), offset as u64);
+    fn mapped_pages(&self, pagemap: &io::Result<File>) -> Mapped {
+        let mut mapped = Mapped::default();
+        for pages in &self.0 {
+            let mut flags = vec![PRESENT; pages.len()];
+            if let Ok(pagemap) = pagemap {
+                let offset = pages[0].start / page_size() * size_of::<u64>();
+                _ = pagemap.read_exact_at(bytemuck::cast_slice_mut(&mut flags), offset as u64);
+            }
+            for (&page, flags) in
+                pages.iter().zip(flags).filter(|it| it.1 & (PRESENT | SWAPPED) != 0)
+            {
+                mapped.pages.push(page);
+                mapped.of_file.extend(
+                    (flags & (PRESENT | OF_FILE) == PRESENT | OF_FILE).then_some(page.start),
+                );
+            }
         }
-        flags
+        mapped
+    }
+}
+
+#[derive(Default)]
+struct Mapped {
+    pages: Vec<Piece>,
+    /// Only these may be unmapped. The others are private copies, such as relocated pages.
+    of_file: Vec<usize>,
+}
+
+pub struct CodeReader {
+    seal: CodeSeal,
+    pagemap: io::Result<File>,
+    sizes: io::Result<File>,
+    mapped: Mapped,
+    /// The list takes as long to make as to read, so it is kept until these change.
+    listed_at: Option<Counts>,
+    /// The pages that no longer come in with their neighbours.
+    parted: BTreeSet<usize>,
+}
+
+/// A page is mapped in by a fault of this process. If a debugger does it, that shows in the sizes.
+#[derive(PartialEq)]
+struct Counts {
+    faults: libc::c_long,
+    sizes: [u8; 96],
+}
+
+impl CodeReader {
+    /// A reading, which vouches for every inference that ended before it began.
+    pub fn is_whole(&mut self) -> bool {
+        let counts = self.counts();
+        if counts.is_none() || counts != self.listed_at {
+            (self.mapped, self.listed_at) = (self.seal.mapped_pages(&self.pagemap), counts);
+        }
+        all_match(&self.mapped.pages)
+    }
+
+    /// Linux maps in many pages around each that is used, but never across a change in a mapping's advice.
+    /// So pages that the last reading found get alternating advice, and are unmapped. Those in use come back alone.
+    pub fn shorten_readings(&mut self) {
+        let new =
+            Vec::from_iter(self.mapped.of_file.drain(..).filter(|&it| self.parted.insert(it)));
+        let odd = new.iter().filter(|&page| page / page_size() % 2 == 1);
+        odd.for_each(|&page| advise(page..page + page_size(), libc::MADV_RANDOM));
+        unmap(&new);
+        self.listed_at.take_if(|_| !new.is_empty());
+    }
+
+    fn counts(&self) -> Option<Counts> {
+        let mut sizes = [0; _];
+        self.sizes.as_ref().ok()?.read_at(&mut sizes, 0).ok()?;
+        // SAFETY: zeros are a valid value, and the call writes only to that.
+        let usage = unsafe {
+            let mut usage = std::mem::zeroed();
+            libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+            usage
+        };
+        // A sandbox may count none.
+        Some(Counts { faults: usage.ru_minflt + usage.ru_majflt, sizes }).filter(|it| it.faults > 0)
+    }
+}
+
+fn unmap(pages: &[usize]) {
+    for run in pages.chunk_by(|a, b| a + page_size() == *b) {
+        advise(run[0]..run[0] + run.len() * page_size(), libc::MADV_DONTNEED);
     }
 }
 

@@ -17,15 +17,14 @@ use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::ffi::c_void;
 use std::mem;
-use std::ops::Range;
 use std::ptr::{self, NonNull};
 use std::sync::{Arc, Weak};
 
 use anyhow::Result;
 use ort::sys::OrtAllocator;
 
-use self::checksum::{all_match, checksum};
-pub use self::code::CodeSeal;
+use self::checksum::{Piece, all_match};
+pub use self::code::{CodeReader, CodeSeal};
 pub use self::tensors::{free_working_space, register_allocator};
 
 /// What a session logs before and after it builds its operators. It gives no other sign of that.
@@ -69,29 +68,32 @@ struct Look(usize, Option<[u8; WORD]>);
 pub struct Mask(Look, Vec<usize>);
 
 #[derive(Default)]
-pub struct Seal(Vec<Sealed>);
+pub struct Seal {
+    blocks: Vec<Sealed>,
+    /// Theirs again, side by side for a quick reading.
+    pieces: Vec<Piece>,
+}
 
 struct Sealed {
     block: Arc<Block>,
-    /// What lies between its masked words, and the checksum of each.
-    parts: Vec<(Range<usize>, u32)>,
+    pieces: Vec<Piece>,
 }
 
 impl Sealed {
     /// The block as it is now, without the words at these offsets.
     fn new(block: Arc<Block>, masked: &[usize]) -> Self {
         let starts = [0].into_iter().chain(masked.iter().map(|word| block.len.min(word + WORD)));
-        let parts = starts.zip(masked.iter().chain([&block.len]));
-        let parts = parts.map(|(from, &to)| (from..to, checksum(&block.contents()[from..to])));
-        Self { parts: parts.collect(), block }
+        let spans = starts.zip(masked.iter().chain([&block.len]));
+        // SAFETY: a seal reads only the pieces of blocks that it holds.
+        let pieces = spans.map(|(from, &to)| unsafe { Piece::of(&block.contents()[from..to]) });
+        Self { pieces: pieces.collect(), block }
     }
+}
 
-    fn parts(&self) -> impl Iterator<Item = (&[u8], u32)> + Clone {
-        self.parts.iter().map(|(span, sum)| (&self.block.contents()[span.clone()], *sum))
-    }
-
-    fn is_whole(&self) -> bool {
-        all_match(self.parts())
+impl FromIterator<Sealed> for Seal {
+    fn from_iter<I: IntoIterator<Item = Sealed>>(blocks: I) -> Self {
+        let blocks = Vec::from_iter(blocks);
+        Self { pieces: blocks.iter().flat_map(|it| &it.pieces).copied().collect(), blocks }
     }
 }
 
@@ -107,25 +109,31 @@ impl Seal {
             Vec::from_iter(TAKEN.take().iter().filter_map(Weak::upgrade).filter(is_wanted));
         // A network's largest weights tend to be its last, and so are still in the shared cache.
         kept.sort_by_key(|it| (Reverse(it.len), it.data));
-        (loaded, Self(kept.into_iter().map(|block| Sealed::new(block, &[])).collect()))
+        (loaded, kept.into_iter().map(|block| Sealed::new(block, &[])).collect())
     }
 
     /// The size of each block that has changed while ONNX Runtime holds it. They leave the seal.
     pub fn take_changes(&mut self) -> Vec<usize> {
-        if all_match(self.0.iter().flat_map(Sealed::parts)) {
+        if all_match(&self.pieces) {
             return Vec::new();
         }
-        let changed = self.0.extract_if(.., |it| !it.is_whole()).map(|it| it.block);
-        changed.filter(|it| Arc::strong_count(it) > 1).map(|it| it.len).collect()
+        let (whole, changed): (Vec<_>, Vec<_>) =
+            self.blocks.drain(..).partition(|it| all_match(&it.pieces));
+        *self = whole.into_iter().collect();
+        changed
+            .iter()
+            .filter(|it| Arc::strong_count(&it.block) > 1)
+            .map(|it| it.block.len)
+            .collect()
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|it| it.block.len).sum()
+        self.blocks.iter().map(|it| it.block.len).sum()
     }
 
     /// The words that every `run` changes, and how their blocks looked before the first.
     pub fn changed_by_each(&self, mut run: impl FnMut() -> Result<()>) -> Result<Vec<Mask>> {
-        let blocks = || self.0.iter().map(|it| &it.block);
+        let blocks = || self.blocks.iter().map(|it| &it.block);
         let looks = Vec::from_iter(blocks().map(|it| it.look()));
         // The first two also set up working space.
         run().and_then(|()| run())?;
@@ -141,15 +149,16 @@ impl Seal {
 
     /// Leaves those words out of the operators that look so. The session must not have run yet.
     pub fn mask_operators(&mut self, masks: &[Mask]) {
-        for sealed in self.0.iter_mut().filter(|it| !it.block.is_tensor()) {
+        for sealed in self.blocks.iter_mut().filter(|it| !it.block.is_tensor()) {
             if let Some(Mask(_, words)) = masks.iter().find(|it| it.0 == sealed.block.look()) {
                 *sealed = Sealed::new(sealed.block.clone(), words);
             }
         }
+        *self = self.blocks.drain(..).collect();
     }
 
     pub fn has_operators(&self) -> bool {
-        self.0.iter().any(|it| !it.block.is_tensor())
+        self.blocks.iter().any(|it| !it.block.is_tensor())
     }
 }
 
