@@ -10,9 +10,9 @@ use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
 use tailcut_core::frontend::Refusal;
-use tailcut_fleet::{Defaults, Served, Settings};
+use tailcut_fleet::{Served, Settings};
 use tailcut_transport::error::{Error, Reason};
-use tailcut_transport::relay::{Stock, Stocks};
+use tailcut_transport::relay::{Inventory, Versions};
 use tokio::sync::watch;
 
 /// The models that a frontend offers. Clones share one list, which is replaced as a whole, so a
@@ -20,23 +20,22 @@ use tokio::sync::watch;
 #[derive(Clone, Default)]
 pub struct Catalog {
     contents: Arc<ArcSwap<Contents>>,
-    preferred: Option<Digest>,
     /// The default deadlines that have been configured, by model. Proxies must hear of a change.
     pub deadlines: Arc<watch::Sender<BTreeMap<String, Option<Duration>>>>,
     /// Likewise.
-    pub stocks: Arc<watch::Sender<Stocks>>,
+    pub stocks: Arc<watch::Sender<Inventory>>,
 }
 
 #[derive(Default)]
 struct Contents {
-    models: BTreeMap<String, Model>,
+    models: BTreeMap<String, Arc<Model>>,
     /// Deployed, but with no version loaded here.
     missing: Vec<String>,
 }
 
 /// The versions of one model.
-struct Model {
-    served: Served,
+pub struct Model {
+    pub served: Served,
     versions: BTreeMap<String, Arc<Bundle>>,
     /// Counts the requests that named no version while there was a canary.
     turn: AtomicU64,
@@ -79,6 +78,24 @@ impl Model {
         Self { served: served.clone(), versions, turn }
     }
 
+    /// The bundle for one request, all of its rows included. If that names no version, it gets the
+    /// `preferred` one while there is such.
+    pub fn resolve(
+        &self,
+        version: Option<&str>,
+        preferred: Option<Digest>,
+    ) -> Result<Arc<Bundle>, NotFound> {
+        let Some(version) = version else {
+            let find = |digest| self.versions.values().find(|it| it.digest() == digest);
+            return Ok(preferred.and_then(find).unwrap_or_else(|| self.choose()).clone());
+        };
+        self.versions.get(version).cloned().ok_or_else(|| NotFound::Version {
+            model: self.served.default.manifest().model.clone(),
+            version: version.into(),
+            known: names(&self.versions),
+        })
+    }
+
     /// The canary gets its share in runs of k requests. One here and one there would each end up
     /// in a group of its own, at twice the work.
     fn choose(&self) -> &Arc<Bundle> {
@@ -99,7 +116,7 @@ impl Catalog {
         let all = models.iter().map(|it| (name(it), it)).chain(oldest);
         let new = BTreeMap::from_iter(all.map(|(name, it)| (name, it.defaults.deadline())));
         self.deadlines.send_if_modified(|old| std::mem::replace(old, new) != *old);
-        let named = |served: &Served| (name(served), Model::new(served));
+        let named = |served: &Served| (name(served), Arc::new(Model::new(served)));
         let (models, missing) = (models.iter().map(named).collect(), missing.to_vec());
         self.contents.store(Arc::new(Contents { models, missing }));
     }
@@ -110,40 +127,23 @@ impl Catalog {
         let gone = settings.iter().filter(|(name, it)| it.undeployed && !missing.contains(name));
         let stock = |name: &String| {
             let epoch = settings.get(name).map_or(0, |it| it.epoch);
-            (name.clone(), Stock { epoch, versions: self.versions(name) })
+            (name.clone(), Versions { epoch, versions: self.versions(name) })
         };
-        let new = Stocks::from_iter(models.keys().chain(gone.map(|(name, _)| name)).map(stock));
+        let new = Inventory::from_iter(models.keys().chain(gone.map(|(name, _)| name)).map(stock));
         self.stocks.send_if_modified(|old| std::mem::replace(old, new) != *old);
     }
 
-    /// The same list, but a request that names no version gets this bundle if its model has it.
-    pub fn preferring(&self, preferred: Option<Digest>) -> Self {
-        Self { preferred, ..self.clone() }
+    pub fn model(&self, name: &str) -> Result<Arc<Model>, NotFound> {
+        let Contents { models, missing } = &**self.contents.load();
+        models.get(name).cloned().ok_or_else(|| match name.to_owned() {
+            model if missing.contains(&model) => NotFound::Unloaded { model },
+            _ if models.is_empty() => NotFound::Empty,
+            model => NotFound::Model { model, known: names(models) },
+        })
     }
 
-    /// The bundle for one request, all of its rows included.
     pub fn resolve(&self, model: &str, version: Option<&str>) -> Result<Arc<Bundle>, NotFound> {
-        let contents = self.contents.load();
-        let Contents { models, missing } = &**contents;
-        let Some(entry) = models.get(model) else {
-            let model = model.to_owned();
-            return Err(if missing.contains(&model) {
-                NotFound::Unloaded { model }
-            } else if models.is_empty() {
-                NotFound::Empty
-            } else {
-                NotFound::Model { model, known: names(models) }
-            });
-        };
-        let Some(version) = version else {
-            let preferred = entry.versions.values().find(|it| Some(it.digest()) == self.preferred);
-            return Ok(preferred.unwrap_or_else(|| entry.choose()).clone());
-        };
-        entry.versions.get(version).cloned().ok_or_else(|| NotFound::Version {
-            model: model.into(),
-            version: version.into(),
-            known: names(&entry.versions),
-        })
+        self.model(model)?.resolve(version, None)
     }
 
     /// The model for a request that names none. Deploying another does not change it.
@@ -156,24 +156,6 @@ impl Catalog {
             (_, _, Some(model)) => Err(NotFound::Several { model: model.clone() }),
             _ => Err(NotFound::Empty),
         }
-    }
-
-    /// What holds for a request to this model that does not say.
-    pub fn defaults_of(&self, model: &str) -> Defaults {
-        self.contents.load().models.get(model).map(|it| it.served.defaults).unwrap_or_default()
-    }
-
-    /// For a request to hold until it ends, so that no rollout takes its version away before. It
-    /// must be taken before the version is chosen.
-    pub fn intake_of(&self, model: &str) -> Option<Arc<()>> {
-        self.contents.load().models.get(model).map(|it| it.served.intake.clone())
-    }
-
-    /// The model's versions, if a canary or a mirror is comparing them, and the choice is ours.
-    pub fn on_trial(&self, model: &str) -> Option<Served> {
-        let contents = self.contents.load();
-        let served = &contents.models.get(model)?.served;
-        (served.trial.is_some() && self.preferred.is_none()).then(|| served.clone())
     }
 
     /// The default version of every model.
@@ -191,9 +173,7 @@ impl Catalog {
     }
 
     pub fn versions(&self, model: &str) -> Vec<String> {
-        let contents = self.contents.load();
-        let model = contents.models.get(model);
-        model.map(|model| model.versions.keys().cloned().collect()).unwrap_or_default()
+        self.model(model).map(|model| model.versions.keys().cloned().collect()).unwrap_or_default()
     }
 }
 
@@ -221,15 +201,5 @@ mod tests {
             assert!(drawn.trim_matches('2').split('1').all(|run| run.len() % k == 0));
             assert_eq!([version(Some("1")), version(Some("2"))], ["1", "2"]);
         }
-    }
-
-    #[test]
-    fn a_request_whose_version_a_receipt_chose_is_no_part_of_a_trial() {
-        let demo = format!("{}/../../demo/bundles/1", env!("CARGO_MANIFEST_DIR"));
-        let (bundle, catalog) = (Arc::new(Bundle::open(demo).unwrap()), Catalog::default());
-        let served = Served { trial: Some(Arc::default()), ..Served::only(bundle.clone()) };
-        catalog.replace(&[served], &[]);
-        assert!(catalog.preferring(None).on_trial("fashion").is_some());
-        assert!(catalog.preferring(Some(bundle.digest())).on_trial("fashion").is_none());
     }
 }

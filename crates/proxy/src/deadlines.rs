@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::frontend::LinkId;
-use tailcut_transport::relay::{Deadlines, Stocks};
+use tailcut_transport::relay::{Deadlines, Inventory};
 
 use crate::names::Found;
 
@@ -13,11 +13,11 @@ use crate::names::Found;
 /// We go by most of them, and in a tie by the longer deadline, which refuses nothing too soon.
 #[derive(Default)]
 pub struct KnownDeadlines {
-    said: HashMap<LinkId, (Deadlines, Stocks)>,
+    said: HashMap<LinkId, (Deadlines, Inventory)>,
     /// It outlasts the last frontend's connection.
     agreed: Deadlines,
     /// What each frontend last had, however long it has been out of reach.
-    had: HashMap<Arc<str>, (HashSet<Name>, Stocks)>,
+    had: HashMap<Arc<str>, (HashSet<Name>, Inventory)>,
 }
 
 /// A model, and one of its versions or else nothing.
@@ -39,7 +39,7 @@ impl KnownDeadlines {
         holders.next().map(|(address, _)| address.clone())
     }
 
-    pub fn hear(&mut self, link: LinkId, address: &str, said: (Deadlines, Stocks)) {
+    pub fn hear(&mut self, link: LinkId, address: &str, said: (Deadlines, Inventory)) {
         if self.said.get(&link) == Some(&said) {
             return;
         }
@@ -84,14 +84,14 @@ impl KnownDeadlines {
 
 #[cfg(test)]
 mod tests {
-    use tailcut_transport::relay::Stock;
+    use tailcut_transport::relay::Versions;
 
     use super::*;
 
     #[test]
     fn a_frontend_out_of_reach_has_its_models_until_one_is_undeployed_or_it_is_unlisted() {
         let having = |models: &[&str]| {
-            (models.iter().map(|&it| (it.into(), Duration::ZERO)).collect(), Stocks::new())
+            (models.iter().map(|&it| (it.into(), Duration::ZERO)).collect(), Inventory::new())
         };
         let mut known = KnownDeadlines::default();
         known.hear(LinkId(1), "lost", having(&["old", "new"]));
@@ -106,10 +106,10 @@ mod tests {
         assert_eq!(known.holder_of("new", ""), None);
     }
 
-    fn with(epoch: u64, versions: &[&str]) -> (Deadlines, Stocks) {
+    fn with(epoch: u64, versions: &[&str]) -> (Deadlines, Inventory) {
         let deadlines = versions.iter().map(|_| ("m".into(), Duration::ZERO)).collect();
         let versions = versions.iter().map(|&it| it.into()).collect();
-        (deadlines, [("m".into(), Stock { epoch, versions })].into())
+        (deadlines, [("m".into(), Versions { epoch, versions })].into())
     }
 
     #[test]

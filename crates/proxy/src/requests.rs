@@ -11,7 +11,7 @@ use http_body_util::Limited;
 use hyper::body::{Body, Frame};
 use hyper::header::{AUTHORIZATION, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Method, Request, Version};
+use hyper::{HeaderMap, Method, Version};
 use tailcut_core::client::{Reply, Stats};
 use tailcut_core::frontend::{Cause, Refusal};
 use tailcut_observe::{metrics, web};
@@ -59,36 +59,32 @@ impl Service for Proxy {
 
     async fn http(
         &self,
-        request: Request<impl Body<Data = Bytes, Error = io::Error> + Send>,
-        mut origin: Origin,
+        head: &mut Parts,
+        body: impl Body<Data = Bytes, Error = io::Error> + Send,
+        origin: &mut Origin,
         gone: impl Future<Output = ()> + Send,
     ) -> http::Response {
-        let (mut head, body) = request.into_parts();
         match (&head.method, head.uri.path()) {
             (&Method::GET, "/v2/health/live") => {
-                return web::ok("application/json", r#"{"live":true}"#);
+                return web::ok("application/json", r#"{"live":true}"#).into();
             }
             (&Method::GET, "/metrics") => {
-                return web::ok(metrics::CONTENT_TYPE, self.metrics());
+                return web::ok(metrics::CONTENT_TYPE, self.metrics()).into();
             }
             _ => {}
         }
         let outcome = async {
-            let body = self.read(&head, body, &mut origin).await?;
+            let body = self.read(head, body, origin).await?;
             origin.add_trailers_to(&mut head.headers);
             tokio::select! {
                 biased;
-                outcome = self.call(Protocol::Http, &head, body, &origin) => outcome,
+                outcome = self.call(Protocol::Http, head, body, origin) => outcome,
                 () = gone => Err(Error::gone()),
             }
         };
         outcome.await.inspect_err(|error| self.refusals.count(error)).map_or_else(
             |error| http::describe(&error),
-            |Response { status, headers, body, .. }| {
-                let mut response = http::Response::new(body.into());
-                (*response.status_mut(), *response.headers_mut()) = (status, headers);
-                response
-            },
+            |it| http::Response::new(it.status, it.body).headers(&it.headers),
         )
     }
 
@@ -108,11 +104,11 @@ impl Service for Proxy {
         outcome.unwrap_or_else(|error| grpc::describe(&error))
     }
 
-    fn is_welcome(&self, headers: &HeaderMap) -> bool {
+    fn is_authorized(&self, headers: &HeaderMap) -> bool {
         !self.client.needs_tokens() || self.tokens.was_taken(headers)
     }
 
-    fn may_be_welcome(&self, headers: &HeaderMap) -> bool {
+    fn may_be_authorized(&self, headers: &HeaderMap) -> bool {
         headers.contains_key(AUTHORIZATION)
     }
 
@@ -247,7 +243,7 @@ impl Proxy {
         {
             let name = if version.is_empty() { model } else { format!("{model}/{version}") };
             let advice = format!("frontend {holder} has `{name}`, but has not answered; retry");
-            return Err(Error::new(Reason::Refused(Refusal::Unavailable), advice));
+            return Err(Error::unavailable(advice));
         }
         response.body = self.memory.hold_response(response.body)?;
         if reason.is_none() {
@@ -261,7 +257,7 @@ impl Proxy {
 
     /// A frontend may have taken its token since the acceptor looked.
     fn check_token_again(&self, head: &Parts, origin: &Origin) {
-        origin.connection.as_ref().inspect(|connection| self.introduce(connection, &head.headers));
+        origin.connection.as_ref().inspect(|connection| self.note_token(connection, &head.headers));
     }
 
     pub fn metrics(&self) -> String {

@@ -5,46 +5,37 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::Context;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use futures::future::join_all;
-use hyper::HeaderMap;
+use hyper::{HeaderMap, Version};
 use tailcut_secure::{EdgeTls, Framing};
 use tailcut_wire::vital;
 use tokio::io::{AsyncWriteExt, ReadBuf};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
-use crate::budget::{Budget, NO_TOKEN};
-use crate::connection::{Connection, Spare};
+use crate::anonymous::Anonymous;
+use crate::connection::{Connection, Pools};
 use crate::error::Error;
 use crate::gate::Gate;
-use crate::glance::{GLANCE_BYTES, Glanced, glance};
 use crate::http1::{self, After};
 use crate::memory::Memory;
-use crate::patience::nap;
-use crate::socket::{BACKLOG, ClientIo, Listener, Socket};
-use crate::strangers::Strangers;
-use crate::triage::{HASTY, Triage, in_turn, pace, wait_turn};
-use crate::{Io, Limits, MAX_TIMEOUT, Protocol, Service, handshake, http, http2};
+use crate::memory::budget::{Budget, NO_TOKEN};
+use crate::runtime::Owned;
+use crate::socket::listener::{BACKLOG, Listener};
+use crate::socket::{ClientIo, Socket, handshake};
+use crate::stream::{BUFFER_BYTES, Stream};
+use crate::supervisor::{LINGER, Supervisor, wait_for_requests};
+use crate::triage::{self, HASTY, in_turn, pace, wait_turn};
+use crate::{Io, Limits, Protocol, Service, http, http2};
 
 /// How long open connections still take requests once the listeners have closed.
 const LAST_REQUESTS: Duration = Duration::from_millis(100);
 /// Between two new connections while the gate is crowded. Health checks must still get in.
 const CROWDED_PAUSE: Duration = Duration::from_millis(10);
-/// Longer than load balancers keep theirs, so that it is the client who closes.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// How long a closing connection waits for a silent client.
-const LINGER: Duration = Duration::from_millis(250);
-/// How long a new connection has for its first request, even in a drain.
-const FIRST_CALL: Duration = Duration::from_secs(1);
-/// A connection that carries many requests may leave responses unread for this much longer than
-/// others. So one stream that is not read is ended, and told why, before all of them are.
-const SHARED_PATIENCE: Duration = Duration::from_secs(10);
-/// A new connection that is silent for this long needs no fast ticker.
-const FIRST_CHECK: Duration = Duration::from_millis(500);
 const TURNED_AWAY_AT_ONCE: usize = 64;
 /// The first byte that a TLS client sends.
 const TLS_HANDSHAKE: u8 = 22;
@@ -59,15 +50,11 @@ pub struct Acceptor<S> {
     service: Arc<S>,
     gate: Arc<Gate>,
     limits: Limits,
-    slots: Arc<Semaphore>,
-    /// With no more slots than this left, idle connections give theirs up.
-    few_slots: usize,
+    supervisor: Arc<Supervisor>,
     turning_away: Arc<Semaphore>,
-    spare: Arc<Spare>,
+    pools: Arc<Pools>,
     budget: Arc<Budget>,
-    strangers: Strangers,
-    /// Each connection holds a receiver.
-    stop: watch::Sender<bool>,
+    anonymous: Anonymous,
 }
 
 impl<S: Service> Acceptor<S> {
@@ -86,13 +73,11 @@ impl<S: Service> Acceptor<S> {
             service,
             gate,
             limits,
-            slots: Arc::new(Semaphore::new(connections)),
-            few_slots: connections / 16,
+            supervisor: Supervisor::new(connections, limits.read_timeout()),
             turning_away: Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE)),
-            spare: Spare::new(),
+            pools: Pools::new(),
             budget: Budget::new(limits.connection_bytes(), memory),
-            strangers: Strangers::default(),
-            stop: watch::Sender::new(false),
+            anonymous: Anonymous::default(),
         });
         let this = acceptor.clone();
         let rounds =
@@ -110,8 +95,8 @@ impl<S: Service> Acceptor<S> {
             }
         }
         wait_for_requests(Instant::now() + LAST_REQUESTS).await;
-        acceptor.stop.send_replace(true);
-        acceptor.stop.closed().await;
+        acceptor.supervisor.stop.send_replace(true);
+        acceptor.supervisor.stop.closed().await;
         rounds.abort();
     }
 
@@ -133,15 +118,16 @@ impl<S: Service> Acceptor<S> {
     }
 
     fn admit(self: &Arc<Self>, socket: Socket, port: &Port) {
-        Triage::shared().notice(socket.unseen_since());
-        self.strangers
-            .make_room(self.slots.available_permits() == 0 || self.budget.has_many_strangers());
-        let Ok(slot) = self.slots.clone().try_acquire_owned() else {
+        triage::notice(|| Some(socket.unseen_since()));
+        let slots = &self.supervisor.slots;
+        self.anonymous
+            .make_room(slots.available_permits() == 0 || self.budget.has_many_anonymous());
+        let Ok(slot) = slots.clone().try_acquire_owned() else {
             return self.turn_away(socket, port.protocol, port.tls.is_some(), "--max-connections");
         };
         let (acceptor, protocol, tls) = (self.clone(), port.protocol, port.tls.clone());
         // Boxed, or each step below would keep room for a copy of its own.
-        let (awaited_by_drain, socket) = (self.stop.subscribe(), Box::new(socket));
+        let (awaited_by_drain, socket) = (self.supervisor.stop.subscribe(), Box::new(socket));
         tokio::spawn(async move {
             wait_turn(|| acceptor.can_wait(&socket, protocol, tls.is_some())).await;
             acceptor.serve_connection(socket, protocol, tls, slot).await;
@@ -155,11 +141,11 @@ impl<S: Service> Acceptor<S> {
             // No request comes before the handshake.
             return 2 * HASTY;
         }
-        let shown = match (socket.peek(&mut [MaybeUninit::uninit(); GLANCE_BYTES]), protocol) {
+        let shown = match (socket.peek(&mut [MaybeUninit::uninit(); BUFFER_BYTES]), protocol) {
             // Nothing would wake it when they come.
             ([], _) => return Duration::ZERO,
-            (bytes, Protocol::Http) => http1::glance(&Bytes::copy_from_slice(bytes)),
-            (bytes, Protocol::Grpc) => glance(bytes, 0),
+            (bytes, Protocol::Http) => http1::peek(&Bytes::copy_from_slice(bytes)),
+            (bytes, Protocol::Grpc) => http2::peek::peek(bytes, 0),
         };
         shown.can_wait(self.gate.deadline())
     }
@@ -171,16 +157,14 @@ impl<S: Service> Acceptor<S> {
         tls: Option<EdgeTls>,
         slot: OwnedSemaphorePermit,
     ) {
-        let is_welcome = self.service.is_welcome(&HeaderMap::new());
-        let Some(charge) = self.budget.open(protocol, is_welcome.then_some(NO_TOKEN)) else {
+        let is_authorized = self.service.is_authorized(&HeaderMap::new());
+        let Some(charge) = self.budget.open(protocol, is_authorized.then_some(NO_TOKEN)) else {
             return self.turn_away(*socket, protocol, tls.is_some(), "--max-buffered-mb");
         };
         let connection =
-            Connection::new(socket.reads.clone(), self.gate.clone(), self.spare.clone(), charge);
+            Connection::new(socket.reads.clone(), self.gate.clone(), self.pools.clone(), charge);
         let connection = &Arc::new(connection);
-        if is_welcome {
-            connection.welcome();
-        }
+        connection.state().is_authorized = is_authorized;
         if protocol == Protocol::Grpc {
             connection.reads.note_request(false);
         }
@@ -191,16 +175,16 @@ impl<S: Service> Acceptor<S> {
                     Some(it) => Box::pin(self.serve_tls(*socket, connection, protocol, it)).await,
                 }
             });
-            let slot = if connection.is_known() {
+            let slot = if connection.is_authorized() {
                 Some(slot)
             } else {
-                Box::pin(self.strangers.watch(serving.as_mut(), connection, protocol, slot)).await
+                Box::pin(self.anonymous.watch(serving.as_mut(), connection, protocol, slot)).await
             };
             if slot.is_some() {
                 serving.await;
             }
         };
-        connection.charge.run(task, || connection.has_work()).await;
+        connection.charge.run(task, || connection.state().has_work()).await;
     }
 
     /// A gRPC or TLS client is only hung up on. gRPC reports that as `UNAVAILABLE`.
@@ -240,7 +224,7 @@ impl<S: Service> Acceptor<S> {
         // A drain waits for this too: the client has a request ready, and cannot send it sooner.
         let (began, peer, patience) =
             (Instant::now(), connection.reads.peer, self.limits.read_timeout());
-        let Some(rest) = self.strangers.shake_hands(peer, patience, start).await else { return };
+        let Some(rest) = self.anonymous.handshake(peer, patience, start).await else { return };
         let Ok(ended) = timeout(patience.saturating_sub(began.elapsed()), rest).await else {
             return;
         };
@@ -256,137 +240,49 @@ impl<S: Service> Acceptor<S> {
         connection: &Arc<Connection>,
         protocol: Protocol,
     ) {
-        let patience = self.limits.read_timeout();
-        if protocol == Protocol::Grpc {
-            // Boxed, or every HTTP connection would pay for HTTP/2's far larger state.
-            return Box::pin(self.serve_grpc(socket, connection)).await;
-        }
-        let stream = &http1::Stream::new(socket, connection.clone());
-        let (service, limits) = (&*self.service, &self.limits);
-        let server = http1::Server { service, stream, connection, limits };
-        let after = {
-            let requests = pin!(server.run());
-            let supervised = pin!(self.supervise(requests, connection, patience));
-            in_turn(supervised, |cx, paused| server.can_wait(cx, paused)).await
-        };
-        if after == Some(After::Upgrade) {
-            in_turn(Box::pin(self.serve_upgraded(stream, connection)).as_mut(), |_, _| HASTY).await;
-        }
-        let _ = Box::pin(timeout(patience, linger(stream))).await;
-    }
-
-    async fn serve_upgraded(&self, socket: impl Io, connection: &Arc<Connection>) {
-        let patience = self.limits.read_timeout();
-        let unread = async {
-            let mut paused = Duration::ZERO;
-            while !is_unread(connection, patience + SHARED_PATIENCE + paused) {
-                paused = nap(patience / 4).await;
-            }
-        };
-        let stop = async {
-            while timeout(patience / 4, self.stopping()).await.is_err()
-                && !self.has_lost_its_token(connection)
-            {}
-        };
-        tokio::select! {
-            biased;
-            () = self.service.upgraded(socket, connection, stop) => {}
-            () = unread => {}
-        }
-    }
-
-    async fn serve_grpc(&self, socket: impl Io, connection: &Arc<Connection>) {
-        let (socket, patience) =
-            (&Glanced::new(socket, connection.clone()), self.limits.read_timeout());
+        let service = self.service.clone();
+        let is_authorized = move |headers: &_| service.is_authorized(headers);
+        let watch = self.supervisor.clone().watch(connection.clone(), protocol, is_authorized);
+        let _watch = Owned(tokio::spawn(watch));
+        let stream = &Stream::new(socket, connection.clone());
         {
-            let mut reader = socket;
-            let calls = pin!(http2::serve(&self.service, &mut reader, connection));
-            let supervised = pin!(self.supervise(calls, connection, patience + SHARED_PATIENCE));
-            in_turn(supervised, |cx, paused| socket.can_wait(cx, paused)).await;
+            let mut requests = pin!(self.serve_requests(stream, connection, protocol));
+            poll_fn(|cx| match requests.as_mut().poll(cx) {
+                Poll::Pending if connection.state().is_cut_off => Poll::Ready(()),
+                served => served,
+            })
+            .await;
         }
         // Nobody is left to begin another, and lingering would spin while it waited for one.
         connection.reads.end_turns();
-        let _ = timeout(patience, linger(socket)).await;
+        let _ = Box::pin(timeout(self.limits.read_timeout(), linger(stream))).await;
     }
 
-    fn has_lost_its_token(&self, connection: &Connection) -> bool {
-        connection.has_lost_its_token(|headers| self.service.is_welcome(headers))
-    }
-
-    async fn stopping(&self) {
-        _ = self.stop.subscribe().wait_for(|&stopping| stopping).await;
-    }
-
-    /// Serves `requests` until the connection ends, has stood still for too long, or has had none of what it is
-    /// writing taken for `to_read`.
-    async fn supervise<T>(
+    /// The others are boxed, or every HTTP/1 connection would pay for their far larger state.
+    async fn serve_requests(
         &self,
-        mut requests: impl Future<Output = T> + Unpin,
-        connection: &Connection,
-        to_read: Duration,
-    ) -> Option<T> {
-        let patience = self.limits.read_timeout();
-        let opened = Instant::now();
-        let mut stop = pin!(async {
-            self.stopping().await;
-            Box::pin(wait_for_requests(opened + FIRST_CALL)).await;
-        });
-        let mut next_check = FIRST_CHECK.min(patience / 4);
-        loop {
-            let paused = tokio::select! {
-                biased;
-                outcome = &mut requests => return Some(outcome),
-                () = &mut stop => break,
-                paused = nap(next_check) => paused,
-            };
-            next_check = patience / 4;
-            let crowded = self.slots.available_permits() <= self.few_slots;
-            let is_in_the_way = crowded || connection.open_calls() > 0;
-            connection.reads.note_silence();
-            match connection.idle_for() {
-                _ if is_unread(connection, to_read + paused) => return None,
-                _ if self.has_lost_its_token(connection) && is_in_the_way => break,
-                Some(time) if time >= patience && crowded => break,
-                // A stream may be silent for as long as nobody needs its slot.
-                Some(time) if time >= IDLE_TIMEOUT && connection.open_calls() == 0 => break,
-                _ => {}
-            }
+        stream: &Stream<impl ClientIo>,
+        connection: &Arc<Connection>,
+        protocol: Protocol,
+    ) {
+        if protocol == Protocol::Grpc {
+            let calls = Box::pin(http2::serve(&self.service, stream, connection));
+            return in_turn(calls, |cx, at| http2::peek::can_wait(stream, connection, cx, at))
+                .await;
         }
-        connection.wind_down();
-        let wound_down = Instant::now();
-        loop {
-            let paused = tokio::select! {
-                biased;
-                outcome = &mut requests => return Some(outcome),
-                paused = nap(LINGER) => paused,
-            };
-            let (is_sending, since_sent) = connection.sending();
-            let quiet =
-                connection.idle_for().unwrap_or_default().min(since_sent).min(wound_down.elapsed());
-            let is_done = !is_sending && quiet >= 4 * LINGER;
-            // By then any request has been read and has ended, but a slow reader could keep us for ever.
-            let is_over = wound_down.elapsed() >= patience + MAX_TIMEOUT;
-            if is_done || is_over || is_unread(connection, to_read + paused) {
-                return None;
-            }
+        let (service, limits) = (&*self.service, &self.limits);
+        let server = http1::Server { service, stream, connection, limits };
+        if in_turn(pin!(server.run()), |cx, at| server.can_wait(cx, at)).await == After::Upgrade {
+            connection.state().is_upgraded = true;
+            let stop = async { _ = connection.closing.wait().await };
+            in_turn(Box::pin(self.service.upgraded(stream, connection, stop)), |_, _| HASTY).await;
         }
     }
-}
-
-fn is_unread(connection: &Connection, patience: Duration) -> bool {
-    matches!(connection.sending(), (true, time) if time >= patience)
-}
-
-/// A connection looks idle until its request has been read. After a pause of ours timers fire
-/// before sockets are polled, so this yields as well: that polls them.
-async fn wait_for_requests(until: Instant) {
-    tokio::time::sleep_until(until.into()).await;
-    tokio::task::yield_now().await;
 }
 
 /// Writes an error for a client whose request is not read.
 async fn send_error(socket: &mut impl Io, error: &Error) {
-    let (head, body) = http::encode(http::closing(http::describe(error)));
+    let (head, body) = http::describe(error).header("connection", "close").encode(Version::HTTP_11);
     let _ = timeout(LINGER, socket.write_all_buf(&mut Buf::chain(&head[..], body))).await;
 }
 

@@ -14,7 +14,7 @@ use tailcut_core::frontend::Cause;
 
 use crate::error::{Error, Reason};
 use crate::memory::{Lease, SMALL_BYTES};
-use crate::patience::within;
+use crate::timeout::within;
 use crate::{Limits, Origin};
 
 /// Room for a message's model, id and parameters.

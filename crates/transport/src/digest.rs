@@ -23,14 +23,14 @@ impl ContentDigest {
     /// counts on a check.
     pub fn from_headers(headers: &HeaderMap) -> Result<Option<Self>, Error> {
         let lines = headers.get_all(&CONTENT_DIGEST);
-        match lines.iter().map(|connection| connection.len()).sum() {
+        match lines.iter().map(|line| line.len()).sum() {
             0 => return Ok(None),
             1..=MOST_BYTES => {}
             _ => return Err(unusable("is too long")),
         }
         let mut digest = Self { sha256: Vec::new(), sha512: Vec::new() };
-        for connection in lines {
-            let members = Parser::new(connection).parse::<Dictionary>();
+        for line in lines {
+            let members = Parser::new(line).parse::<Dictionary>();
             for (algorithm, hash) in &members.map_err(|_| unusable("is malformed"))? {
                 match algorithm.as_str() {
                     "sha-256" => digest.sha256.push(bytes_of(hash)?),

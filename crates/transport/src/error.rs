@@ -72,6 +72,7 @@ impl Reason {
 }
 
 impl Error {
+    #[cold]
     pub fn new(reason: Reason, message: impl Into<String>) -> Self {
         let cause = match reason {
             Reason::Refused(Refusal::Overloaded) => Cause::Socket,
@@ -93,6 +94,10 @@ impl Error {
 
     pub fn overloaded(message: impl Into<String>) -> Self {
         Self::new(Reason::Refused(Refusal::Overloaded), message)
+    }
+
+    pub fn unavailable(message: impl Into<String>) -> Self {
+        Self::new(Reason::Refused(Refusal::Unavailable), message)
     }
 
     /// For a request whose time ran out while it was `being` read, say.
@@ -128,11 +133,13 @@ impl Error {
              retry later or on another connection, or raise `--max-buffered-mb`",
         )
     }
+}
 
-    /// The body of an HTTP error response.
-    pub fn to_json(&self) -> String {
+/// As the body of an HTTP response.
+impl serde::Serialize for Error {
+    fn serialize<S: serde::Serializer>(&self, json: S) -> Result<S::Ok, S::Error> {
         let (error, reason, cause) = (self.to_string(), self.reason.word(), self.cause.name());
-        serde_json::json!({ "error": error, "reason": reason, "cause": cause }).to_string()
+        json.collect_map([("cause", cause), ("error", &error), ("reason", reason)])
     }
 }
 

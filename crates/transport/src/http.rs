@@ -4,65 +4,92 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::Full;
-use hyper::header::{
-    CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE,
-};
+use hyper::header::HeaderName;
 use hyper::http::request::Parts;
-use hyper::{StatusCode, Version};
+use hyper::{HeaderMap, StatusCode, Version};
 
 use crate::error::{Error, Reason};
 use crate::json::quick_timeout;
 use crate::limits::timeout_of;
 
-pub type Response = hyper::Response<Full<Bytes>>;
-
 /// In Triton's binary tensor extension: how much of the body is JSON. Raw tensors follow it.
 pub static JSON_LENGTH: HeaderName = HeaderName::from_static("inference-header-content-length");
 
-pub fn json_response(status: StatusCode, body: Vec<u8>) -> Response {
-    let mut response = Response::new(body.into());
-    *response.status_mut() = status;
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    response
+pub struct Response {
+    pub status: StatusCode,
+    /// Its headers, as HTTP/1 has them. The body's length is not among them.
+    lines: Vec<u8>,
+    pub body: Bytes,
+}
+
+impl Response {
+    pub fn new(status: StatusCode, body: impl Into<Bytes>) -> Self {
+        Self { status, lines: Vec::with_capacity(160), body: body.into() }
+    }
+
+    pub fn json(status: StatusCode, body: impl Into<Bytes>) -> Self {
+        Self::new(status, body).header("content-type", "application/json")
+    }
+
+    /// The `value` must hold no line's end.
+    pub fn header(mut self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
+        self.push_line(&[name.as_ref(), b": ", value.as_ref()]);
+        self
+    }
+
+    pub fn headers(self, headers: &HeaderMap) -> Self {
+        let headers = headers.iter().filter(|&(name, _)| name != "content-length");
+        headers.fold(self, |response, (name, value)| response.header(name, value))
+    }
+
+    /// The name and the value of each header.
+    pub(crate) fn fields(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.lines.split(|&byte| byte == b'\n').filter_map(|line| {
+            let (name, rest) = line.split_at(memchr::memchr(b':', line)?);
+            Some((name, rest[1..].trim_ascii()))
+        })
+    }
+
+    fn push_line(&mut self, parts: &[&[u8]]) {
+        parts.iter().for_each(|part| self.lines.extend_from_slice(part));
+        self.lines.extend_from_slice(b"\r\n");
+    }
+
+    /// Its head and its body in HTTP/1.
+    pub(crate) fn encode(mut self, version: Version) -> (Vec<u8>, Bytes) {
+        let (status, length) = (self.status, self.body.len());
+        if !status.is_informational() {
+            self = self.header("content-length", itoa::Buffer::new().format(length));
+        }
+        self.push_line(&[]);
+        let version = if version == Version::HTTP_10 { "HTTP/1.0 " } else { "HTTP/1.1 " };
+        let (reason, headers) = (status.canonical_reason().unwrap_or_default(), self.lines.len());
+        self.push_line(&[version, status.as_str(), " ", reason].map(str::as_bytes));
+        self.lines.rotate_left(headers);
+        (self.lines, self.body)
+    }
+}
+
+impl From<hyper::Response<http_body_util::Full<Bytes>>> for Response {
+    fn from(response: hyper::Response<http_body_util::Full<Bytes>>) -> Self {
+        let (head, body) = response.into_parts();
+        Self::new(head.status, body.into_inner().unwrap_or_default()).headers(&head.headers)
+    }
+}
+
+pub fn to_json(value: &impl serde::Serialize) -> Vec<u8> {
+    let mut json = Vec::with_capacity(512);
+    serde_json::to_writer(&mut json, value).expect("our responses have only strings as keys");
+    json
 }
 
 pub fn describe(error: &Error) -> Response {
     let (word, status, _) = error.reason.codes();
-    let mut response = json_response(status, error.to_json().into());
-    response.headers_mut().insert("reason", HeaderValue::from_static(word));
-    if error.reason == Reason::Unauthenticated {
-        response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    let response = Response::json(status, to_json(error)).header("reason", word);
+    match error.reason {
+        Reason::Unauthenticated => response.header("www-authenticate", "Bearer"),
+        _ => response,
     }
-    response
-}
-
-/// A response's head and body in HTTP/1.
-pub(crate) fn encode(response: Response) -> (Vec<u8>, Bytes) {
-    let (head, body) = response.into_parts();
-    let (status, body) = (head.status, body.into_inner().unwrap_or_default());
-    let version = if head.version == Version::HTTP_10 { "HTTP/1.0 " } else { "HTTP/1.1 " };
-    let mut bytes = Vec::with_capacity(256);
-    let mut line = |parts: &[&[u8]]| {
-        parts.iter().for_each(|part| bytes.extend_from_slice(part));
-        bytes.extend_from_slice(b"\r\n");
-    };
-    let reason = status.canonical_reason().unwrap_or_default();
-    line(&[version, status.as_str(), " ", reason].map(str::as_bytes));
-    for (name, value) in head.headers.iter().filter(|it| it.0 != CONTENT_LENGTH) {
-        line(&[name.as_ref(), b": ", value.as_bytes()]);
-    }
-    if !status.is_informational() {
-        line(&[b"content-length: ", HeaderValue::from(body.len()).as_bytes()]);
-    }
-    line(&[]);
-    (bytes, body)
-}
-
-/// Tells the client not to reuse the connection.
-pub fn closing(mut response: Response) -> Response {
-    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-    response
 }
 
 /// The `timeout` of a request, in little enough time for the thread that serves queries.

@@ -3,13 +3,11 @@
 //!
 //! A request passes through these modules in order:
 //!
-//! 1. Its time counts from the `arrival` of its bytes at the `socket`.
-//! 2. The `acceptor` takes its `connection`, which speaks `http1` or `http2`, and is closed if its client outlasts our [`patience`]. Until it shows a
-//!    token, it is among the `strangers`, who have a `rota`. When the client goes, the request's future is dropped, which
-//!    cancels its work. A connection, its requests and its
-//!    `window` are reserved in a `budget` of memory, and each connection has an `account` of what it holds.
+//! 1. Its time counts from when its bytes came to the `socket`, as the kernel and the `ticker` show.
+//! 2. The `acceptor` takes its `connection`, whose `stream` speaks `http1` or `http2`. A `supervisor` closes
+//!    that when its time has come. Until it shows a token, it is `anonymous` and gets only a small share.
 //! 3. It takes a turn at the [`gate`], which matters only while the process is short of CPU. After a
-//!    freeze there is [`triage`] instead, by a `glance` at its bytes.
+//!    freeze there is [`triage`] instead.
 //! 4. Its [`body`] is read, within bounds of size, time and [`memory`]. It may come with a [`digest`].
 //! 5. If it fails, [`http`] or [`grpc`] describes the [`error`].
 //! 6. Its answer is written only if that is before it is [`Due`].
@@ -17,19 +15,14 @@
 //! A proxy passes it on to a frontend by the [`relay`].
 
 mod acceptor;
-mod account;
-mod arrival;
+mod anonymous;
 pub mod body;
-mod budget;
 mod connection;
 pub mod digest;
 mod due;
-mod effort;
 pub mod error;
 pub mod gate;
-mod glance;
 pub mod grpc;
-mod handshake;
 pub mod http;
 mod http1;
 mod http2;
@@ -38,26 +31,27 @@ mod limits;
 pub mod memory;
 pub mod models;
 mod origin;
-pub mod patience;
-mod records;
 pub mod relay;
-mod rota;
 pub mod runtime;
 mod service;
 mod socket;
-mod strangers;
+mod stream;
+mod supervisor;
+mod ticker;
+mod timeout;
 pub mod triage;
 mod window;
 
 pub use acceptor::{Acceptor, Port};
-pub use account::Charging;
-pub use budget::charged;
-pub use connection::{Connection, STRANGERS_CALLS};
+pub use connection::{ANONYMOUS_CALLS, Connection};
 pub use due::Due;
 pub use limits::{BACKGROUND, Limits, MAX_TIMEOUT};
+pub use memory::account::Charging;
+pub use memory::budget::charged;
 pub use origin::Origin;
 pub use service::Service;
-pub use socket::{Io, Listener, Reserved};
+pub use socket::Io;
+pub use socket::listener::{Listener, Reserved};
 
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Protocol {

@@ -1,19 +1,17 @@
 //! What a request knows of how it came.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hyper::HeaderMap;
-use tailcut_core::frontend::Refusal;
 
 use crate::Due;
-use crate::arrival::Arrival;
-use crate::budget::Reservation;
-use crate::connection::{Busy, Connection, Work};
+use crate::connection::{Activity, Connection, Guard};
 use crate::digest::CONTENT_DIGEST;
 use crate::error::{Error, Reason};
 use crate::gate::Turn;
+use crate::memory::budget::Reservation;
+use crate::socket::arrival::Arrival;
 
 /// Goes with one request.
 pub struct Origin {
@@ -25,8 +23,8 @@ pub struct Origin {
     pub due: Due,
     /// `None` if it came by a relay.
     pub connection: Option<Arc<Connection>>,
-    _busy: Option<Busy>,
-    work: Option<Work>,
+    _busy: Option<Guard>,
+    work: Option<Guard>,
     /// Its connection holds a reservation for it.
     pub(crate) is_reserved: bool,
     reservation: Option<Reservation>,
@@ -36,9 +34,14 @@ pub struct Origin {
 
 impl Origin {
     pub(crate) fn new(connection: Option<&Arc<Connection>>, arrival: Arrival) -> Self {
-        let (arrived, due) = (arrival.earliest, Due::new(arrival.doubt()));
-        connection.inspect(|connection| connection.follow(&due));
-        let (connection, _busy) = (connection.cloned(), connection.map(Connection::busy));
+        let (arrived, due) = (arrival.earliest, Due::default());
+        due.add_doubt(arrival.doubt());
+        if let Some(mut state) = connection.map(|it| it.state()) {
+            state.is_shared |= state.count(Activity::Call) > 1;
+            state.due = due.downgrade();
+        }
+        let _busy = connection.map(|it| it.begin(Activity::Request));
+        let connection = connection.cloned();
         let (turn, work, is_reserved, reservation, trailers) = Default::default();
         Self {
             arrived,
@@ -68,9 +71,7 @@ impl Origin {
 
     /// When the last bytes came that have been read from its connection.
     pub(crate) fn last_read(&self) -> Instant {
-        self.connection
-            .as_ref()
-            .map_or(self.arrived, |connection| connection.reads.last().of_last().earliest)
+        self.connection.as_ref().map_or(self.arrived, |it| it.reads.last().of_last().earliest)
     }
 
     /// Accepts the request, if there is room for the buffers that it will be read through.
@@ -83,7 +84,7 @@ impl Origin {
 
     /// Whether it is we who keep its client from sending.
     pub(crate) fn is_held_up(&self) -> bool {
-        self.connection.as_ref().is_some_and(|connection| connection.is_window_shut.load(Relaxed))
+        self.connection.as_ref().is_some_and(|it| it.state().is_window_shut)
     }
 
     /// For a request that stopped arriving. A proxy relays only what it has whole, so there the fault
@@ -95,18 +96,18 @@ impl Origin {
             return Error::new(Reason::Stalled, advice);
         }
         let advice = "the request was held up between the proxy and its frontend; retry";
-        Error::new(Reason::Refused(Refusal::Unavailable), advice)
+        Error::unavailable(advice)
     }
 
     pub(crate) fn body_was_read(&mut self) {
-        self.work = self.connection.as_ref().map(Connection::work);
+        self.work = self.connection.as_ref().map(Connection::owe_response);
     }
 
     /// Waits at the [gate](crate::gate). An HTTP request has done so before its service sees it.
     /// A gRPC call must be read first, or its bytes would fill the window that all calls share.
     pub(crate) async fn take_turn(&mut self, can_wait: impl FnOnce() -> Option<Duration>) {
         if let Some(connection) = &self.connection {
-            self.work.get_or_insert_with(|| connection.work());
+            self.work.get_or_insert_with(|| connection.owe_response());
             self.turn = connection.gate.turn(self.arrived, can_wait).await;
         }
     }

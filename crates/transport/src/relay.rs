@@ -73,14 +73,14 @@ pub enum FromProxy {
 pub type Deadlines = BTreeMap<String, Duration>;
 
 /// Follows the [`Deadlines`].
-pub type Stocks = BTreeMap<String, Stock>;
+pub type Inventory = BTreeMap<String, Versions>;
 
-/// Follows the [`Stocks`], and is empty if the frontend names none. Release 0.3 leaves it out.
+/// Follows the [`Inventory`], and is empty if the frontend names none. Release 0.3 leaves it out.
 pub type Zone = String;
 
 /// What a frontend has of one model.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Stock {
+pub struct Versions {
     /// That of the model's settings. It grows when the model is undeployed, or deployed again.
     pub epoch: u64,
     /// None, if the store says that it was undeployed.
@@ -127,18 +127,27 @@ pub struct ResponseHead {
     pub trailers: Option<Headers>,
 }
 
+impl From<&crate::http::Response> for ResponseHead {
+    fn from(it: &crate::http::Response) -> Self {
+        Self { status: it.status.as_u16(), headers: Headers::of(it.fields()), trailers: None }
+    }
+}
+
 /// Lines of `name:value`, as neither can hold a line's end.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Headers(Bytes);
 
 impl Headers {
-    /// Leaves out those that are about one connection.
     pub fn new(headers: &HeaderMap) -> Self {
+        Self::of(headers.iter().map(|(name, value)| (name.as_ref(), value.as_bytes())))
+    }
+
+    /// Leaves out those that are about one connection.
+    fn of<'a>(fields: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Self {
         let mut lines = Vec::with_capacity(256);
-        for (name, value) in headers {
-            let (name, value) = (name.as_str(), value.as_bytes());
-            if !matches!(name, "connection" | "upgrade" | "transfer-encoding" | "expect") {
-                [name.as_bytes(), b":", value, b"\n"].iter().for_each(|part| lines.extend(*part));
+        for (name, value) in fields {
+            if !matches!(name, b"connection" | b"upgrade" | b"transfer-encoding" | b"expect") {
+                [name, b":", value, b"\n"].iter().for_each(|part| lines.extend(*part));
             }
         }
         Self(lines.into())

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hyper::HeaderMap;
 use hyper::body::Body;
-use hyper::{HeaderMap, Request};
+use hyper::http::request::Parts;
 
 use crate::error::Error;
 use crate::memory::Memory;
@@ -20,8 +21,9 @@ pub trait Service: Send + Sync + 'static {
     /// `gone` ends if the client goes. Poll it only once the body has been read.
     fn http(
         &self,
-        request: Request<impl Body<Data = Bytes, Error = io::Error> + Send>,
-        origin: Origin,
+        head: &mut Parts,
+        body: impl Body<Data = Bytes, Error = io::Error> + Send,
+        origin: &mut Origin,
         gone: impl Future<Output = ()> + Send,
     ) -> impl Future<Output = http::Response> + Send;
 
@@ -35,25 +37,26 @@ pub trait Service: Send + Sync + 'static {
     fn upgraded(
         self: &Arc<Self>,
         _socket: impl Io,
-        _line: &Arc<Connection>,
+        _connection: &Arc<Connection>,
         _stop: impl Future<Output = ()> + Send,
     ) -> impl Future<Output = ()> + Send {
         async {}
     }
 
     /// Whether a request with these headers has a token, or needs none.
-    fn is_welcome(&self, _headers: &HeaderMap) -> bool {
+    fn is_authorized(&self, _headers: &HeaderMap) -> bool {
         true
     }
 
     /// Whether it has a token on which another process has yet to give its verdict.
-    fn may_be_welcome(&self, _headers: &HeaderMap) -> bool {
+    fn may_be_authorized(&self, _headers: &HeaderMap) -> bool {
         false
     }
 
-    /// One request with a token makes its connection [a stranger](crate::strangers) no longer.
-    fn introduce(&self, connection: &Connection, headers: &HeaderMap) {
-        connection.show(headers, self.may_be_welcome(headers), |it| self.is_welcome(it));
+    /// One request with a token makes its connection [anonymous](crate::anonymous) no longer.
+    fn note_token(&self, connection: &Connection, headers: &HeaderMap) {
+        connection
+            .note_token(headers, self.may_be_authorized(headers), |it| self.is_authorized(it));
     }
 
     /// Where it keeps bodies, if it does. They and the connections have a limit in common.

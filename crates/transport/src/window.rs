@@ -1,7 +1,7 @@
 //! HTTP/2 flow control: how much a gRPC client may send that we have not read.
 //!
 //! A unary call is read as it comes, so only streams leave anything unread. While a connection has
-//! one, its whole window is reserved in the [budget](crate::budget). What backed-up streams have
+//! one, its whole window is reserved in the [budget](crate::memory::budget). What backed-up streams have
 //! filled is granted again if there is room, so that they hold up no other call.
 
 use std::pin::Pin;
@@ -14,7 +14,7 @@ use h2::{FlowControl, RecvStream};
 use hyper::body::{Body, Frame};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::budget::{Charge, WindowBytes};
+use crate::memory::budget::{Charge, WindowBytes};
 
 /// The protocol gives every connection this much, unasked.
 const NARROW_BYTES: usize = 65_535;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use hyper::{Request, StatusCode};
+use hyper::StatusCode;
+use hyper::http::request::Parts;
 use tailcut_transport::gate::Gate;
 use tailcut_transport::{Acceptor, Limits, Listener, Origin, Port, Protocol, Service, grpc, http};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -24,10 +25,16 @@ struct Unlucky;
 impl Service for Unlucky {
     const NAME: &str = "test";
 
-    async fn http(&self, _: Request<impl Send>, by: Origin, _: impl Future) -> http::Response {
+    async fn http(
+        &self,
+        _: &mut Parts,
+        _: impl Send,
+        by: &mut Origin,
+        _: impl Future,
+    ) -> http::Response {
         by.due.set(Instant::now() + TIMEOUT);
         by.due.on_leaving(|_| std::thread::sleep(TIMEOUT));
-        http::json_response(StatusCode::OK, Vec::new())
+        http::Response::json(StatusCode::OK, Vec::new())
     }
 
     async fn grpc(self: Arc<Self>, _: grpc::Request, _: Origin) -> grpc::Response {

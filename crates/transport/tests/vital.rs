@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use futures::future::join_all;
-use hyper::Request;
+use hyper::http::request::Parts;
 use tailcut_transport::gate::Gate;
 use tailcut_transport::{
     Acceptor, Limits, Listener, Origin, Port, Protocol, Service, grpc, http, runtime,
@@ -26,8 +26,9 @@ impl Service for Broken {
 
     async fn http(
         &self,
-        _: Request<impl Send>,
-        _: Origin,
+        _: &mut Parts,
+        _: impl Send,
+        _: &mut Origin,
         _: impl Future + Send,
     ) -> http::Response {
         pending().await

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use clap::Parser;
-use hyper::{HeaderMap, Request, StatusCode};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, StatusCode};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::runtime::{self, cpu_time};
 use tailcut_transport::{Acceptor, Limits, Listener, Origin, Port, Protocol, Service, grpc, http};
@@ -47,19 +48,25 @@ struct Counting {
 impl Service for Counting {
     const NAME: &str = "test";
 
-    async fn http(&self, request: Request<impl Send>, _: Origin, _: impl Future) -> http::Response {
-        if request.uri().path() == "/hasty" {
+    async fn http(
+        &self,
+        request: &mut Parts,
+        _: impl Send,
+        _: &mut Origin,
+        _: impl Future,
+    ) -> http::Response {
+        if request.uri.path() == "/hasty" {
             self.asked_before_the_hasty.store(self.asked.load(Relaxed), Relaxed);
             self.has_seen_the_hasty.notify_one();
         }
-        http::json_response(StatusCode::OK, Vec::new())
+        http::Response::json(StatusCode::OK, Vec::new())
     }
 
     async fn grpc(self: Arc<Self>, _: grpc::Request, _: Origin) -> grpc::Response {
         pending().await
     }
 
-    fn is_welcome(&self, _: &HeaderMap) -> bool {
+    fn is_authorized(&self, _: &HeaderMap) -> bool {
         self.asked.fetch_add(1, Relaxed);
         true
     }
@@ -101,15 +108,21 @@ struct Slow {
 impl Service for Slow {
     const NAME: &str = "test";
 
-    async fn http(&self, request: Request<impl Send>, _: Origin, _: impl Future) -> http::Response {
+    async fn http(
+        &self,
+        request: &mut Parts,
+        _: impl Send,
+        _: &mut Origin,
+        _: impl Future,
+    ) -> http::Response {
         let (served, until) = (self.served.fetch_add(1, Relaxed), cpu_time() + SLOW);
-        if request.uri().path() == "/hasty" {
+        if request.uri.path() == "/hasty" {
             self.served_before_the_hasty.send_replace(Some(served));
         } else if served == self.send_after {
             (&self.hasty).write_all(post("/hasty?timeout=5000").as_bytes()).unwrap();
         }
         while cpu_time() < until {}
-        http::json_response(StatusCode::OK, Vec::new())
+        http::Response::json(StatusCode::OK, Vec::new())
     }
 
     async fn grpc(self: Arc<Self>, _: grpc::Request, _: Origin) -> grpc::Response {

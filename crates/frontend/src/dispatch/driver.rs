@@ -1,11 +1,13 @@
 //! The dispatch task: hands the core what happened, and does what it asks.
 
 use std::collections::{HashMap, VecDeque};
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Time;
 use tailcut_core::frontend::{
     Action, Admitted, Answer, Cause, Config, Event, FailedRecheck, Frontend, Lag, LinkId, Miss,
@@ -16,13 +18,12 @@ use tailcut_fleet::{Announcement, Notice};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_secure::{Dialer, Stream};
 use tailcut_transport::runtime;
-use tailcut_wire::{Heard, Link, LinkError, now, prepare_socket};
+use tailcut_wire::{Heard, Link, LinkError, Vital, now, prepare_socket};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::AbortHandle;
 
 use super::audit::{Audit, Written};
 use super::delay::NEGLIGIBLE;
-use super::encoder::Encoder;
 use super::offers::Offers;
 use super::pacer::{Links, Pacer};
 use super::report::Reporter;
@@ -87,6 +88,8 @@ struct Peer {
 
 pub struct Driver {
     inbox: mpsc::UnboundedReceiver<Command>,
+    /// The way back to the inbox, for work that is given to other threads.
+    commands: mpsc::WeakUnboundedSender<Command>,
     is_open: bool,
     pub core: Frontend<Bundle, Client>,
     links: Links,
@@ -94,7 +97,6 @@ pub struct Driver {
     pub offers: Offers,
     peers: HashMap<LinkId, Peer>,
     dialer: Dialer,
-    dials: JoinSet<(LinkId, io::Result<Stream>)>,
     /// Jobs of this turn whose clients want to hear that they have left.
     tracked: Vec<(LinkId, JobId)>,
     lag: Lag,
@@ -102,7 +104,9 @@ pub struct Driver {
     pub shares: Shares,
     /// The most pressing first.
     over_share: HashMap<Tenant, VecDeque<WaitingRow>>,
-    encoder: Encoder,
+    /// Parity jobs that other threads are encoding, and whether each has been cancelled since. That would do
+    /// nothing if it reached the server first.
+    encoding: HashMap<(LinkId, JobId), bool>,
     audit: Audit,
     reporter: Reporter,
     pub tracer: Option<Tracer>,
@@ -121,10 +125,12 @@ impl Driver {
         dialer: Dialer,
         audit: Audit,
         inbox: mpsc::UnboundedReceiver<Command>,
+        commands: mpsc::WeakUnboundedSender<Command>,
     ) -> io::Result<Self> {
         let (core, links) = (Frontend::new(config), Links::new()?);
         Ok(Self {
             inbox,
+            commands,
             is_open: true,
             core,
             links,
@@ -132,13 +138,12 @@ impl Driver {
             offers: Offers::default(),
             peers: HashMap::new(),
             dialer,
-            dials: JoinSet::new(),
             tracked: Vec::new(),
             lag: Lag::default(),
             shift: Shift::new(),
             shares: Shares::default(),
             over_share: HashMap::new(),
-            encoder: Encoder::default(),
+            encoding: HashMap::new(),
             audit,
             reporter: Reporter::new(),
             tracer: None,
@@ -159,39 +164,29 @@ impl Driver {
         let readiness = runtime::watch(&self.links)?;
         let mut commands = Vec::with_capacity(COMMANDS_PER_TURN);
         while !self.is_done() && !stop() {
-            tokio::select! {
-                ready = readiness.readable() => {
-                    self.shift.resume();
-                    ready?.clear_ready();
-                    self.shift.break_if_over().await;
-                    self.links.check()?;
-                    self.hear().await;
-                }
-                count = self.inbox.recv_many(&mut commands, COMMANDS_PER_TURN), if self.is_open => {
-                    self.shift.resume();
-                    self.is_open = count > 0;
-                    for command in commands.drain(..) {
-                        self.execute(command).await?;
-                    }
-                    if count < COMMANDS_PER_TURN {
-                        self.lag.end_round();
-                    }
-                }
-                Some(encoded) = self.encoder.release() => {
-                    self.shift.resume();
-                    self.shift.break_if_over().await;
-                    let (link, messages) = encoded?;
-                    for message in messages {
-                        self.pacer.send(&mut self.links, link, message);
-                    }
-                }
-                // An aborted dial must match too, or those behind it would wait for the next turn.
-                Some(dialled) = self.dials.join_next() => {
-                    self.shift.resume();
-                    if let Ok((link, socket)) = dialled {
-                        self.connected(link, socket);
-                    }
-                }
+            let woken = poll_fn(|cx| {
+                let has_news =
+                    readiness.poll_read_ready(cx)?.map(|mut it| it.clear_ready()).is_ready();
+                let was_open = self.is_open;
+                self.is_open = was_open
+                    && self.inbox.poll_recv_many(cx, &mut commands, COMMANDS_PER_TURN)
+                        != Poll::Ready(0);
+                let has_work = has_news || !commands.is_empty() || self.is_open != was_open;
+                if has_work { Poll::Ready(io::Result::Ok(has_news)) } else { Poll::Pending }
+            });
+            let has_news = woken.await?;
+            self.shift.resume();
+            if has_news {
+                self.shift.break_if_over().await;
+                self.links.check()?;
+                self.hear().await;
+            }
+            let ends_round = (1..COMMANDS_PER_TURN).contains(&commands.len());
+            for command in commands.drain(..) {
+                self.execute(command).await?;
+            }
+            if ends_round {
+                self.lag.end_round();
             }
             self.end_turn().await?;
             self.shift.pause();
@@ -304,7 +299,9 @@ impl Driver {
             let now = self.catch_up().await?;
             self.handle(Event::Tick, now);
         }
-        self.admit_waiting_rows();
+        if !self.over_share.is_empty() {
+            self.admit_waiting_rows();
+        }
         self.pacer.release(&mut self.links);
         loop {
             let poll_at = (!self.over_share.is_empty()).then(|| now() + SHARE_POLL);
@@ -403,8 +400,12 @@ impl Driver {
             match action {
                 Action::Connect { link, address } => {
                     let socket = dial(self.dialer.clone(), Arc::clone(&address));
-                    let dialled = async move { (link, socket.await) };
-                    let dialling = self.dials.spawn_on(dialled, runtime::handshakes());
+                    let commands = self.commands.clone();
+                    let dialled = async move {
+                        let socket = socket.await;
+                        report_back(&commands, move |it| it.connected(link, socket));
+                    };
+                    let dialling = runtime::handshakes().spawn(dialled).abort_handle();
                     self.peers.insert(link, Peer { address, dialling });
                 }
                 Action::Disconnect(link, why) => {
@@ -430,9 +431,7 @@ impl Driver {
                     if let ToServer::Run(Job { id, keep: Some(_), .. }) = message {
                         self.tracked.push((link, id));
                     }
-                    if let Some(message) = self.encoder.hold(link, message) {
-                        self.pacer.send(&mut self.links, link, message);
-                    }
+                    self.send(link, message);
                 }
                 Action::Respond { client, outcome } => {
                     let made = outcome.as_ref().ok().and_then(|it| it.reconstruction.as_ref());
@@ -447,6 +446,29 @@ impl Driver {
                     let _ = client.reply.send((response, written));
                 }
             }
+        }
+    }
+
+    fn send(&mut self, link: LinkId, message: ToServer<Input>) {
+        match message {
+            ToServer::Run(job) if !job.input.is_encoded() => {
+                let (commands, id) = (self.commands.clone(), job.id);
+                self.encoding.insert((link, id), false);
+                tokio::task::spawn_blocking(move || {
+                    let _vital = Vital::default();
+                    job.input.as_ref();
+                    report_back(&commands, move |it| {
+                        it.send(link, ToServer::Run(job));
+                        if it.encoding.remove(&(link, id)) == Some(true) {
+                            it.send(link, ToServer::Cancel(id));
+                        }
+                    });
+                });
+            }
+            ToServer::Cancel(id) if self.encoding.contains_key(&(link, id)) => {
+                self.encoding.insert((link, id), true);
+            }
+            message => self.pacer.send(&mut self.links, link, message),
         }
     }
 
@@ -467,6 +489,13 @@ impl Driver {
         });
         Prediction { scores: answer.output, reconstructed }
     }
+}
+
+fn report_back(
+    commands: &mpsc::WeakUnboundedSender<Command>,
+    errand: impl FnOnce(&mut Driver) + Send + 'static,
+) {
+    commands.upgrade().map(|it| it.send(Command::Run(Box::new(errand))).is_ok());
 }
 
 async fn dial(dialer: Dialer, address: Arc<str>) -> io::Result<Stream> {

@@ -1,22 +1,17 @@
 //! Counts what clients are told. It is fed at the edge and not by the core, because many requests
 //! never reach the core, and an answer that it released in time may still be too late to leave.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
 use tailcut_core::frontend::{Cause, Tenant};
-use tailcut_observe::metrics::{Histogram, Outcomes, ServiceTime, Usage};
+use tailcut_observe::metrics::{FrontendSnapshot, Histogram, Outcomes, Usage};
 use tailcut_transport::error::Error;
 use tailcut_transport::grpc::proto::{InferStatistics, ModelStatistics, StatisticDuration};
 
 use super::demand::Demand;
-use super::usage::{Tally, Tenants};
 use super::{Miss, Prediction};
 
 /// Each series is there from the start, since Prometheus sees no rise in one that begins at 1.
@@ -39,23 +34,17 @@ const ERRORS: [&str; 13] = [
 /// A version that is no longer served is counted on for longer than `status` or an alert looks back.
 const REMEMBERED: Duration = Duration::from_secs(3600);
 
-/// Only a version's first query allocates, and none takes a lock.
+/// Only the thread that serves requests takes its lock.
 #[derive(Default)]
-pub struct Meter {
-    versions: ArcSwap<Vec<Arc<Version>>>,
+pub struct Meter(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    versions: Vec<Version>,
     /// Requests that failed before their rows were known, each as one query.
     unparsed: Counts,
-    errors: [AtomicU64; ERRORS.len()],
-    pub(super) demand: Mutex<Demand>,
-}
-
-/// One request, from its arrival. It is counted once: when it ends, or else when it is dropped,
-/// which is all that happens to a request whose client has gone.
-pub struct Entry {
-    meter: Arc<Meter>,
-    arrived: Instant,
-    rows: OnceLock<(Arc<Version>, usize, Arc<Tally>)>,
-    is_open: AtomicBool,
+    errors: [u64; ERRORS.len()],
+    demand: Demand,
 }
 
 struct Version {
@@ -64,26 +53,59 @@ struct Version {
     model: String,
     name: String,
     counts: Counts,
-    tenants: Tenants,
+    /// With the answers that its servers' time has been charged for.
+    tenants: Vec<(Tenant, Usage, u64)>,
 }
 
 #[derive(Default)]
 struct Counts {
-    exact: AtomicU64,
-    reconstructed: AtomicU64,
-    refused: [AtomicU64; Cause::ALL.len()],
-    latency: [AtomicU64; Histogram::BUCKETS],
-    latency_sum_us: AtomicU64,
+    exact: u64,
+    reconstructed: u64,
+    refused: [u64; Cause::ALL.len()],
+    latency: Histogram,
     /// Whole requests and their time: those with every row answered, and then the rest.
-    requests: [(AtomicU64, AtomicU64); 2],
-    last_unix_ms: AtomicU64,
+    requests: [StatisticDuration; 2],
+    last: Option<Instant>,
 }
+
+/// How the rows of one request ended.
+#[derive(Default)]
+pub struct RowCounts {
+    exact: u64,
+    reconstructed: u64,
+    misses: Vec<Cause>,
+}
+
+impl RowCounts {
+    pub fn of(rows: &[Result<Prediction, Miss>]) -> Self {
+        let mut counts = Self::default();
+        for row in rows {
+            match row {
+                Ok(Prediction { reconstructed: None, .. }) => counts.exact += 1,
+                Ok(_) => counts.reconstructed += 1,
+                Err(miss) => counts.misses.push(miss.cause),
+            }
+        }
+        counts
+    }
+}
+
+/// One request, from its arrival. It is counted once: when it ends, or else when it is dropped,
+/// which is all that happens to a request whose client has gone.
+pub struct Entry {
+    meter: Arc<Meter>,
+    arrived: Instant,
+    /// Until it has been counted, its rows, and whose they are once that is known.
+    open: Mutex<Option<(usize, Option<Owner>)>>,
+}
+
+type Owner = (Digest, Tenant);
 
 impl Entry {
     /// Only a request that `is_inference` can be a miss.
     pub fn new(meter: &Arc<Meter>, arrived: Instant, is_inference: bool) -> Arc<Self> {
-        let (meter, is_open) = (meter.clone(), is_inference.into());
-        Arc::new(Self { meter, arrived, rows: OnceLock::new(), is_open })
+        let open = Mutex::new(is_inference.then_some((1, None)));
+        Arc::new(Self { meter: meter.clone(), arrived, open })
     }
 
     pub fn is_for(
@@ -93,48 +115,58 @@ impl Entry {
         tenant: Tenant,
         name: impl FnOnce() -> String,
     ) {
-        self.rows.get_or_init(|| {
-            let version = self.meter.version(bundle);
-            let tally = version.tenants.tally(tenant, name);
-            (version, rows, tally)
-        });
+        let Some(open) = &mut *self.open.lock().unwrap() else { return };
+        *open = (rows, Some((bundle.digest(), tenant)));
+        let state = &mut *self.meter.0.lock().unwrap();
+        let Version { tenants, model, name: version, .. } = state.version(bundle);
+        if let Err(at) = tenants.binary_search_by_key(&tenant.0, |it| it.0.0) {
+            let (model, version) = (model.clone(), version.clone());
+            let usage =
+                Usage { model, version, tenant: name(), answered: 0, missed: 0, server_s: 0.0 };
+            tenants.insert(at, (tenant, usage, 0));
+        }
     }
 
     /// Its rows have their outcomes, which `took` this long.
-    pub fn end(&self, rows: &[Result<Prediction, Miss>], took: Duration) {
-        let Some((counts, _)) = self.close() else { return };
-        for row in rows {
-            let counter = match row {
-                Ok(Prediction { reconstructed: None, .. }) => &counts.exact,
-                Ok(_) => &counts.reconstructed,
-                Err(miss) => &counts.refused[miss.cause as usize],
-            };
-            counter.fetch_add(1, Relaxed);
+    pub fn end(&self, rows: &RowCounts, took: Duration) {
+        let Some((_, owner)) = self.open.lock().unwrap().take() else { return };
+        let State { versions, unparsed, .. } = &mut *self.meter.0.lock().unwrap();
+        let (mut counts, answers) = (unparsed, rows.exact + rows.reconstructed);
+        if let Some((digest, tenant)) = owner {
+            let Some(version) = versions.iter_mut().find(|it| it.digest == digest) else { return };
+            if let Ok(at) = version.tenants.binary_search_by_key(&tenant.0, |it| it.0.0) {
+                version.tenants[at].1.answered += answers;
+                version.tenants[at].1.missed += rows.misses.len() as u64;
+            }
+            counts = &mut version.counts;
         }
-        let (answers, took_us) = (rows.iter().flatten().count(), took.as_micros() as u64);
-        counts.latency[Histogram::bucket(took_us)].fetch_add(answers as u64, Relaxed);
-        counts.latency_sum_us.fetch_add(answers as u64 * took_us, Relaxed);
-        counts.count_request(answers < rows.len(), took);
-        self.rows.get().inspect(|(.., tally)| tally.add(answers, rows.len() - answers));
+        let took_us = took.as_micros() as u64;
+        counts.exact += rows.exact;
+        counts.reconstructed += rows.reconstructed;
+        rows.misses.iter().for_each(|&cause| counts.refused[cause as usize] += 1);
+        counts.latency.counts[Histogram::bucket(took_us)] += answers;
+        counts.latency.sum_us += answers * took_us;
+        let requests = &mut counts.requests[usize::from(!rows.misses.is_empty())];
+        (requests.count, requests.ns) =
+            (requests.count + 1, requests.ns.wrapping_add(1000 * took_us));
+        counts.last = Some(self.arrived + took);
     }
 
     pub fn fail(&self, error: &Error) {
         let index = ERRORS.iter().position(|&known| known == error.reason.word());
-        self.meter.errors[index.unwrap_or(ERRORS.len() - 1)].fetch_add(1, Relaxed);
+        self.meter.0.lock().unwrap().errors[index.unwrap_or(ERRORS.len() - 1)] += 1;
         self.miss(error.cause);
     }
 
-    fn miss(&self, cause: Cause) {
-        let Some((counts, rows)) = self.close() else { return };
-        counts.refused[cause as usize].fetch_add(rows as u64, Relaxed);
-        counts.count_request(true, self.arrived.elapsed());
-        self.rows.get().inspect(|(.., tally)| tally.add(0, rows));
+    pub fn failed(&self, error: Error) -> Error {
+        self.fail(&error);
+        error
     }
 
-    /// Where to count its rows and how many they are, unless that has been done.
-    fn close(&self) -> Option<(&Counts, usize)> {
-        let known = self.rows.get().map(|(version, rows, _)| (&version.counts, *rows));
-        self.is_open.swap(false, Relaxed).then(|| known.unwrap_or((&self.meter.unparsed, 1)))
+    fn miss(&self, cause: Cause) {
+        let Some((rows, _)) = *self.open.lock().unwrap() else { return };
+        let rows = RowCounts { misses: vec![cause; rows], ..RowCounts::default() };
+        self.end(&rows, self.arrived.elapsed());
     }
 }
 
@@ -145,56 +177,55 @@ impl Drop for Entry {
 }
 
 impl Counts {
-    fn count_request(&self, is_refused: bool, took: Duration) {
-        let (count, total_us) = &self.requests[usize::from(is_refused)];
-        count.fetch_add(1, Relaxed);
-        total_us.fetch_add(took.as_micros() as u64, Relaxed);
-        let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        self.last_unix_ms.store(unix_ms as u64, Relaxed);
-    }
-
     fn outcomes(&self, model: &str, version: &str) -> Outcomes {
-        let read = |counter: &AtomicU64| counter.load(Relaxed);
         Outcomes {
             model: model.into(),
             version: version.into(),
-            exact: read(&self.exact),
-            reconstructed: read(&self.reconstructed),
-            refused: Cause::ALL
-                .map(|it| (it.name().into(), read(&self.refused[it as usize])))
-                .into(),
-            latency: Histogram {
-                counts: self.latency.each_ref().map(read),
-                sum_us: read(&self.latency_sum_us),
-            },
+            exact: self.exact,
+            reconstructed: self.reconstructed,
+            refused: Cause::ALL.map(|it| (it.name().into(), self.refused[it as usize])).into(),
+            latency: self.latency.clone(),
         }
+    }
+}
+
+impl State {
+    /// A new one makes us forget those that are long gone, or every rollout would add series.
+    fn version(&mut self, bundle: &Arc<Bundle>) -> &mut Version {
+        let digest = bundle.digest();
+        if let Some(known) = self.versions.iter().position(|it| it.digest == digest) {
+            return &mut self.versions[known];
+        }
+        let (model, name) = (bundle.manifest().model.clone(), bundle.manifest().version.clone());
+        self.versions.retain(|old| {
+            let is_recent = old.counts.last.is_some_and(|it| it.elapsed() < REMEMBERED);
+            (is_recent || old.bundle.strong_count() > 0)
+                && (&old.model, &old.name) != (&model, &name)
+        });
+        let (bundle, (counts, tenants)) = (Arc::downgrade(bundle), Default::default());
+        self.versions.push_mut(Version { bundle, digest, model, name, counts, tenants })
     }
 }
 
 impl Meter {
     pub fn set_decode_threads(&self, threads: usize) {
-        self.demand.lock().unwrap().decode_threads = threads;
+        self.0.lock().unwrap().demand.decode_threads = threads;
     }
 
     /// What this version has been asked, as Triton would put it.
     pub fn statistics(&self, bundle: &Bundle) -> ModelStatistics {
-        let (versions, nothing) = (self.versions.load(), Counts::default());
-        let version = versions.iter().find(|it| it.digest == bundle.digest());
-        let Counts { exact, reconstructed, requests, last_unix_ms, .. } =
-            version.map_or(&nothing, |it| &it.counts);
-        let [answered, refused] = requests.each_ref().map(|(count, total_us)| {
-            Some(StatisticDuration {
-                count: count.load(Relaxed),
-                ns: 1000 * total_us.load(Relaxed),
-            })
-        });
+        let (state, nothing) = (self.0.lock().unwrap(), Counts::default());
+        let version = state.versions.iter().find(|it| it.digest == bundle.digest());
+        let counts = version.map_or(&nothing, |it| &it.counts);
+        let ([answered, refused], rows) =
+            (counts.requests.map(Some), counts.exact + counts.reconstructed);
         // A request's rows queue and run on several servers at once, so its time has no such parts.
         let untimed = answered.map(|it| StatisticDuration { ns: 0, ..it });
-        let rows = exact.load(Relaxed) + reconstructed.load(Relaxed);
+        let last = counts.last.and_then(|it| UNIX_EPOCH.elapsed().ok()?.checked_sub(it.elapsed()));
         ModelStatistics {
             name: bundle.manifest().model.clone(),
             version: bundle.manifest().version.clone(),
-            last_inference: last_unix_ms.load(Relaxed),
+            last_inference: last.unwrap_or_default().as_millis() as u64,
             inference_count: rows,
             execution_count: rows,
             inference_stats: Some(InferStatistics {
@@ -210,48 +241,24 @@ impl Meter {
         }
     }
 
-    /// A new one makes us forget those that are long gone, or every rollout would add series.
-    fn version(&self, bundle: &Arc<Bundle>) -> Arc<Version> {
-        if let Some(known) = self.versions.load().iter().find(|it| it.digest == bundle.digest()) {
-            return known.clone();
+    /// Charges tenants' answers since the last call at their version's median time, once that is known.
+    /// Servers do not know whose a job is, and a parity job serves several queries.
+    pub(super) fn add_to(&self, snapshot: &mut FrontendSnapshot) {
+        let State { versions, unparsed, errors, demand } = &mut *self.0.lock().unwrap();
+        for Version { model, name, counts, tenants, .. } in versions {
+            snapshot.outcomes.push(counts.outcomes(model, name));
+            let time =
+                snapshot.service_times.iter().find(|it| (&it.model, &it.version) == (model, name));
+            for (_, usage, charged) in tenants {
+                if let Some(time) = time {
+                    let new = usage.answered - std::mem::replace(charged, usage.answered);
+                    usage.server_s += new as f64 * time.median_ms / 1e3;
+                }
+                snapshot.usage.push(usage.clone());
+            }
         }
-        let new = Arc::new(Version {
-            bundle: Arc::downgrade(bundle),
-            digest: bundle.digest(),
-            model: bundle.manifest().model.clone(),
-            name: bundle.manifest().version.clone(),
-            counts: Counts::default(),
-            tenants: Tenants::default(),
-        });
-        self.versions.rcu(|known| {
-            let stays = |old: &&Arc<Version>| {
-                let last =
-                    UNIX_EPOCH + Duration::from_millis(old.counts.last_unix_ms.load(Relaxed));
-                let is_recent = last.elapsed().unwrap_or_default() < REMEMBERED;
-                (is_recent || old.bundle.strong_count() > 0)
-                    && (&old.model, &old.name) != (&new.model, &new.name)
-            };
-            Vec::from_iter(known.iter().filter(stays).chain([&new]).cloned())
-        });
-        new
-    }
-
-    pub fn errors(&self) -> BTreeMap<String, u64> {
-        let counts = self.errors.iter().map(|count| count.load(Relaxed));
-        ERRORS.map(String::from).into_iter().zip(counts).collect()
-    }
-
-    pub fn usage(&self, times: &[ServiceTime]) -> Vec<Usage> {
-        self.versions
-            .load()
-            .iter()
-            .flat_map(|it| it.tenants.usage(&it.model, &it.name, times))
-            .collect()
-    }
-
-    pub fn outcomes(&self) -> Vec<Outcomes> {
-        let versions = self.versions.load();
-        let named = versions.iter().map(|it| it.counts.outcomes(&it.model, &it.name));
-        named.chain([self.unparsed.outcomes("", "")]).collect()
+        snapshot.outcomes.push(unparsed.outcomes("", ""));
+        snapshot.errors = ERRORS.map(String::from).into_iter().zip(*errors).collect();
+        snapshot.demand_s = demand.seconds();
     }
 }

@@ -7,7 +7,6 @@ mod audit;
 mod delay;
 mod demand;
 mod driver;
-mod encoder;
 mod meter;
 mod offers;
 mod pacer;
@@ -15,13 +14,12 @@ mod placement;
 mod report;
 mod shift;
 mod tracer;
-mod usage;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Point;
@@ -42,7 +40,7 @@ use tokio::time::timeout_at;
 use self::audit::Audit;
 pub use self::delay::Delay;
 use self::driver::{Client, Command, Driver, Response};
-pub use self::meter::{Entry, Meter};
+pub use self::meter::{Entry, Meter, RowCounts};
 use self::tracer::{Ticket, Tracer};
 
 pub struct Request {
@@ -106,7 +104,7 @@ impl Dispatcher {
         let audit = Audit::open(&config.name, audit_log)?;
         let point = Point::of_frontend(&config.name);
         let (commands, inbox) = mpsc::unbounded_channel();
-        let driver = Driver::new(config, dialer, audit, inbox)?;
+        let driver = Driver::new(config, dialer, audit, inbox, commands.downgrade())?;
         let suspects = driver.suspects.subscribe();
         let failed_rechecks = driver.failed_rechecks.subscribe();
         let task = tokio::spawn(placement::run(driver));
@@ -166,6 +164,33 @@ impl Dispatcher {
         }
     }
 
+    /// Queues rows that no client waits for. They join no group, where they could spoil a reconstruction.
+    pub fn submit_exact(
+        &self,
+        bundle: &Arc<Bundle>,
+        inputs: Vec<Input>,
+        tenant: Tenant,
+        priority: Priority,
+        allowed: Duration,
+    ) -> Vec<impl Future<Output = Result<Prediction, Miss>> + use<>> {
+        let (deadline, mut rows) = (Instant::now() + allowed, Some(inputs.len()));
+        let request = |input| Request {
+            bundle: bundle.clone(),
+            input,
+            opens_batch: rows.take(),
+            tenant,
+            deadline,
+            delay: None,
+            priority,
+            exact_only: true,
+            min_confidence: 0.0,
+            most_rebuilt: 0.0,
+            trace_parent: None,
+            tracking: None,
+        };
+        inputs.into_iter().map(request).map(|it| self.submit(it)).collect()
+    }
+
     /// Ends once the task has seen all that was submitted before.
     pub async fn catch_up(&self) {
         self.ask(|_| ()).await;
@@ -187,14 +212,9 @@ impl Dispatcher {
 
     /// All that has been counted so far, unless the task has failed.
     pub async fn snapshot(&self) -> Option<FrontendSnapshot> {
-        let rest = self.ask(Driver::snapshot).await?;
-        Some(FrontendSnapshot {
-            outcomes: self.meter.outcomes(),
-            usage: self.meter.usage(&rest.service_times),
-            errors: self.meter.errors(),
-            demand_s: self.meter.demand.lock().unwrap().seconds(),
-            ..rest
-        })
+        let mut snapshot = self.ask(Driver::snapshot).await?;
+        self.meter.add_to(&mut snapshot);
+        Some(snapshot)
     }
 
     /// Ends once the core has handled another event. Only one may wait for this at a time.

@@ -22,6 +22,7 @@ const LIGHT_HASHED_BYTES: usize = 16 << 10;
 const SMALL_INFLATED_BYTES: usize = 1 << 20;
 
 /// What the start of a compressed body says of its time.
+#[derive(Clone, Copy)]
 pub(super) enum Allowed {
     Known(Duration),
     /// Its `timeout`, if it has one, is further in. This is what its model usually has.
@@ -33,28 +34,49 @@ impl Edge {
         self.memory_parts.get(&tenant).unwrap_or(&self.memory)
     }
 
-    pub(super) async fn read_body(
+    pub(super) fn read_body(
         &self,
         body: impl Body<Data = Bytes>,
         tenant: Tenant,
         origin: &mut Origin,
-    ) -> Result<Bytes, Error> {
-        read(body, &self.settings.limits, self.memory_of(tenant).lease(), origin).await
+    ) -> impl Future<Output = Result<Bytes, Error>> {
+        read(body, &self.settings.limits, self.memory_of(tenant).lease(), origin)
     }
 
-    pub(super) async fn check_digest(
+    /// Checks a `digest` against the bytes that were sent, and decompresses the `body` in those.
+    pub(super) async fn unpack(
+        &self,
+        digest: Option<(ContentDigest, Bytes)>,
+        (body, encoding): (Bytes, Encoding),
+        caller: &Caller,
+        peek: impl FnOnce(&Bytes) -> Allowed,
+    ) -> Result<Bytes, Error> {
+        if digest.is_none() && encoding == Encoding::Identity {
+            return Ok(body);
+        }
+        let unpack = async move {
+            let allowed = peek(&encoding.start_of(&body));
+            if let Some((digest, sent)) = digest {
+                self.check_digest(digest, sent, caller, allowed).await?;
+            }
+            self.decompress(body, encoding, caller, allowed).await
+        };
+        Box::pin(unpack).await
+    }
+
+    async fn check_digest(
         &self,
         digest: ContentDigest,
         body: Bytes,
         caller: &Caller,
-        peek: impl FnOnce() -> Allowed,
+        allowed: Allowed,
     ) -> Result<(), Error> {
         let work = match body.len() {
             ..LIGHT_HASHED_BYTES => return digest.check(&body),
             LIGHT_HASHED_BYTES..=SMALL_INFLATED_BYTES => Work::Tensor,
             _ => Work::LargeTensor,
         };
-        let (start_by, end_by) = self.time_for(caller, peek()).await?;
+        let (start_by, end_by) = self.time_for(caller, allowed).await?;
         let job = move || digest.check(&body);
         self.workers.run_between(start_by, end_by, work, caller.tenant, job).await
     }
@@ -85,22 +107,22 @@ impl Edge {
 
     /// A body's size says little of what it holds. So each gets one try as small work, and one that
     /// turns out to be large, as a bomb does, starts again behind the other large ones.
-    pub(super) async fn decompress(
+    async fn decompress(
         &self,
         body: Bytes,
         encoding: Encoding,
         caller: &Caller,
-        peek: impl FnOnce(&Bytes) -> Allowed,
+        allowed: Allowed,
     ) -> Result<Bytes, Error> {
         if encoding == Encoding::Identity {
             return Ok(body);
         }
-        let (start_by, end_by) = self.time_for(caller, peek(&encoding.start_of(&body))).await?;
+        let (start_by, end_by) = self.time_for(caller, allowed).await?;
         let tenant = caller.tenant;
         let attempt = |work, limit| {
             let (body, lease) = (body.clone(), self.memory_of(tenant).lease());
             let job = move || encoding.decode(&body, limit, lease);
-            Box::pin(self.workers.run_between(start_by, end_by, work, tenant, job))
+            self.workers.run_between(start_by, end_by, work, tenant, job)
         };
         if body.len() <= SMALL_INFLATED_BYTES
             && let Some(plain) = attempt(Work::Tensor, SMALL_INFLATED_BYTES).await?

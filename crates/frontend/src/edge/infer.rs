@@ -3,18 +3,17 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tailcut_bundle::{Bundle, Input};
+use tailcut_bundle::Input;
 use tailcut_core::frontend::{Cause, Miss};
-use tailcut_fleet::Defaults;
 use tailcut_transport::error::Error;
 
 use super::reply::Reply;
-use super::request::Request;
+use super::request::{Request, Target};
 use super::selection::reserve;
-use super::trial::Ballot;
+use super::trial::TrialEntry;
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
-use crate::dispatch::{self, Prediction};
+use crate::dispatch::{self, Prediction, RowCounts};
 
 /// A response that takes longer than this to write is large work.
 const SMALL_WRITING: Duration = Duration::from_millis(5);
@@ -34,15 +33,15 @@ impl Caller {
     /// Counts the `rows` of a response. An answer is counted only as it leaves, since it may yet be late.
     fn count<T>(
         &self,
-        rows: Vec<Result<Prediction, Miss>>,
+        rows: RowCounts,
         response: Result<T, Error>,
-        mut ballot: Option<Ballot>,
+        mut on_trial: Option<Box<TrialEntry>>,
     ) -> Result<T, Error> {
         let (entry, took) = (self.entry.clone(), self.arrived.elapsed());
         match response {
             Ok(_) => self.due.on_leaving(move |refusal| match refusal {
                 Some(late) => {
-                    ballot.iter_mut().for_each(Ballot::spoil);
+                    on_trial.iter_mut().for_each(|it| it.spoil());
                     entry.fail(late)
                 }
                 None => entry.end(&rows, took),
@@ -59,19 +58,19 @@ impl Edge {
         &self,
         mut request: Request,
         body: Bytes,
-        mut caller: Caller,
+        caller: &mut Caller,
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let _intake = request.intake.take();
+        let _intake = request.target.intake.take();
         if request.is_photos {
             caller.count_from_upload();
         }
-        let deadline = caller.arrived + self.timeout_for(&request, &caller);
+        let deadline = caller.arrived + self.timeout_for(&request, caller);
         caller.due.set(deadline);
         let is_hopeless = deadline <= Instant::now() + TIMER_SLACK;
-        request.ballot.iter_mut().for_each(|ballot| ballot.is_hopeless = is_hopeless);
+        request.target.on_trial.iter_mut().for_each(|on_trial| on_trial.is_hopeless = is_hopeless);
         let name = || self.access.name_of(caller.tenant);
-        caller.entry.is_for(&request.bundle, request.rows.len(), caller.tenant, name);
+        caller.entry.is_for(&request.target.bundle, request.rows.len(), caller.tenant, name);
         request.hold(self.memory_of(caller.tenant), body)?;
         request.leave_room(self.memory_of(caller.tenant))?;
         self.draw_for_mirror(&mut request);
@@ -79,10 +78,10 @@ impl Edge {
             if request.is_photos {
                 let files = std::mem::take(&mut request.rows);
                 request.rows =
-                    Box::pin(self.decode_photos(&request, files, &caller, deadline)).await?;
+                    Box::pin(self.decode_photos(&request, files, caller, deadline)).await?;
                 request.leave_room(self.memory_of(caller.tenant))?;
             }
-            self.infer(request, &caller, deadline, write).await
+            self.infer(request, caller, deadline, write).await
         };
         // Dispatching ends in time by itself, unless it is behind.
         let outcome = tokio::time::timeout_at(deadline.into(), answering).await;
@@ -97,7 +96,7 @@ impl Edge {
         deadline: Instant,
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let (manifest, count) = (request.bundle.manifest(), request.rows.len());
+        let (manifest, count) = (request.target.bundle.manifest(), request.rows.len());
         let lease = reserve(self.memory_of(caller.tenant), manifest, count)?;
         let writing = request.selection.time_to_write(manifest, count);
         let mut due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
@@ -109,34 +108,37 @@ impl Edge {
             return Err(caller.too_late("read", deadline));
         }
         caller.proxy_call.as_ref().inspect(|proxy_call| proxy_call.set_deadline(deadline));
-        let mut ballot = request.ballot.take();
-        if let Some(ballot) = &mut ballot {
-            self.note_sent(ballot, &request, caller.tenant, due);
+        let mut on_trial = request.target.on_trial.take();
+        if let Some(on_trial) = &mut on_trial {
+            self.note_sent(on_trial, &request, caller.tenant, due);
         }
         let rows = self.ask(&request, caller, due).await;
-        if let Some(ballot) = &mut ballot {
-            self.compare_versions(ballot, &request, &rows, due - caller.arrived);
+        if let Some(on_trial) = &mut on_trial {
+            self.compare_versions(on_trial, &request, &rows, due - caller.arrived);
         }
+        let counts = RowCounts::of(&rows);
         let explain = |error| self.access.explain(caller.tenant, error);
         let Some(writing) = writing.filter(|_| rows.iter().any(Result::is_ok)) else {
             // An answer for a proxy gets no last look here.
             if rows.iter().any(Result::is_ok) {
-                caller.due.check().inspect_err(|_| ballot.iter_mut().for_each(Ballot::spoil))?;
+                caller
+                    .due
+                    .check()
+                    .inspect_err(|_| on_trial.iter_mut().for_each(|it| it.spoil()))?;
             }
-            let response = Reply::new(request, rows.clone(), lease).map(write);
-            return caller.count(rows, response, ballot).map_err(explain);
+            let response = Reply::new(request, rows, lease).map(write);
+            return caller.count(counts, response, on_trial).map_err(explain);
         };
 
-        let answered = rows.clone();
         let work = if writing <= SMALL_WRITING { Work::Tensor } else { Work::LargeTensor };
-        let job = move || Ok(Reply::new(request, answered, lease).map(write));
+        let job = move || Ok(Reply::new(request, rows, lease).map(write));
         match Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await {
             // We may have been paused since the worker finished.
             Ok(response) if Instant::now() < deadline => {
-                caller.count(rows, response, ballot).map_err(explain)
+                caller.count(counts, response, on_trial).map_err(explain)
             }
             _ => {
-                ballot.iter_mut().for_each(Ballot::spoil_by_writing);
+                on_trial.iter_mut().for_each(|it| it.spoil_by_writing());
                 Err(Error::too_late("answered in JSON, which is slower than binary")
                     .because(Cause::Decoding))
             }
@@ -149,8 +151,8 @@ impl Edge {
         caller: &Caller,
         deadline: Instant,
     ) -> Vec<Result<Prediction, Miss>> {
-        let Request { bundle, options, .. } = request;
-        let (defaults, delay) = (self.defaults(bundle), caller.delay(deadline));
+        let Request { target: Target { bundle, defaults, .. }, options, .. } = request;
+        let delay = caller.delay(deadline);
         let submit = |input: Input| {
             self.dispatcher.submit(dispatch::Request {
                 bundle: bundle.clone(),
@@ -181,16 +183,12 @@ impl Edge {
 
     pub(super) fn timeout_for(&self, request: &Request, caller: &Caller) -> Duration {
         let named = request.options.timeout().into_iter().chain(caller.timeout).min();
-        named.unwrap_or_else(|| self.timeout_of(&request.bundle))
+        named.unwrap_or_else(|| self.timeout_of(&request.target))
     }
 
     /// For a request that names none.
-    pub(super) fn timeout_of(&self, bundle: &Bundle) -> Duration {
-        self.defaults(bundle).deadline().unwrap_or_else(|| self.settings.deadline())
-    }
-
-    pub(super) fn defaults(&self, bundle: &Bundle) -> Defaults {
-        self.catalog.defaults_of(&bundle.manifest().model)
+    pub(super) fn timeout_of(&self, target: &Target) -> Duration {
+        target.defaults.deadline().unwrap_or_else(|| self.settings.deadline())
     }
 
     /// Parses here if that is no `work` to speak of, since a worker is two thread switches away.
@@ -200,12 +198,12 @@ impl Edge {
         &self,
         work: Option<Work>,
         caller: &Caller,
-        peek: impl FnOnce() -> Option<Duration>,
+        peek: impl FnOnce() -> Duration,
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let Some(work) = work else { return job() };
         // It may be a photo, whose deadline is the later one.
-        let deadline = caller.uploaded + peek().unwrap_or_else(|| self.settings.deadline());
+        let deadline = caller.uploaded + peek();
         caller.due.set(deadline);
         caller.shed(deadline)?;
         if deadline <= Instant::now() {

@@ -19,10 +19,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::Settings;
 use super::options::Options;
 use super::pixels::Need;
-use super::request::{Images, Request};
+use super::request::{Images, Request, Target};
 use super::selection::Selection;
 use super::workers::{Work, Workers, busy};
-use crate::dispatch::{self, Dispatcher, Prediction};
+use crate::dispatch::{Dispatcher, Prediction};
 
 /// Nothing is mirrored for this long after a query was refused as overloaded.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -70,7 +70,7 @@ impl Mirror {
     /// Call it before photos are decoded. There is none while too many wait to be prepared.
     pub fn sample(&self, request: &Request, new: Arc<Bundle>, trial: Arc<Trial>) -> Option<Sample> {
         let mut originals = None;
-        if request.bundle.manifest().input != new.manifest().input {
+        if request.target.bundle.manifest().input != new.manifest().input {
             let place_bytes = self.settings.limits.max_buffered_bytes() / MEMORY_PARTS / PLACES;
             let places = request.rows.iter().map(Bytes::len).sum::<usize>().div_ceil(place_bytes);
             let places = places.clamp(1, PLACES) as u32;
@@ -79,7 +79,7 @@ impl Mirror {
             originals = Some(Originals { rows, is_photos, _places });
         }
         let (id, priority) = (request.id.clone(), request.options.priority);
-        Some(Sample { old: request.bundle.clone(), new, trial, id, priority, originals })
+        Some(Sample { old: request.target.bundle.clone(), new, trial, id, priority, originals })
     }
 
     /// Takes note of how any request of a mirrored model has ended.
@@ -132,25 +132,10 @@ impl Mirror {
         }
         sample.originals = None;
         let Sample { old, new, trial, priority, .. } = sample;
-        let (deadline, count) = (Instant::now() + allowed, inputs.len());
-        let submit = |(index, (input, served))| {
-            let copy = self.dispatcher.submit(dispatch::Request {
-                bundle: new.clone(),
-                tenant: Tenant::default(),
-                deadline,
-                delay: None,
-                priority,
-                exact_only: true,
-                min_confidence: 0.0,
-                most_rebuilt: 0.0,
-                trace_parent: None,
-                tracking: None,
-                opens_batch: (index == 0).then_some(count),
-                input,
-            });
-            (copy, served)
-        };
-        for (copy, served) in Vec::from_iter(inputs.into_iter().enumerate().map(submit)) {
+        let (inputs, served): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
+        let copies =
+            self.dispatcher.submit_exact(&new, inputs, Tenant::default(), priority, allowed);
+        for (copy, served) in copies.into_iter().zip(served) {
             let copy = copy.await.map_err(|miss| miss.refusal);
             trial.count_mirrored(copy.map(|copy| agree((&old, &served), (&new, &copy.scores))));
         }
@@ -193,6 +178,7 @@ fn row_from_tensor(old: &Bundle, new: Arc<Bundle>, row: &[u8]) -> Option<Bytes> 
         return None;
     }
     let tensor = Images::Tensor(1, was.tensor(row).into_owned().into());
+    let new = Target { bundle: new, defaults: Default::default(), on_trial: None, intake: None };
     Request::new(new, None, Options::default(), Selection::nothing(), tensor).ok()?.rows.pop()
 }
 

@@ -47,9 +47,11 @@ use std::time::{Duration, Instant};
 
 pub use access::{Access, AccessArgs};
 use bytes::Bytes;
+use hyper::HeaderMap;
 use hyper::body::Body;
-use hyper::{HeaderMap, Request};
+use hyper::http::request::Parts;
 pub use settings::Settings;
+use tailcut_core::Digest;
 use tailcut_core::frontend::{Cause, Tenant};
 use tailcut_observe::trace::Parent;
 use tailcut_transport::error::Error;
@@ -59,6 +61,7 @@ use tailcut_transport::{Acceptor, Connection, Due, Io, Listener, Origin, Port, P
 use tokio::sync::{Notify, watch};
 
 use self::receipt::ProxyCall;
+use self::request::Target;
 use self::workers::Workers;
 use crate::catalog::Catalog;
 use crate::dispatch::{Delay, Dispatcher, Entry};
@@ -131,6 +134,10 @@ impl Caller {
         }
     }
 
+    fn earlier_bundle(&self, part: usize) -> Option<Digest> {
+        self.proxy_call.as_ref()?.earlier_bundle(part)
+    }
+
     /// Where its time has gone so far.
     fn delay(&self, deadline: Instant) -> Option<Delay> {
         let parts = [
@@ -159,30 +166,27 @@ impl Edge {
         Entry::new(&self.dispatcher.meter, origin.arrived, is_inference)
     }
 
-    /// The models as this caller should see them: a request that has been to another frontend keeps
-    /// its version, or its output could not be collected.
-    fn catalog_for(&self, caller: &Caller) -> Catalog {
-        self.catalog_for_part(caller, 0)
-    }
-
-    fn catalog_for_part(&self, caller: &Caller, part: usize) -> Catalog {
-        self.catalog.preferring(caller.proxy_call.as_ref().and_then(|it| it.earlier_bundle(part)))
+    fn target(
+        &self,
+        model: &str,
+        version: Option<&str>,
+        earlier: Option<Digest>,
+    ) -> Result<Target, Error> {
+        Target::new(&*self.catalog.model(model)?, version, earlier)
     }
 }
 
 impl Service for Edge {
     const NAME: &str = "frontend";
 
-    async fn http(
+    fn http(
         &self,
-        request: Request<impl Body<Data = Bytes, Error = io::Error> + Send>,
-        origin: Origin,
+        head: &mut Parts,
+        body: impl Body<Data = Bytes, Error = io::Error> + Send,
+        origin: &mut Origin,
         gone: impl Future<Output = ()> + Send,
-    ) -> tailcut_transport::http::Response {
-        if let Some(response) = relay::upgrade(self, &request) {
-            return response;
-        }
-        http::handle(self, request, origin, None, gone).await
+    ) -> impl Future<Output = tailcut_transport::http::Response> {
+        http::handle(self, head, body, origin, None, gone)
     }
 
     async fn grpc(
@@ -202,7 +206,7 @@ impl Service for Edge {
         relay::serve(self, socket, connection, stop).await;
     }
 
-    fn is_welcome(&self, headers: &HeaderMap) -> bool {
+    fn is_authorized(&self, headers: &HeaderMap) -> bool {
         self.access.tenant(headers).is_ok()
     }
 

@@ -88,11 +88,12 @@ impl Edge {
     /// Turns files into rows for the model, and leaves the model time to answer them.
     pub(super) async fn decode_photos(
         &self,
-        Request { bundle, options, shared, .. }: &Request,
+        Request { target, options, shared, .. }: &Request,
         files: Vec<Bytes>,
         caller: &Caller,
         deadline: Instant,
     ) -> Result<Vec<Bytes>, Error> {
+        let bundle = &target.bundle;
         let (bundles, first) = match shared {
             Some(shared) => shared.decoded_with(bundle, &files[0])?,
             None => ([bundle.clone()].into(), None),
@@ -141,7 +142,7 @@ impl Edge {
             if decoding + TIMER_SLACK < timeout {
                 self.second_chances.begin(key);
             }
-            let (usual, most) = (self.timeout_of(bundle), MOST_DECODINGS * decoding);
+            let (usual, most) = (self.timeout_of(target), MOST_DECODINGS * decoding);
             too_slow(decoding, timeout, (CAUTION * most + usual).max(2 * (most + model)))
         };
         let is_live = options.priority != Priority::BACKGROUND;

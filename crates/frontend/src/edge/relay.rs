@@ -13,20 +13,20 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::StatusCode;
+use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, SizeHint};
-use hyper::header::{CONNECTION, HeaderValue, UPGRADE};
+use hyper::header::{CONNECTION, UPGRADE};
+use hyper::{HeaderMap, StatusCode};
 use tailcut_core::{PeerClock, Time};
 use tailcut_transport::error::Error;
 use tailcut_transport::grpc::stream;
-use tailcut_transport::http::describe;
+use tailcut_transport::http::{Response, describe};
 use tailcut_transport::relay::{
     CHECKSUMS, Deadlines, FromProxy, Headers, NEEDS_TOKENS, PROTOCOL, Reader, RequestHead,
     ResponseHead, ToProxy, malformed, write_all,
 };
 use tailcut_transport::{
-    Connection, Io, MAX_TIMEOUT, Origin, Protocol, STRANGERS_CALLS, Service, charged,
+    ANONYMOUS_CALLS, Connection, Io, MAX_TIMEOUT, Origin, Protocol, Service, charged,
 };
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
@@ -44,25 +44,13 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The response that accepts a proxy's connection, if that is what the request asks for.
-pub(super) fn upgrade<B: Body>(
-    edge: &Edge,
-    request: &hyper::Request<B>,
-) -> Option<hyper::Response<Full<Bytes>>> {
-    let protocol = request.headers().get(UPGRADE).filter(|asked| *asked == PROTOCOL)?;
-    let checksums = request.headers().get(CHECKSUMS)?;
-    if !request.body().is_end_stream() {
-        // Its body would be taken for frames.
-        return None;
-    }
-    let mut response = hyper::Response::default();
-    *response.status_mut() = StatusCode::SWITCHING_PROTOCOLS;
-    response.headers_mut().insert(UPGRADE, protocol.clone());
-    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("upgrade"));
-    response.headers_mut().insert(CHECKSUMS, checksums.clone());
-    if edge.access.has_tenants() {
-        response.headers_mut().insert(NEEDS_TOKENS, HeaderValue::from_static("yes"));
-    }
-    Some(response)
+pub(super) fn upgrade(edge: &Edge, headers: &HeaderMap) -> Option<Response> {
+    let protocol = headers.get(UPGRADE).filter(|asked| *asked == PROTOCOL)?;
+    let response = Response::new(StatusCode::SWITCHING_PROTOCOLS, "")
+        .header(UPGRADE, protocol)
+        .header(CONNECTION, "upgrade")
+        .header(CHECKSUMS, headers.get(CHECKSUMS)?);
+    Some(if edge.access.has_tenants() { response.header(NEEDS_TOKENS, "yes") } else { response })
 }
 
 /// Serves until the proxy leaves, or until `stop` and the responses that are owed by then.
@@ -158,7 +146,7 @@ impl Session<'_> {
     ) -> io::Result<()> {
         let (chunks, receiver) = mpsc::channel(1);
         let request = head.to_request(Upload { chunks: receiver, left: reader.unread() })?;
-        self.edge.introduce(self.connection, request.headers());
+        self.edge.note_token(self.connection, request.headers());
         let place = self.take_place().await;
         let open = self.connection.open_call().inspect_err(|error| self.edge.turned_away(error));
 
@@ -168,20 +156,11 @@ impl Session<'_> {
         let held = work.clone();
         let call = tokio::spawn(charged(async move {
             let _work = held;
-            let (proxy_call, never) = (Some(Arc::new(proxy_call)), std::future::pending());
-            let is_stream = request.uri().path().ends_with(stream::METHOD);
-            let (response, body) = match (head.protocol, &open) {
-                (Protocol::Http, Ok(_)) => {
-                    take_apart(http::handle(&edge, request, origin, proxy_call, never).await, false)
-                        .await
-                }
-                (Protocol::Grpc, Ok(_)) => {
-                    take_apart(grpc::handle(&edge, request, origin, proxy_call).await, is_stream)
-                        .await
-                }
-                (Protocol::Http, Err(error)) => take_apart(describe(error), false).await,
-                (Protocol::Grpc, Err(error)) => {
-                    take_apart(refuse_call(error, is_stream), is_stream).await
+            let (proxy_call, refusal) = (Some(Arc::new(proxy_call)), open.as_ref().err());
+            let (response, body) = match head.protocol {
+                Protocol::Http => by_http(&edge, request, origin, proxy_call, refusal).await,
+                Protocol::Grpc => {
+                    Box::pin(by_grpc(&edge, request, origin, proxy_call, refusal)).await
                 }
             };
             calls.lock().unwrap().remove(&id);
@@ -201,7 +180,7 @@ impl Session<'_> {
                 self.pinged.notify_one();
             }
         }
-        _ = work.set(self.connection.work());
+        _ = work.set(self.connection.owe_response());
         Ok(())
     }
 
@@ -234,21 +213,42 @@ impl Session<'_> {
     /// Until a call has shown a token, each takes so many places that only a few fit.
     async fn take_place(&self) -> OwnedSemaphorePermit {
         let count =
-            if self.connection.is_known() { 1 } else { MOST_CALLS / STRANGERS_CALLS as u32 };
+            if self.connection.is_authorized() { 1 } else { MOST_CALLS / ANONYMOUS_CALLS as u32 };
         self.places.clone().acquire_many_owned(count).await.expect("it is never closed")
     }
 }
 
-/// A stream's message fails by its trailers, since a bare head would end the caller's whole stream.
-fn refuse_call(error: &Error, is_stream: bool) -> tailcut_transport::grpc::Response {
-    use tailcut_transport::grpc::{describe, ending, respond};
-    if is_stream { respond(futures::stream::iter([ending(Err(error))])) } else { describe(error) }
+async fn by_http(
+    edge: &Edge,
+    request: hyper::Request<Upload>,
+    mut origin: Origin,
+    proxy_call: Option<Arc<ProxyCall>>,
+    refusal: Option<&Error>,
+) -> (ResponseHead, Bytes) {
+    let ((mut head, body), never) = (request.into_parts(), std::future::pending());
+    let response = match refusal {
+        None => http::handle(edge, &mut head, body, &mut origin, proxy_call, never).await,
+        Some(error) => describe(error),
+    };
+    ((&response).into(), response.body)
 }
 
-async fn take_apart(
-    response: hyper::Response<impl Body<Data = Bytes>>,
-    is_stream: bool,
+async fn by_grpc(
+    edge: &Arc<Edge>,
+    request: hyper::Request<Upload>,
+    origin: Origin,
+    proxy_call: Option<Arc<ProxyCall>>,
+    refusal: Option<&Error>,
 ) -> (ResponseHead, Bytes) {
+    use tailcut_transport::grpc::{describe, ending, respond};
+
+    let is_stream = request.uri().path().ends_with(stream::METHOD);
+    let response = match refusal {
+        None => grpc::handle(edge, request, origin, proxy_call).await,
+        // A bare head would end the caller's whole stream.
+        Some(error) if is_stream => respond(futures::stream::iter([ending(Err(error))])),
+        Some(error) => describe(error),
+    };
     let (mut head, body) = response.into_parts();
     // Our own bodies do not fail.
     let body = body.collect().await.unwrap_or_default();

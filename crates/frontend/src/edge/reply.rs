@@ -8,7 +8,7 @@ use tailcut_core::frontend::Miss;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::Lease;
 
-use super::request::Request;
+use super::request::{Request, Target};
 use super::selection::Source;
 use super::tensors::Tensor;
 use crate::dispatch::{Prediction, Reconstructed};
@@ -36,7 +36,7 @@ impl Reply {
     /// A refused row refuses the whole request unless the client allowed otherwise: one that
     /// takes the argmax of every row would read a row of NaN as class 0, which is a guess.
     pub fn new(request: Request, rows: Vec<Row>, lease: Lease) -> Result<Self, Error> {
-        let Request { bundle, id, options, selection, .. } = request;
+        let Request { target: Target { bundle, .. }, id, options, selection, .. } = request;
         let refusals = || rows.iter().filter_map(|row| row.as_ref().err());
         match refusals().next() {
             Some(&miss) if refusals().count() == rows.len() => return Err(miss.into()),

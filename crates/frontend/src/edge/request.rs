@@ -6,22 +6,56 @@ use bytes::Bytes;
 use tailcut_bundle::manifest::InputSpec;
 use tailcut_bundle::others::Element;
 use tailcut_bundle::{Bundle, Datatype, Input, MAX_INPUT_BYTES};
+use tailcut_core::Digest;
 use tailcut_core::frontend::Priority;
+use tailcut_fleet::Defaults;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::Memory;
 
 use super::options::Options;
 use super::photo::Shared;
 use super::selection::Selection;
-use super::trial::Ballot;
+use super::trial::TrialEntry;
+use crate::catalog::Model;
 
 /// On the scale where pixels are 0 to 255. It lets another normalisation pass, but not garbage.
 const WILDEST_PIXEL: f32 = 2048.0;
 /// An id is kept while its query lives, and is written to the audit log.
 const MAX_ID_BYTES: usize = 256;
 
-pub struct Request {
+/// The version that a request is given.
+pub struct Target {
     pub bundle: Arc<Bundle>,
+    /// What holds unless the request says otherwise.
+    pub defaults: Defaults,
+    pub on_trial: Option<Box<TrialEntry>>,
+    /// Held until the request ends, so that no rollout takes its version away before.
+    pub intake: Option<Arc<()>>,
+}
+
+impl Target {
+    /// A request that has been to another frontend keeps its `earlier` version, or its output could not
+    /// be collected. One that chooses in that way or by name is no part of a trial: it says nothing of
+    /// the other version, and would let any tenant have a canary rolled back.
+    pub fn new(
+        model: &Model,
+        version: Option<&str>,
+        earlier: Option<Digest>,
+    ) -> Result<Self, Error> {
+        let (served, bundle) = (&model.served, model.resolve(version, earlier)?);
+        let is_on_trial = served.trial.is_some() && version.is_none() && earlier.is_none();
+        let on_trial = is_on_trial.then(|| TrialEntry::new(served, &bundle)).flatten();
+        Ok(Self {
+            bundle,
+            defaults: served.defaults,
+            on_trial,
+            intake: Some(served.intake.clone()),
+        })
+    }
+}
+
+pub struct Request {
+    pub target: Target,
     pub id: Option<Arc<str>>,
     pub options: Options,
     pub selection: Selection,
@@ -30,9 +64,6 @@ pub struct Request {
     pub is_photos: bool,
     /// Its photo is for other models too.
     pub shared: Option<Arc<Shared>>,
-    pub ballot: Option<Ballot>,
-    /// From [`Catalog::intake_of`](crate::catalog::Catalog::intake_of), unless its transport holds that.
-    pub intake: Option<Arc<()>>,
 }
 
 /// What a request's input holds.
@@ -59,7 +90,7 @@ impl Declared<'_> {
 impl Request {
     /// The number of `images` must come from [`count_rows`].
     pub fn new(
-        bundle: Arc<Bundle>,
+        target: Target,
         id: Option<&str>,
         mut options: Options,
         selection: Selection,
@@ -70,7 +101,8 @@ impl Request {
             return Err(Error::bad_input(advice));
         }
         options.exact_only |= selection.needs_exact() || options.priority == Priority::BACKGROUND;
-        let (spec, is_photos) = (&bundle.manifest().input, matches!(images, Images::Photos(_)));
+        let (spec, is_photos) =
+            (&target.bundle.manifest().input, matches!(images, Images::Photos(_)));
         let rows = match images {
             Images::Photos(files) => files,
             Images::Tensor(rows, data) => {
@@ -92,17 +124,7 @@ impl Request {
             rows.iter().map(|row| if is_photos { spec.size().values() } else { row.len() });
         check_fits_a_job(longest.max().unwrap_or(0))?;
         let id = id.filter(|id| !id.is_empty()).map(Arc::from);
-        Ok(Self {
-            bundle,
-            id,
-            options,
-            selection,
-            rows,
-            is_photos,
-            shared: None,
-            ballot: None,
-            intake: None,
-        })
+        Ok(Self { target, id, options, selection, rows, is_photos, shared: None })
     }
 
     /// Counts the rows against `memory`, unless they are part of `body`, which is counted already.
@@ -245,4 +267,23 @@ fn largest_value(spec: &InputSpec) -> f32 {
     let mean = spec.mean.iter().map(|mean| mean.abs()).fold(0.0, f32::max);
     let std = spec.std.iter().copied().fold(f32::MAX, f32::min);
     ((WILDEST_PIXEL + mean) / std).min(f32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use tailcut_fleet::Served;
+
+    use super::*;
+    use crate::catalog::Catalog;
+
+    #[test]
+    fn a_request_whose_version_a_receipt_chose_is_no_part_of_a_trial() {
+        let demo = format!("{}/../../demo/bundles/1", env!("CARGO_MANIFEST_DIR"));
+        let (bundle, catalog) = (Arc::new(Bundle::open(demo).unwrap()), Catalog::default());
+        let (trial, other) = (Some(Arc::default()), Some(bundle.clone()));
+        catalog.replace(&[Served { trial, other, ..Served::only(bundle.clone()) }], &[]);
+        let target = |earlier| Target::new(&catalog.model("fashion").unwrap(), None, earlier);
+        assert!(target(None).unwrap().on_trial.is_some());
+        assert!(target(Some(bundle.digest())).unwrap().on_trial.is_none());
+    }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -14,7 +14,7 @@ use tailcut_core::Digest;
 use tailcut_core::frontend::{Cause, Miss, Priority, Refusal, Tenant};
 use tailcut_fleet::rollout::Trial;
 
-use crate::dispatch::{self, Dispatcher};
+use crate::dispatch::Dispatcher;
 
 /// The old version must answer this many times running, or a `timeout` that either version meets
 /// only now and then would condemn the canary.
@@ -171,25 +171,10 @@ impl Retrials {
 
     /// Why the old version missed it, if it did.
     async fn ask(&self, case: &Case) -> Option<Cause> {
-        let deadline = Instant::now() + case.allowed;
-        let submit = |(data, row): (&Bytes, _)| {
-            self.dispatcher.submit(dispatch::Request {
-                bundle: case.old.clone(),
-                input: Input::new(data.clone(), None, row),
-                opens_batch: (row == 0).then_some(case.rows.len()),
-                tenant: case.tenant,
-                deadline,
-                delay: None,
-                priority: case.priority,
-                // So it joins no group, where it could spoil a client's reconstruction.
-                exact_only: true,
-                min_confidence: 0.0,
-                most_rebuilt: 0.0,
-                trace_parent: None,
-                tracking: None,
-            })
-        };
-        let rows = join_all(Vec::from_iter(case.rows.iter().zip(0..).map(submit))).await;
+        let Case { ref old, ref rows, tenant, priority, allowed, .. } = *case;
+        let inputs = rows.iter().zip(0..).map(|(data, row)| Input::new(data.clone(), None, row));
+        let asked = self.dispatcher.submit_exact(old, inputs.collect(), tenant, priority, allowed);
+        let rows = join_all(asked).await;
         rows.into_iter().find_map(Result::err).map(|Miss { cause, .. }| cause)
     }
 }

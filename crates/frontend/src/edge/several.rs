@@ -5,14 +5,13 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use tailcut_transport::error::{Error, Reason};
-use tailcut_transport::models::{Listed, MOST_MODELS, models_in};
+use tailcut_transport::models::{MOST_MODELS, models_in};
 
 use super::infer::PARTIAL_MARGIN;
 use super::photo::Shared;
 use super::reply::Reply;
-use super::request::Request;
+use super::request::{Request, Target};
 use super::{Caller, Edge};
-use crate::catalog::Catalog;
 use crate::dispatch::Entry;
 
 impl Edge {
@@ -20,8 +19,8 @@ impl Edge {
     pub(super) async fn answer_several<'a, T, W>(
         &self,
         list: &'a str,
-        mut caller: Caller,
-        prepare: impl Fn(&Catalog, Listed<'a>) -> Result<(Request, W), Error>,
+        caller: &mut Caller,
+        prepare: impl Fn(&str, Target) -> Result<(Request, W), Error>,
     ) -> Result<Vec<(&'a str, Result<T, Error>)>, Error>
     where
         T: Send + 'static,
@@ -36,12 +35,13 @@ impl Edge {
         }
         let mut parts = Vec::new();
         for (part, listed) in models_in(list).enumerate() {
-            let request = match prepare(&self.catalog_for_part(&caller, part), listed) {
+            let target = self.target(listed.model, listed.version, caller.earlier_bundle(part));
+            let request = match target.and_then(|target| prepare(listed.name, target)) {
                 // A mistake is the whole request's. A model that is still loading is not.
                 Err(error) if !matches!(error.reason, Reason::Refused(_)) => return Err(error),
                 request => request,
             };
-            let timeout = request.as_ref().ok().map(|(it, _)| self.timeout_for(it, &caller));
+            let timeout = request.as_ref().ok().map(|(it, _)| self.timeout_for(it, caller));
             parts.push((timeout, part, request));
         }
         // It holds the photo, which is freed once it has been decoded.
@@ -57,19 +57,19 @@ impl Edge {
         let most = if names.len() > 1 { longest - longest / PARTIAL_MARGIN } else { longest };
 
         let requests = parts.iter().filter_map(|(.., request)| request.as_ref().ok());
-        let shared = Arc::new(Shared::new(requests.map(|(it, _)| it.bundle.clone())));
+        let shared = Arc::new(Shared::new(requests.map(|(it, _)| it.target.bundle.clone())));
         let mut asked = Vec::new();
         for (timeout, part, request) in parts {
             let (caller, shared) = (caller.for_part(part, self), Some(shared.clone()));
-            let caller = Caller { timeout: timeout.map(|it| it.min(most)), ..caller };
+            let mut caller = Caller { timeout: timeout.map(|it| it.min(most)), ..caller };
             asked.push(async move {
                 let (entry, due) = (caller.entry.clone(), caller.due.clone());
                 let answer = async {
                     let (request, write) = request?;
                     let file = request.rows[0].clone();
-                    self.answer(Request { shared, ..request }, file, caller, write).await
+                    self.answer(Request { shared, ..request }, file, &mut caller, write).await
                 };
-                (part, answer.await.map_err(|it| due.explain(it)).inspect_err(|it| entry.fail(it)))
+                (part, answer.await.map_err(|it| entry.failed(due.explain(it))))
             });
         }
         let mut outcomes = join_all(asked).await;

@@ -12,7 +12,6 @@ use super::Edge;
 use super::mirror::Sample;
 use super::request::Request;
 use super::retrial::{Case, Retrials};
-use crate::catalog::Catalog;
 use crate::dispatch::Prediction;
 
 type Row = Result<Prediction, Miss>;
@@ -20,7 +19,7 @@ type Row = Result<Prediction, Miss>;
 /// Goes with a request that was given its version during a trial. However that request ends, it is
 /// counted: one that is dropped before its answer, as when the version turns it away, is a miss.
 /// Only one that both versions would have missed says nothing of the canary.
-pub struct Ballot {
+pub struct TrialEntry {
     /// No version could have answered in its time.
     pub is_hopeless: bool,
     trial: Arc<Trial>,
@@ -44,13 +43,10 @@ struct Retry {
     sent_at: Instant,
 }
 
-impl Ballot {
-    /// There is none if the client chose the version, by its name or by a receipt. That says nothing
-    /// of the other version, and would let any tenant have a canary rolled back.
-    pub fn for_request(catalog: &Catalog, bundle: &Bundle, version: Option<&str>) -> Option<Self> {
-        let served = catalog.on_trial(&bundle.manifest().model).filter(|_| version.is_none())?;
+impl TrialEntry {
+    pub fn new(served: &Served, bundle: &Bundle) -> Option<Box<Self>> {
         let Served { default: old, other: Some(new), trial: Some(trial), mirror_share, .. } =
-            served
+            served.clone()
         else {
             return None;
         };
@@ -59,7 +55,7 @@ impl Ballot {
             trial.open_request(is_canary);
         }
         let (is_hopeless, is_sent, retry, outcome) = Default::default();
-        Some(Self {
+        Some(Box::new(Self {
             is_hopeless,
             trial,
             old,
@@ -70,7 +66,7 @@ impl Ballot {
             is_sent,
             retry,
             outcome,
-        })
+        }))
     }
 
     /// For a request that fails though its rows were answered.
@@ -87,7 +83,7 @@ impl Ballot {
     }
 }
 
-impl Drop for Ballot {
+impl Drop for TrialEntry {
     fn drop(&mut self) {
         if self.mirror_share > 0.0 {
             return;
@@ -119,51 +115,51 @@ fn take_the_same_requests(old: &Manifest, new: &Manifest) -> bool {
 impl Edge {
     /// Decides whether to mirror a request, while it still has its client's photos.
     pub(super) fn draw_for_mirror(&self, request: &mut Request) {
-        let Some(mut ballot) = request.ballot.take() else { return };
-        if rand::random_bool(ballot.mirror_share) {
-            let sample = self.mirror.sample(request, ballot.new.clone(), ballot.trial.clone());
-            ballot.sample = sample.map(Box::new);
+        let Some(mut on_trial) = request.target.on_trial.take() else { return };
+        if rand::random_bool(on_trial.mirror_share) {
+            let sample = self.mirror.sample(request, on_trial.new.clone(), on_trial.trial.clone());
+            on_trial.sample = sample.map(Box::new);
         }
-        request.ballot = Some(ballot);
+        request.target.on_trial = Some(on_trial);
     }
 
     /// Takes note of a batch whose rows are about to become queries.
     pub(super) fn note_sent(
         &self,
-        ballot: &mut Ballot,
+        on_trial: &mut TrialEntry,
         batch: &Request,
         tenant: Tenant,
         due: Instant,
     ) {
-        ballot.is_sent = true;
-        if ballot.is_canary {
-            let (defaults, sent_at) = (self.defaults(&ballot.old), Instant::now());
+        on_trial.is_sent = true;
+        if on_trial.is_canary {
+            let (defaults, sent_at) = (batch.target.defaults, Instant::now());
             let case = Case {
-                trial: ballot.trial.clone(),
-                old: ballot.old.clone(),
+                trial: on_trial.trial.clone(),
+                old: on_trial.old.clone(),
                 rows: batch.rows.clone(),
                 tenant,
                 priority: batch.options.priority,
                 allowed: due - sent_at,
                 may_be_rebuilt: !batch.options.exact_only && defaults.most_rebuilt() > 0.5,
-                is_stand_in: ballot.old.manifest().input != ballot.new.manifest().input,
+                is_stand_in: on_trial.old.manifest().input != on_trial.new.manifest().input,
             };
-            ballot.retry = Some(Retry { retrials: self.retrials.clone(), case, sent_at });
+            on_trial.retry = Some(Retry { retrials: self.retrials.clone(), case, sent_at });
         }
     }
 
     /// Takes note of how a batch ended that was given `allowed` to run.
     pub(super) fn compare_versions(
         &self,
-        ballot: &mut Ballot,
+        on_trial: &mut TrialEntry,
         batch: &Request,
         rows: &[Row],
         allowed: Duration,
     ) {
-        ballot.outcome = Some(rows.iter().find_map(|row| Some(row.as_ref().err()?.refusal)));
+        on_trial.outcome = Some(rows.iter().find_map(|row| Some(row.as_ref().err()?.refusal)));
         // If the answer is late all the same, that is the canary's doing only if the old version is
         // clearly quicker. It may have waited behind another, or for its client.
-        if let (Some(retry), Some(None)) = (&mut ballot.retry, ballot.outcome) {
+        if let (Some(retry), Some(None)) = (&mut on_trial.retry, on_trial.outcome) {
             retry.case.allowed = retry.sent_at.elapsed() * 2 / 3;
         }
         // An input that may have cost servers is given no more of them.
@@ -171,12 +167,12 @@ impl Edge {
             miss.refusal == Refusal::Quarantined || miss.cause == Cause::StalledServer
         };
         if rows.iter().any(|row| row.as_ref().is_err_and(may_be_harmful)) {
-            ballot.retry.iter_mut().for_each(|retry| retry.case.disarm());
+            on_trial.retry.iter_mut().for_each(|retry| retry.case.disarm());
         }
-        if ballot.mirror_share > 0.0 {
+        if on_trial.mirror_share > 0.0 {
             self.mirror.note(rows);
         }
-        if let Some(sample) = ballot.sample.take() {
+        if let Some(sample) = on_trial.sample.take() {
             self.mirror.compare(*sample, &batch.rows, rows, allowed);
         }
     }

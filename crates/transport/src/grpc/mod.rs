@@ -105,10 +105,7 @@ pub fn unframe(headers: &HeaderMap, mut body: Bytes) -> Result<(Bytes, Encoding)
 impl Origin {
     /// A unary call's wait at the gate. After a pause it lets hastier ones by.
     pub async fn take_turn_for(&mut self, headers: &HeaderMap, framed: &Bytes) {
-        let usual = self
-            .connection
-            .as_ref()
-            .map_or(Duration::ZERO, |connection| connection.gate.deadline());
+        let usual = self.connection.as_ref().map_or(Duration::ZERO, |it| it.gate.deadline());
         let can_wait = || {
             let Some(own) = timeout_in(framed) else { return Duration::ZERO };
             own.into_iter().chain(call_timeout(headers).ok().flatten()).min().unwrap_or(usual)

@@ -9,15 +9,14 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes, BytesMut};
 use futures::task::AtomicWaker;
 use hyper::HeaderMap;
-use tailcut_core::frontend::Refusal;
 
 use super::{PREFIX_BYTES, RequestBody, peek, timeout_in};
-use crate::arrival::Arrival;
 use crate::body::{Encoding, too_large};
 use crate::connection::Connection;
-use crate::error::{Error, Reason};
+use crate::error::Error;
 use crate::memory::{Lease, Memory, SMALL_BYTES};
-use crate::patience::within;
+use crate::socket::arrival::Arrival;
+use crate::timeout::within;
 use crate::{Limits, Origin};
 
 /// The start of a message, which has its `id`, is kept even if the memory is full.
@@ -35,7 +34,7 @@ pub struct Reader<B> {
     body: Pin<Box<B>>,
     /// Of those messages that are compressed.
     encoding: Encoding,
-    doorbell: Arc<Doorbell>,
+    waker: Arc<ArrivalWaker>,
     limits: Limits,
     memory: Arc<Memory>,
     /// Taken from the body, and not yet part of a message.
@@ -48,18 +47,21 @@ pub struct Reader<B> {
 
 /// `h2` wakes us as it puts bytes in the body, while the connection's last read is still theirs.
 /// By the time that we take them, there may have been many more.
-struct Doorbell {
+struct ArrivalWaker {
     /// `None` if the stream came by a relay.
     connection: Option<Arc<Connection>>,
     /// The earliest arrival of what has come since the body was last empty.
-    first_rung: Mutex<Option<Instant>>,
+    first_arrival: Mutex<Option<Instant>>,
     task: AtomicWaker,
 }
 
-impl Wake for Doorbell {
+impl Wake for ArrivalWaker {
     fn wake(self: Arc<Self>) {
         if let Some(connection) = &self.connection {
-            self.first_rung.lock().unwrap().get_or_insert_with(|| connection.reads.last().earliest);
+            self.first_arrival
+                .lock()
+                .unwrap()
+                .get_or_insert_with(|| connection.reads.last().earliest);
         }
         self.task.wake();
     }
@@ -73,13 +75,13 @@ impl<B: RequestBody> Reader<B> {
         limits: Limits,
         memory: Arc<Memory>,
     ) -> Self {
-        origin.connection.as_ref().inspect(|connection| connection.share());
-        let (connection, first_rung) = (origin.connection, Mutex::new(Some(origin.arrived)));
+        origin.connection.as_ref().inspect(|it| it.state().is_shared = true);
+        let (connection, first_arrival) = (origin.connection, Mutex::new(Some(origin.arrived)));
         Self {
             body: Box::pin(body),
             encoding: Encoding::from_header(headers.get("grpc-encoding"))
                 .unwrap_or(Encoding::Identity),
-            doorbell: Arc::new(Doorbell { connection, first_rung, task: AtomicWaker::new() }),
+            waker: Arc::new(ArrivalWaker { connection, first_arrival, task: AtomicWaker::new() }),
             limits,
             buffer: BytesMut::new(),
             lease: memory.lease(),
@@ -96,10 +98,10 @@ impl<B: RequestBody> Reader<B> {
     /// A message, once it has its turn. The wait for its first byte has no limit. When the connection
     /// is to close, those that had come by then are still read.
     pub(super) async fn next(mut self) -> Result<Option<(Received, Self)>, Error> {
-        let connection = self.doorbell.connection.clone();
+        let connection = self.waker.connection.clone();
         let closing = async {
             let Some(connection) = &connection else { return pending().await };
-            connection.closing().await;
+            connection.closing.wait().await;
         };
         if self.buffer.is_empty() {
             tokio::select! {
@@ -108,7 +110,7 @@ impl<B: RequestBody> Reader<B> {
                 () = closing => return Err(closed()),
             }
         }
-        let closing_since = connection.as_ref().and_then(|connection| connection.closing_since());
+        let closing_since = connection.as_ref().and_then(|it| it.closing.get().copied());
         if closing_since.is_some_and(|since| since < self.arrival.earliest) {
             return Err(closed());
         }
@@ -185,7 +187,7 @@ impl<B: RequestBody> Reader<B> {
 
     async fn fill_within_message(&mut self) -> Result<(), Error> {
         // A gRPC connection takes turns by itself, and a relay does not.
-        if self.doorbell.connection.is_none() && self.buffer.len() > SMALL_BYTES {
+        if self.waker.connection.is_none() && self.buffer.len() > SMALL_BYTES {
             tokio::task::yield_now().await;
         }
         let cut_short = || Error::bad_input("the stream ends within a message; send all of it");
@@ -194,12 +196,12 @@ impl<B: RequestBody> Reader<B> {
 
     /// Takes all that has come, and returns whether there was anything.
     async fn fill(&mut self) -> Result<bool, Error> {
-        let (before, doorbell) = (self.buffer.len(), Waker::from(self.doorbell.clone()));
+        let (before, waker) = (self.buffer.len(), Waker::from(self.waker.clone()));
         poll_fn(|cx| {
-            self.doorbell.task.register(cx.waker());
+            self.waker.task.register(cx.waker());
             let mut was_pending = false;
             while !self.has_ended {
-                let frame = self.body.as_mut().poll_frame(&mut Context::from_waker(&doorbell));
+                let frame = self.body.as_mut().poll_frame(&mut Context::from_waker(&waker));
                 let has_asked_again = std::mem::replace(&mut was_pending, frame.is_pending());
                 match frame {
                     Poll::Ready(Some(Ok(it))) => self.buffer.extend(it.into_data()),
@@ -210,7 +212,7 @@ impl<B: RequestBody> Reader<B> {
                     }
                     Poll::Pending if self.buffer.len() > before => break,
                     Poll::Pending => {
-                        *self.doorbell.first_rung.lock().unwrap() = None;
+                        *self.waker.first_arrival.lock().unwrap() = None;
                         return Poll::Pending;
                     }
                 }
@@ -218,9 +220,9 @@ impl<B: RequestBody> Reader<B> {
             Poll::Ready(Ok(()))
         })
         .await?;
-        if let Some(connection) = &self.doorbell.connection {
-            let first_rung = self.doorbell.first_rung.lock().unwrap().take();
-            let earliest = first_rung.unwrap_or(self.arrival.earliest);
+        if let Some(connection) = &self.waker.connection {
+            let first_arrival = self.waker.first_arrival.lock().unwrap().take();
+            let earliest = first_arrival.unwrap_or(self.arrival.earliest);
             self.arrival = Arrival { earliest, ..connection.reads.last() };
         }
         Ok(self.buffer.len() > before)
@@ -230,5 +232,5 @@ impl<B: RequestBody> Reader<B> {
 fn closed() -> Error {
     let advice = "this process is stopping, or short of connections; open another stream, and send \
                   again whatever has had no response";
-    Error::new(Reason::Refused(Refusal::Unavailable), advice)
+    Error::unavailable(advice)
 }

@@ -8,7 +8,6 @@ use futures::{FutureExt, StreamExt, stream};
 use hyper::body::Frame;
 use hyper::header::HeaderValue;
 use prost::Message;
-use tailcut_core::frontend::Refusal;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::proto::infer_parameter::Choice;
@@ -16,8 +15,8 @@ use super::proto::{InferParameter, ModelInferResponse, ModelStreamInferResponse}
 pub use super::reader::{Reader, Received};
 use super::{PREFIX_BYTES, RequestBody, Response, ending, framed, respond};
 use crate::error::{Error, Reason};
-use crate::patience::within;
-use crate::{Due, charged};
+use crate::timeout::within;
+use crate::{Connection, Due, charged};
 
 pub const METHOD: &str = "ModelStreamInfer";
 /// Beyond this many requests without a response, the next is left unread.
@@ -55,7 +54,7 @@ struct Finished {
 impl Finished {
     /// It may have waited behind others, so it is held to its deadline as it leaves.
     fn leave(self) -> Frame<Bytes> {
-        match self.due.last_look() {
+        match self.due.check_before_write() {
             Err(late) if self.frame.data_ref().is_some_and(|it| reason_in(it).is_none()) => {
                 Frame::data(response(self.id, Err(late)))
             }
@@ -77,7 +76,7 @@ pub fn serve<F: Future<Output = Frame<Bytes>> + Send>(
     let serving = async { run(reader, answer, forbidden, sender).await.inspect_err(failed) };
     let last = tokio::spawn(charged(serving)).map(|outcome| {
         let advice = "the stream has failed; open another";
-        let panicked = |_| Err(Error::new(Reason::Refused(Refusal::Unavailable), advice));
+        let panicked = |_| Err(Error::unavailable(advice));
         ending(outcome.unwrap_or_else(panicked).as_ref().copied())
     });
     let responses = stream::poll_fn(move |cx| responses.poll_recv(cx)).map(Finished::leave);
@@ -117,7 +116,7 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
             message = messages.next(), if is_reading => {
                 match message {
                     Some(Ok(it)) => {
-                        let call = it.origin.connection.as_ref().and_then(|connection| connection.spare_call_for_stream());
+                        let call = it.origin.connection.as_deref().and_then(spare_call);
                         at_once = if call.is_some() { AT_ONCE } else { 1 };
                         if it.id.is_empty() {
                             nameless.push_back(answer(it, call));
@@ -137,6 +136,10 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
         }
     }
     ending.unwrap_or(Ok(()))
+}
+
+fn spare_call(connection: &Connection) -> Option<OwnedSemaphorePermit> {
+    connection.charge.has_room_to_spare().then(|| connection.spare_call())?
 }
 
 #[cfg(test)]

@@ -10,9 +10,9 @@ use hyper::body::{Frame, SizeHint};
 use tokio::io::AsyncWrite;
 
 use super::head::{Head, MOST_HEADERS, header_map};
-use super::stream::Stream;
 use crate::memory::SMALL_BYTES;
 use crate::socket::ClientIo;
+use crate::stream::Stream;
 
 const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 /// For a chunk's size with its extensions, and for all trailers.

@@ -3,36 +3,33 @@
 
 mod body;
 mod head;
-mod stream;
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes};
-use futures::FutureExt;
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use hyper::header::{CONNECTION, HeaderValue};
-use hyper::{Method, Request, StatusCode, Version};
+use hyper::{Method, StatusCode, Version};
 use memchr::memmem;
 use tailcut_core::frontend::Cause;
 
 use self::body::{Body, Progress};
 use self::head::Head;
-use self::stream::BUFFER_BYTES;
-pub(crate) use self::stream::Stream;
-use crate::arrival::Arrival;
-use crate::connection::Connection;
+use crate::connection::{Activity, Connection};
 use crate::error::{Error, Reason};
 use crate::gate::Turn;
-use crate::http::longest_timeout;
+use crate::http::{Response, describe, longest_timeout};
 use crate::memory::Lease;
-use crate::patience::within;
 use crate::socket::ClientIo;
-use crate::triage::{HASTY, Shown};
-use crate::{Due, Limits, MAX_TIMEOUT, Origin, Service, http};
+use crate::socket::arrival::Arrival;
+use crate::stream::{BUFFER_BYTES, Stream};
+use crate::timeout::within;
+use crate::triage::PeekedTimeout;
+use crate::{Limits, MAX_TIMEOUT, Origin, Service};
 
 const MOST_HEAD_BYTES: usize = 64 << 10;
 
@@ -56,20 +53,25 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
     pub async fn run(&self) -> After {
         loop {
             let next = poll_fn(|cx| match self.poll_next(cx) {
-                Poll::Pending if self.connection.closing_since().is_some() => Poll::Ready(None),
+                Poll::Pending if self.connection.closing.initialized() => Poll::Ready(None),
                 next => next,
             });
             let Some((start, arrival)) = next.await else { return After::Close };
+            let (gate, arrived) = (&self.connection.gate, arrival.of_last().earliest);
             // Health checks never wait.
-            let turn = if start[0] == b'G' {
+            let at_once =
+                if start[0] == b'G' { Some(Turn::default()) } else { gate.try_turn(arrived) };
+            let turn = if let Some(turn) = at_once {
                 drop(start);
-                Turn::default()
+                turn
             } else {
-                let _waiting = (self.connection.busy(), self.connection.wait());
+                let _waiting =
+                    [Activity::Request, Activity::Unread].map(|it| self.connection.begin(it));
                 // For all that we know, a `timeout` that does not show is short.
                 let timeout = move || Head::timeout_in(&start).unwrap_or(Some(Duration::ZERO));
-                self.connection.gate.turn(arrival.of_last().earliest, timeout).await
+                gate.turn(arrived, timeout).await
             };
+            // Boxed, so that an idle connection keeps no room for it.
             match Box::pin(self.exchange(arrival, turn)).await {
                 After::NextRequest => {}
                 last => return last,
@@ -92,12 +94,12 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
 
     /// How long it can wait, after a pause that began at `paused`.
     pub fn can_wait(&self, cx: &mut Context, paused: Instant) -> Duration {
-        if self.connection.is_busy() {
-            return self.connection.time_left_at(paused).unwrap_or(HASTY);
+        if let Some(left) = self.connection.time_left_at(paused) {
+            return left;
         }
         match self.stream.poll_look(cx) {
             Poll::Ready(Ok((start, _))) if !start.is_empty() => {
-                glance(&start).can_wait(self.connection.gate.deadline())
+                peek(&start).can_wait(self.connection.gate.deadline())
             }
             _ => MAX_TIMEOUT,
         }
@@ -105,50 +107,47 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
 
     async fn exchange(&self, arrival: Arrival, turn: Turn) -> After {
         self.stream.take_skipped();
-        let (mut lease, mut progress, mut due) = (None, Progress::default(), None);
-        let (busy, version, has_body, keeps_alive, assumed);
-        // The head ends with this block, and so takes no room while the request is under way.
-        let answer = {
-            let head = match self.read_head(&mut lease).await {
-                Ok(head) => head,
-                Err(refusal) => return Box::pin(self.write(*refusal, After::Close, true)).await,
-            };
-            busy = self.connection.busy();
-            self.service.introduce(self.connection, &head.parts.headers);
-            (version, has_body) = (head.parts.version, head.parts.method != Method::HEAD);
-            keeps_alive = head.keeps_alive;
-            let buffered = self.stream.buffer().len() as u64;
-            let is_followed = head.body_bytes.is_some_and(|length| length < buffered);
-            assumed = if is_followed { arrival } else { arrival.of_last() };
+        let (mut lease, mut progress) = (None, Progress::default());
+        let mut head = match self.read_head(&mut lease).await {
+            Ok(head) => head,
+            Err(refusal) => return self.write(refusal, Version::HTTP_11, true, After::Close).await,
+        };
+        self.service.note_token(self.connection, &head.parts.headers);
+        let is_followed = head.body_bytes.is_some_and(|it| it < self.stream.buffer().len() as u64);
+        let assumed = if is_followed { arrival } else { arrival.of_last() };
+        let mut origin = Origin::new(Some(self.connection), assumed);
+        origin.turn = turn;
 
-            let body = Body::new(self.stream, &head, &mut progress);
-            if let Some(refusal) = self.early_refusal(&head, assumed, turn) {
-                Box::pin(self.refuse(body, refusal)).left_future()
-            } else {
-                let mut origin = Origin::new(Some(self.connection), assumed);
-                (origin.turn, due) = (turn, Some(origin.due.clone()));
-                let request = Request::from_parts(head.parts, body);
-                Box::pin(self.service.http(request, origin, self.stream.gone())).right_future()
+        let body = Body::new(self.stream, &head, &mut progress);
+        let mut response = match self.early_refusal(&head, &origin) {
+            Some(refusal) => Box::pin(self.refuse(body, refusal)).await,
+            None => {
+                let gone = self.stream.gone();
+                Box::pin(self.service.http(&mut head.parts, body, &mut origin, gone)).await
             }
         };
-        let mut response = answer.await;
-
         let mut after = After::Upgrade;
-        if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+        if response.status != StatusCode::SWITCHING_PROTOCOLS {
             let (stays, doubt) = self.look_behind(progress.is_done(), arrival, assumed).await;
-            after = if stays && keeps_alive { After::NextRequest } else { After::Close };
-            if let Some(due) = due.filter(|_| response.status().is_success())
-                && let Err(late) = due.sooner_by(doubt).last_look()
+            after = if stays && head.keeps_alive { After::NextRequest } else { After::Close };
+            origin.due.add_doubt(doubt);
+            if response.status.is_success()
+                && let Err(late) = origin.due.check_before_write()
             {
-                response = http::describe(&late);
+                response = describe(&late);
             }
         }
-        drop(busy);
-        *response.version_mut() = version;
-        self.write(response, after, has_body).await
+        let (version, has_body) = (head.parts.version, head.parts.method != Method::HEAD);
+        let mut writing = pin!(self.write(response, version, has_body, after));
+        if let Poll::Ready(after) = futures::poll!(&mut writing) {
+            return after;
+        }
+        // A client that is slow to read must not keep the request's memory.
+        drop((head, origin));
+        writing.await
     }
 
-    async fn refuse(&self, mut body: Body<'_, T>, refusal: Error) -> http::Response {
+    async fn refuse(&self, mut body: Body<'_, T>, refusal: Error) -> Response {
         self.service.turned_away(&refusal);
         let discard = async {
             while matches!(body.frame().await, Some(Ok(_))) && !body.is_end_stream() {
@@ -157,11 +156,11 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
             }
         };
         within(self.limits.read_timeout(), discard).await;
-        http::describe(&refusal)
+        describe(&refusal)
     }
 
     /// Fails with what to tell the client.
-    async fn read_head(&self, lease: &mut Option<Lease>) -> Result<Head, Box<http::Response>> {
+    async fn read_head(&self, lease: &mut Option<Lease>) -> Result<Head, Response> {
         poll_fn(|cx| self.stream.poll_peek(cx)).await;
         if let Some(head) = Head::parse(&self.stream.buffer()).map_err(bare)? {
             self.stream.consume(head.bytes);
@@ -171,17 +170,14 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
         head.await.unwrap_or_else(|| {
             let advice = format!(
                 "the request's head was not complete after {} ms; send it at once, and end it \
-                 with an empty connection",
+                 with an empty line",
                 self.limits.read_timeout_ms
             );
-            Err(http::describe(&Error::new(Reason::Stalled, advice)).into())
+            Err(describe(&Error::new(Reason::Stalled, advice)))
         })
     }
 
-    async fn read_head_in_pieces(
-        &self,
-        lease: &mut Option<Lease>,
-    ) -> Result<Head, Box<http::Response>> {
+    async fn read_head_in_pieces(&self, lease: &mut Option<Lease>) -> Result<Head, Response> {
         let mut text = Vec::new();
         while text.len() <= MOST_HEAD_BYTES {
             let more = poll_fn(|cx| self.stream.poll_take(cx)).await;
@@ -195,7 +191,7 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
                 && let Err(no_room) = self.connection.count_head(lease, text.len())
             {
                 self.service.turned_away(&no_room);
-                return Err(http::describe(&no_room).into());
+                return Err(describe(&no_room));
             } else if let Some(end) = end {
                 self.stream.put_back(more.split_off(end - seen));
                 text.shrink_to_fit();
@@ -207,10 +203,11 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
     }
 
     /// In a crowd, a request that is to be refused anyway is not parsed, and its body is not kept.
-    fn early_refusal(&self, head: &Head, arrival: Arrival, turn: Turn) -> Option<Error> {
+    fn early_refusal(&self, head: &Head, origin: &Origin) -> Option<Error> {
+        let Origin { turn, arrived, ref due, .. } = *origin;
         if !turn.is_in_crowd
             || head.expects_continue
-            || !self.service.is_welcome(&head.parts.headers)
+            || !self.service.is_authorized(&head.parts.headers)
         {
             return None;
         }
@@ -223,9 +220,8 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
             return Some(Error::shed(S::NAME));
         }
         // If more of it is to come it may be a photo, whose time has not begun.
-        (length <= behind.len() as u64 && arrival.earliest.elapsed() >= timeout).then(|| {
-            let due = Due::new(arrival.doubt());
-            due.set(arrival.earliest + timeout);
+        (length <= behind.len() as u64 && arrived.elapsed() >= timeout).then(|| {
+            due.set(arrived + timeout);
             due.explain(Error::too_late("read").because(Cause::Socket))
         })
     }
@@ -251,43 +247,42 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
         let doubt = if is_in_doubt { assumed.earliest - arrival.earliest } else { Duration::ZERO };
         reads.note_request(arrival.is_stamped && follower.is_none() && !has_hidden);
         // A drain still serves the requests that wait behind this one, unless they came too late.
-        let is_leaving = match self.connection.closing_since() {
-            Some(since) => next.is_none_or(|next| next.earliest > since),
+        let is_leaving = match self.connection.closing.get() {
+            Some(&since) => next.is_none_or(|next| next.earliest > since),
             None => next.is_none() && self.service.is_draining(),
         };
         // What is left of a body must not be taken for a request.
         (was_read && !is_leaving, doubt)
     }
 
-    fn write(
+    async fn write(
         &self,
-        mut response: http::Response,
-        after: After,
+        response: Response,
+        version: Version,
         has_body: bool,
-    ) -> impl Future<Output = After> {
-        if after == After::Close {
-            response = http::closing(response);
-        } else if response.version() == Version::HTTP_10 {
-            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("keep-alive"));
+        after: After,
+    ) -> After {
+        let (head, body) = match (after, version) {
+            (After::Close, _) => response.header("connection", "close"),
+            (_, Version::HTTP_10) => response.header("connection", "keep-alive"),
+            _ => response,
         }
-        let (head, body) = http::encode(response);
-        let bytes = Buf::chain(Bytes::from(head), if has_body { body } else { Bytes::new() });
-        self.stream.respond(bytes).map(move |written| written.map_or(After::Close, |()| after))
+        .encode(version);
+        let written = self.stream.respond(&head, if has_body { &body } else { &[] }).await;
+        written.map_or(After::Close, |()| after)
     }
 }
 
 /// What the first bytes of a request say of its time.
-pub(crate) fn glance(bytes: &Bytes) -> Shown {
+pub(crate) fn peek(bytes: &Bytes) -> PeekedTimeout {
     let shown = Head::timeout_in(bytes);
-    Shown {
+    PeekedTimeout {
         timeout: shown.flatten(),
         is_sure: shown.is_some(),
         is_long: bytes.len() >= BUFFER_BYTES,
     }
 }
 
-fn bare(status: StatusCode) -> Box<http::Response> {
-    let mut response = Box::<http::Response>::default();
-    *response.status_mut() = status;
-    response
+fn bare(status: StatusCode) -> Response {
+    Response::new(status, "")
 }

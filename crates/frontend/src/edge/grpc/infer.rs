@@ -10,15 +10,14 @@ use tailcut_transport::grpc::proto::{
 };
 use tailcut_transport::grpc::{Peeked, peek};
 use tailcut_transport::memory::Lease;
-use tailcut_transport::models::Listed;
 
 use super::{LIGHT_BYTES, census, decode, given, several, usual_timeout};
-use crate::catalog::Catalog;
 use crate::edge::options::{Options, check_misplaced};
 use crate::edge::reply::{Parameter, Reply};
-use crate::edge::request::{Declared, Images, Request, count_rows, only_input, split_photos};
+use crate::edge::request::{
+    Declared, Images, Request, Target, count_rows, only_input, split_photos,
+};
 use crate::edge::selection::{Asked, Selection};
-use crate::edge::trial::Ballot;
 use crate::edge::unsupported;
 use crate::edge::workers::Work;
 use crate::edge::{Caller, Edge};
@@ -32,16 +31,16 @@ pub type Encode = fn(ModelInferResponse) -> Bytes;
 pub(super) async fn answer(
     edge: &Edge,
     message: Bytes,
-    caller: Caller,
+    caller: &mut Caller,
     encode: Encode,
 ) -> Result<Bytes, Error> {
     let size = if message.len() <= SMALL_BYTES { Work::Tensor } else { Work::LargeTensor };
     let work = (message.len() > LIGHT_BYTES).then_some(size);
-    let (catalog, whole, max_batch) =
-        (edge.catalog_for(&caller), message.clone(), edge.settings.max_batch);
+    let (catalog, whole) = (edge.catalog.clone(), message.clone());
+    let (earlier, max_batch) = (caller.earlier_bundle(0), edge.settings.max_batch);
     let sooner = || {
         let Peeked { model, timeout: own, .. } = peek(&message);
-        own.into_iter().chain(caller.timeout).min().or(Some(usual_timeout(edge, &model)))
+        own.into_iter().chain(caller.timeout).min().unwrap_or(usual_timeout(edge, &model))
     };
     let parse = move || {
         census::check(&whole, max_batch as usize)?;
@@ -49,10 +48,11 @@ pub(super) async fn answer(
         if asked.model_name.contains(',') {
             return Ok(Either::Right(asked));
         }
-        let (model, version) = (&asked.model_name, given(&asked.model_version));
-        request(&catalog, Listed { name: "", model, version }, &asked, max_batch).map(Either::Left)
+        let model = catalog.model(&asked.model_name)?;
+        let target = Target::new(&model, given(&asked.model_version), earlier)?;
+        request("", target, &asked, max_batch).map(Either::Left)
     };
-    match edge.parse(work, &caller, sooner, parse).await? {
+    match edge.parse(work, caller, sooner, parse).await? {
         Either::Left(request) => {
             let write = move |reply| {
                 let (response, lease) = response(reply);
@@ -64,9 +64,8 @@ pub(super) async fn answer(
             drop(message);
             several::check(&asked)?;
             let (list, id) = (std::mem::take(&mut asked.model_name), asked.id.clone());
-            let prepare = move |catalog: &Catalog, listed| {
-                Ok((request(catalog, listed, &asked, 1)?, response))
-            };
+            let prepare =
+                move |name: &str, target| Ok((request(name, target, &asked, 1)?, response));
             let memory = edge.memory_of(caller.tenant);
             let outcomes = Box::pin(edge.answer_several(&list, caller, prepare)).await?;
             let outcomes = outcomes.into_iter().map(|(name, it)| (name, it.map(|it| it.0)));
@@ -78,15 +77,12 @@ pub(super) async fn answer(
 /// A model that is among several has a `name`. The input's name then means nothing, since each model
 /// may have another.
 fn request(
-    catalog: &Catalog,
-    Listed { name, model, version }: Listed,
+    name: &str,
+    target: Target,
     request: &ModelInferRequest,
     max_batch: u32,
 ) -> Result<Request, Error> {
-    let (intake, bundle) = (catalog.intake_of(model), catalog.resolve(model, version)?);
-    let ballot = Ballot::for_request(catalog, &bundle, version);
-    let manifest = bundle.manifest();
-
+    let manifest = target.bundle.manifest();
     let mut options = Options::default();
     for (name, value) in &request.parameters {
         options.set(name, &value.text())?;
@@ -113,11 +109,7 @@ fn request(
         true => files(rows, tensor, raw)?,
         false => Images::Tensor(rows, data(manifest.input.datatype, tensor, raw)?),
     };
-    Ok(Request {
-        ballot,
-        intake,
-        ..Request::new(bundle, Some(&request.id), options, selection, images)?
-    })
+    Request::new(target, Some(&request.id), options, selection, images)
 }
 
 fn asked(output: &RequestedOutput) -> Result<Asked<'_>, Error> {

@@ -45,11 +45,8 @@ pub async fn handle(
     let tenant = edge.access.tenant(request.headers());
     let infers = tenant.is_ok() && request.uri().path().ends_with("/ModelInfer");
     let (entry, due) = (edge.entry(&origin, infers), origin.due.clone());
-    respond(edge, request, origin, tenant, &entry, proxy_call).await.unwrap_or_else(|error| {
-        let error = due.explain(error);
-        entry.fail(&error);
-        describe(&error)
-    })
+    let outcome = respond(edge, request, origin, tenant, &entry, proxy_call).await;
+    outcome.unwrap_or_else(|error| describe(&entry.failed(due.explain(error))))
 }
 
 async fn respond(
@@ -98,9 +95,11 @@ async fn respond(
             caller.timeout = call_timeout(&head.headers)?;
             let message = unpack(edge, &head.headers, body, digest, &caller).await?;
             match method {
-                "ModelInfer" => Box::pin(infer::answer(edge, message, caller, |it| framed(&it)))
-                    .await
-                    .map(succeed),
+                "ModelInfer" => {
+                    Box::pin(infer::answer(edge, message, &mut caller, |it| framed(&it)))
+                        .await
+                        .map(succeed)
+                }
                 _ => Box::pin(inform(edge, method, message)).await,
             }
         }
@@ -124,7 +123,7 @@ async fn answer_message(
         // The token may have been withdrawn since the stream began.
         let tenant = edge.access.tenant(&headers)?;
         // The call's own deadline is for the whole stream, so it is no request's `timeout`.
-        let caller = Caller::new(tenant, &headers, &origin, &entry, proxy_call);
+        let mut caller = Caller::new(tenant, &headers, &origin, &entry, proxy_call);
         let message = unpack(&edge, &headers, framed?, None, &caller).await?;
         let peeked = peek(&message);
         id = peeked.id;
@@ -132,13 +131,10 @@ async fn answer_message(
         let timeout = peeked.timeout.unwrap_or_else(|| usual_timeout(&edge, &peeked.model));
         caller.shed(caller.arrived + timeout)?;
         let encode = |it| stream::response(String::new(), Ok::<_, Error>(it));
-        Box::pin(infer::answer(&edge, message, caller, encode)).await
+        Box::pin(infer::answer(&edge, message, &mut caller, encode)).await
     };
-    Frame::data(outcome.await.unwrap_or_else(|error| {
-        let error = origin.due.explain(error);
-        entry.fail(&error);
-        stream::response(id, Err(error))
-    }))
+    let outcome = outcome.await.map_err(|error| entry.failed(origin.due.explain(error)));
+    Frame::data(outcome.unwrap_or_else(|error| stream::response(id, Err(error))))
 }
 
 /// The methods that run no model.
@@ -201,11 +197,7 @@ async fn unpack(
             .min()
             .map_or(Allowed::Usually(usual), Allowed::Known)
     };
-    if let Some((digest, framed)) = to_check {
-        let peek = || peek(&encoding.start_of(&message));
-        Box::pin(edge.check_digest(digest, framed, caller, peek)).await?;
-    }
-    edge.decompress(message, encoding, caller, peek).await
+    edge.unpack(to_check, (message, encoding), caller, peek).await
 }
 
 fn usual_timeout(edge: &Edge, models: &str) -> Duration {

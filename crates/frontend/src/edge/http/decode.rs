@@ -1,90 +1,96 @@
 //! Parses an inference request: JSON, which a raw tensor may follow.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use hyper::header::HeaderValue;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
-use tailcut_bundle::Bundle;
 use tailcut_transport::error::Error;
 
 use super::parameters::Parameters;
 use super::values;
 use crate::edge::options::{Options, check_misplaced};
-use crate::edge::request::{Declared, Images, Request, count_rows, only_input, split_photos};
+use crate::edge::request::{
+    Declared, Images, Request, Target, count_rows, only_input, split_photos,
+};
 use crate::edge::selection::{Asked, Selection};
 use crate::edge::unsupported;
 
-#[derive(Deserialize)]
-#[serde(expecting = "an object with `inputs`")]
-struct Body<'a> {
-    #[serde(borrow)]
-    id: Option<Cow<'a, str>>,
-    parameters: Option<Parameters>,
-    inputs: Vec<Tensor<'a>>,
-    outputs: Option<Vec<Output<'a>>>,
-    // These four are here and on tensors only to be refused. Flattening would buffer their values.
-    timeout: Option<IgnoredAny>,
-    #[serde(alias = "exactOnly", alias = "exact-only")]
-    exact_only: Option<IgnoredAny>,
-    #[serde(alias = "minConfidence", alias = "min-confidence")]
-    min_confidence: Option<IgnoredAny>,
-    allow_partial: Option<IgnoredAny>,
-    #[serde(rename = "Parameters", alias = "parameter")]
-    misnamed: Option<&'a RawValue>,
-    params: Option<&'a RawValue>,
-    options: Option<&'a RawValue>,
+/// Gives a struct the request's parameters as members, only so that they can be refused there.
+/// Flattening would buffer their values.
+macro_rules! refusing_parameters {
+    ($(#[$meta:meta])* struct $name:ident $(<$life:lifetime>)? { $($members:tt)* }) => {
+        #[derive(Deserialize)]
+        $(#[$meta])*
+        struct $name $(<$life>)? {
+            $($members)*
+            timeout: Option<IgnoredAny>,
+            #[serde(alias = "exactOnly", alias = "exact-only")]
+            exact_only: Option<IgnoredAny>,
+            #[serde(alias = "minConfidence", alias = "min-confidence")]
+            min_confidence: Option<IgnoredAny>,
+            allow_partial: Option<IgnoredAny>,
+        }
+
+        impl $(<$life>)? $name $(<$life>)? {
+            fn check_absent(&self, place: &str) -> Result<(), Error> {
+                let found = [self.timeout, self.exact_only, self.min_confidence, self.allow_partial];
+                let first = found.iter().position(Option::is_some);
+                first.map_or(Ok(()), |index| check_misplaced(Options::NAMES[index], place))
+            }
+        }
+    };
 }
 
-#[derive(Deserialize)]
-#[serde(expecting = "a tensor with `name`, `datatype` and `shape`")]
-struct Tensor<'a> {
-    #[serde(borrow)]
-    name: Cow<'a, str>,
-    #[serde(borrow)]
-    datatype: Cow<'a, str>,
-    shape: Vec<i64>,
-    parameters: Option<TensorParameters>,
-    /// Left as text until the shape has been checked, which bounds what it can grow to.
-    data: Option<&'a RawValue>,
-    timeout: Option<IgnoredAny>,
-    #[serde(alias = "exactOnly", alias = "exact-only")]
-    exact_only: Option<IgnoredAny>,
-    #[serde(alias = "minConfidence", alias = "min-confidence")]
-    min_confidence: Option<IgnoredAny>,
-    allow_partial: Option<IgnoredAny>,
+refusing_parameters! {
+    #[serde(expecting = "an object with `inputs`")]
+    struct Body<'a> {
+        #[serde(borrow)]
+        id: Option<Cow<'a, str>>,
+        parameters: Option<Parameters>,
+        inputs: Vec<Tensor<'a>>,
+        outputs: Option<Vec<Output<'a>>>,
+        #[serde(rename = "Parameters", alias = "parameter")]
+        misnamed: Option<&'a RawValue>,
+        params: Option<&'a RawValue>,
+        options: Option<&'a RawValue>,
+    }
 }
 
-#[derive(Deserialize)]
-#[serde(expecting = "an output with a `name`")]
-struct Output<'a> {
-    #[serde(borrow)]
-    name: Cow<'a, str>,
-    parameters: Option<TensorParameters>,
-    timeout: Option<IgnoredAny>,
-    #[serde(alias = "exactOnly", alias = "exact-only")]
-    exact_only: Option<IgnoredAny>,
-    #[serde(alias = "minConfidence", alias = "min-confidence")]
-    min_confidence: Option<IgnoredAny>,
-    allow_partial: Option<IgnoredAny>,
+refusing_parameters! {
+    #[serde(expecting = "a tensor with `name`, `datatype` and `shape`")]
+    struct Tensor<'a> {
+        #[serde(borrow)]
+        name: Cow<'a, str>,
+        #[serde(borrow)]
+        datatype: Cow<'a, str>,
+        shape: Vec<i64>,
+        parameters: Option<TensorParameters>,
+        /// Left as text until the shape has been checked, which bounds what it can grow to.
+        data: Option<&'a RawValue>,
+    }
 }
 
-#[derive(Clone, Copy, Default, Deserialize)]
-#[serde(expecting = "an object of parameters")]
-struct TensorParameters {
-    binary_data_size: Option<usize>,
-    binary_data: Option<bool>,
-    classification: Option<usize>,
-    shared_memory_region: Option<IgnoredAny>,
-    timeout: Option<IgnoredAny>,
-    #[serde(alias = "exactOnly", alias = "exact-only")]
-    exact_only: Option<IgnoredAny>,
-    #[serde(alias = "minConfidence", alias = "min-confidence")]
-    min_confidence: Option<IgnoredAny>,
-    allow_partial: Option<IgnoredAny>,
+refusing_parameters! {
+    #[serde(expecting = "an output with a `name`")]
+    struct Output<'a> {
+        #[serde(borrow)]
+        name: Cow<'a, str>,
+        parameters: Option<TensorParameters>,
+    }
+}
+
+refusing_parameters! {
+    #[serde(expecting = "an object of parameters")]
+    #[derive(Clone, Copy, Default)]
+    struct TensorParameters {
+        binary_data_size: Option<usize>,
+        binary_data: Option<bool>,
+        classification: Option<usize>,
+        shared_memory_region: Option<IgnoredAny>,
+    }
 }
 
 pub fn json_length(header: &HeaderValue) -> Result<usize, Error> {
@@ -99,7 +105,7 @@ fn wrong_json_length() -> Error {
 }
 
 pub fn request(
-    bundle: Arc<Bundle>,
+    target: Target,
     body: &Bytes,
     json_length: Option<usize>,
     max_batch: u32,
@@ -118,14 +124,13 @@ pub fn request(
             error.to_string()
         ))
     })?;
-    let Body { timeout, exact_only, min_confidence, allow_partial, .. } = request;
-    check_absent([timeout, exact_only, min_confidence, allow_partial], "beside `inputs`")?;
+    request.check_absent("beside `inputs`")?;
     // Such a member may be a gateway's own, so it is refused only if it holds one of ours.
     for member in [request.misnamed, request.params, request.options].into_iter().flatten() {
         let found = serde_json::from_str(member.get()).unwrap_or_default();
         TensorParameters::check_absent(&found, "under another name")?;
     }
-    let manifest = bundle.manifest();
+    let manifest = target.bundle.manifest();
     let Parameters { options, binary_data_output, mistake } =
         request.parameters.unwrap_or_default();
     if let Some(mistake) = mistake {
@@ -134,15 +139,10 @@ pub fn request(
 
     let tensor = only_input(&manifest.input, &request.inputs)?;
     let outputs = request.outputs.unwrap_or_default();
-    let Tensor { timeout, exact_only, min_confidence, allow_partial, .. } = *tensor;
-    check_absent([timeout, exact_only, min_confidence, allow_partial], "on a tensor")?;
-    for &Output { timeout, exact_only, min_confidence, allow_partial, .. } in &outputs {
-        check_absent([timeout, exact_only, min_confidence, allow_partial], "on a tensor")?;
-    }
+    tensor.check_absent("on a tensor")?;
+    outputs.iter().try_for_each(|it| it.check_absent("on a tensor"))?;
     let mut parameters = outputs.iter().map(|output| output.parameters).chain([tensor.parameters]);
-    for it in parameters.clone().flatten() {
-        it.check_absent("on a tensor")?;
-    }
+    parameters.clone().flatten().try_for_each(|it| it.check_absent("on a tensor"))?;
     if parameters.any(|it| it.is_some_and(|it| it.shared_memory_region.is_some())) {
         return Err(unsupported::error(unsupported::SHARED_MEMORY));
     }
@@ -175,22 +175,7 @@ pub fn request(
             )));
         }
     };
-    Request::new(bundle, request.id.as_deref(), options, selection, images)
-}
-
-/// `found` is in the order of [`Options::NAMES`].
-fn check_absent(found: [Option<IgnoredAny>; 4], place: &str) -> Result<(), Error> {
-    let mut names = Options::NAMES.iter().zip(found).filter(|(_, value)| value.is_some());
-    names.try_for_each(|(name, _)| check_misplaced(name, place))
-}
-
-impl TensorParameters {
-    fn check_absent(&self, place: &str) -> Result<(), Error> {
-        check_absent(
-            [self.timeout, self.exact_only, self.min_confidence, self.allow_partial],
-            place,
-        )
-    }
+    Request::new(target, request.id.as_deref(), options, selection, images)
 }
 
 impl Output<'_> {

@@ -1,7 +1,6 @@
 //! Writes an inference response: JSON, which raw tensors may follow.
 
-use http_body_util::Full;
-use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::StatusCode;
 use serde::{Serialize, Serializer};
 use tailcut_bundle::others::Element;
 
@@ -91,11 +90,8 @@ pub fn response(reply: Reply) -> Response {
     let json_length = raw.peek().map(|_| body.len());
     raw.for_each(|tensor| body.extend_from_slice(&tensor.data));
     let body = reply.lease.end_with(body.into());
-    let mut response = Response::new(Full::new(body));
-    let kind = if json_length.is_some() { "application/octet-stream" } else { "application/json" };
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(kind));
-    if let Some(length) = json_length {
-        response.headers_mut().insert(&JSON_LENGTH, length.into());
-    }
-    response
+    let Some(json_length) = json_length else { return Response::json(StatusCode::OK, body) };
+    Response::new(StatusCode::OK, body)
+        .header("content-type", "application/octet-stream")
+        .header(&JSON_LENGTH, itoa::Buffer::new().format(json_length))
 }

@@ -10,16 +10,17 @@ mod parameters;
 mod photo;
 mod values;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{Either, select};
 use hyper::body::Body;
 use hyper::header::CONTENT_ENCODING;
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use serde_json::json;
-use tailcut_bundle::Bundle;
 use tailcut_core::frontend::{Cause, Refusal, Tenant};
 use tailcut_observe::metrics::{self, Snapshot};
 use tailcut_observe::web;
@@ -27,7 +28,7 @@ use tailcut_transport::body::Encoding;
 use tailcut_transport::digest::ContentDigest;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::http::{
-    JSON_LENGTH, Response, describe, json_response, longest_timeout, peek_timeout,
+    JSON_LENGTH, Response, describe, longest_timeout, peek_timeout, to_json,
 };
 use tailcut_transport::{Origin, Service};
 
@@ -35,10 +36,9 @@ use self::photo::Gives;
 use super::body::Allowed;
 use super::options::{check_headers, check_misplaced};
 use super::receipt::ProxyCall;
-use super::trial::Ballot;
-use super::unsupported;
 use super::workers::Work;
 use super::{Caller, Edge};
+use super::{relay, unsupported};
 
 /// Up to these sizes, parsing takes tens of microseconds and stays on the runtime's thread.
 const LIGHT_JSON_BYTES: usize = 8 << 10;
@@ -47,7 +47,7 @@ const LIGHT_BODY_BYTES: usize = 256 << 10;
 const SMALL_JSON_BYTES: usize = 256 << 10;
 const SMALL_BODY_BYTES: usize = 4 << 20;
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Route<'a> {
     action: Action,
     model: Option<&'a str>,
@@ -104,111 +104,117 @@ impl<'a> Route<'a> {
 /// `gone` ends if the client goes. It is polled only once the body has been read.
 pub async fn handle(
     edge: &Edge,
-    request: hyper::Request<impl Body<Data = Bytes>>,
-    mut origin: Origin,
+    head: &mut Parts,
+    body: impl Body<Data = Bytes>,
+    origin: &mut Origin,
     proxy_call: Option<Arc<ProxyCall>>,
     gone: impl Future<Output = ()>,
 ) -> Response {
-    let (mut head, body) = request.into_parts();
-    // A stranger's request is no query, or anyone could fill the operator's view with misses.
-    let tenant = edge.access.tenant(&head.headers);
-    let entry = edge.entry(&origin, tenant.is_ok() && route(&head).is_ok_and(|it| it.infers()));
-    let due = origin.due.clone();
-    let fail = |error: Error| {
-        let error = due.explain(error);
-        entry.fail(&error);
-        describe(&error)
-    };
-    let tenant = match tenant {
-        Ok(tenant) => tenant,
-        Err(_) if route(&head).is_ok_and(|it| it.is_probe()) && body.is_end_stream() => {
-            Tenant::default()
-        }
-        Err(stranger) => return fail(stranger),
-    };
-    // The body is read even if the path is wrong, so that the connection stays fit for reuse.
-    let body = match edge.read_body(body, tenant, &mut origin).await {
-        Ok(body) => body,
-        Err(error) => return fail(error),
-    };
-    origin.add_trailers_to(&mut head.headers);
-    let caller = Caller::new(tenant, &head.headers, &origin, &entry, proxy_call);
-    tokio::select! {
-        biased;
-        response = answer(edge, &head, body, caller) => response.unwrap_or_else(fail),
-        () = gone => fail(Error::gone()),
+    // A body would be taken for frames.
+    if body.is_end_stream()
+        && proxy_call.is_none()
+        && let Some(response) = relay::upgrade(edge, &head.headers)
+    {
+        return response;
     }
-}
-
-async fn answer(edge: &Edge, head: &Parts, body: Bytes, caller: Caller) -> Result<Response, Error> {
-    let (Route { action, model, version }, catalog) = (route(head)?, edge.catalog_for(&caller));
-    let resolve = || match model {
-        Some(model) => catalog.resolve(model, version),
-        None => catalog.resolve(&catalog.oldest()?, None),
-    };
-    if matches!(action, Action::Infer | Action::Photo(_)) {
-        check_headers(&head.headers)?;
-    }
-    let encoding = || Encoding::from_header(head.headers.get(CONTENT_ENCODING));
-    if let Some(digest) = ContentDigest::from_headers(&head.headers)? {
-        let peek = || allowed(edge, head, &body, action, model);
-        Box::pin(edge.check_digest(digest, body.clone(), &caller, peek)).await?;
-    }
-    match action {
-        Action::Live => Ok(ok(&json!({ "live": true }))),
-        Action::Ready if model.is_none() => Ok(readiness(edge.is_ready().await)),
-        Action::Ready => Ok(readiness(edge.can_serve(&*resolve()?).await)),
-        Action::Metadata if model.is_none() => Ok(ok(&edge.server_metadata())),
-        Action::Metadata => Ok(ok(&edge.model_metadata(&*resolve()?))),
-        Action::Config => Ok(ok(&edge.model_config(&*resolve()?))),
-        Action::Statistics => Ok(ok(&edge.statistics(model, version)?)),
-        Action::Metrics => Box::pin(metrics(edge)).await,
-        Action::Index => Ok(ok(&Box::pin(edge.index(asks_for_ready(&body))).await)),
-        Action::Infer => {
-            let query = form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes());
-            for (name, _) in query {
-                if name == "priority" {
-                    return Err(Error::bad_input(
-                        "`priority` is not read in the URL of /infer; put it in the request's `parameters`",
-                    ));
-                }
-                check_misplaced(&name, "in the URL of /infer")?;
+    // A request with no token is no query, or anyone could fill the operator's view with misses.
+    let (route, tenant) = (route(&head.method, head.uri.path()), edge.access.tenant(&head.headers));
+    let entry = edge.entry(origin, tenant.is_ok() && route.as_ref().is_ok_and(Route::infers));
+    let outcome = 'outcome: {
+        let tenant = match tenant {
+            Err(_) if route.as_ref().is_ok_and(Route::is_probe) && body.is_end_stream() => {
+                Tenant::default()
             }
-            let (_intake, bundle) = (model.and_then(|it| catalog.intake_of(it)), resolve()?);
-            let ballot = Ballot::for_request(&catalog, &bundle, version);
-            let peek = |start: &Bytes| {
-                let usually = || Allowed::Usually(edge.timeout_of(&bundle));
-                peek_timeout(head, start).map_or_else(usually, Allowed::Known)
-            };
-            let body = edge.decompress(body, encoding()?, &caller, peek).await?;
-            infer(edge, bundle, ballot, head, body, caller).await
+            Err(error) => break 'outcome Err(error),
+            Ok(tenant) => tenant,
+        };
+        // The body is read even if the path is wrong, so that the connection stays fit for reuse.
+        let (body, route) = match (edge.read_body(body, tenant, origin).await, route) {
+            (Ok(body), Ok(route)) => (body, route),
+            (Err(error), _) | (_, Err(error)) => break 'outcome Err(error),
+        };
+        origin.add_trailers_to(&mut head.headers);
+        let mut caller = Caller::new(tenant, &head.headers, origin, &entry, proxy_call);
+        match select(pin!(answer(edge, route, head, body, &mut caller)), pin!(gone)).await {
+            Either::Left((outcome, _)) => outcome,
+            Either::Right(_) => Err(Error::gone()),
         }
-        Action::Photo(gives) => {
-            let peek = |_: &Bytes| allowed(edge, head, &body, action, model);
-            let file = edge.decompress(body.clone(), encoding()?, &caller, peek).await?;
-            drop(body);
-            Box::pin(photo::answer(edge, gives, (model, version), head, file, caller)).await
-        }
-    }
+    };
+    outcome.unwrap_or_else(|error| describe(&entry.failed(origin.due.explain(error))))
 }
 
-/// What a quick look at a body, as it was sent, shows of its time.
-fn allowed(
+async fn answer(
     edge: &Edge,
+    route: Route<'_>,
     head: &Parts,
-    body: &Bytes,
-    action: Action,
-    model: Option<&str>,
-) -> Allowed {
-    let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING));
-    let encoding = encoding.unwrap_or(Encoding::Identity);
-    let usual = edge.usual_timeout_at(head, model);
-    match peek_timeout(head, &encoding.start_of(body)) {
-        None if action == Action::Infer && encoding != Encoding::Identity => {
-            Allowed::Usually(usual)
+    body: Bytes,
+    caller: &mut Caller,
+) -> Result<Response, Error> {
+    let digest = ContentDigest::from_headers(&head.headers)?.map(|it| (it, body.clone()));
+    let (mut encoding, mut target) = (Encoding::Identity, None);
+    if route.infers() {
+        check_headers(&head.headers)?;
+        if let (Action::Infer, Some(model)) = (route.action, route.model) {
+            head.uri.query().map_or(Ok(()), check_query)?;
+            target = Some(edge.target(model, route.version, caller.earlier_bundle(0))?);
         }
-        timeout => Allowed::Known(timeout.unwrap_or(usual)),
+        encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
     }
+    let peek =
+        |start: &Bytes| match (peek_timeout(head, start), edge.usual_timeout_at(head, route.model))
+        {
+            (None, usual) if route.action == Action::Infer && encoding != Encoding::Identity => {
+                Allowed::Usually(usual)
+            }
+            (timeout, usual) => Allowed::Known(timeout.unwrap_or(usual)),
+        };
+    let body = edge.unpack(digest, (body, encoding), caller, peek).await?;
+    let target = match (target, route.action) {
+        (Some(target), _) => target,
+        (_, Action::Photo(gives)) => {
+            let named = (route.model, route.version);
+            return Box::pin(photo::answer(edge, gives, named, head, body, caller)).await;
+        }
+        _ => return Box::pin(inform(edge, route, &body)).await,
+    };
+
+    let json_length = head.headers.get(&JSON_LENGTH).map(decode::json_length).transpose()?;
+    let work = match (json_length.unwrap_or(usize::MAX).min(body.len()), body.len()) {
+        (..=LIGHT_JSON_BYTES, ..=LIGHT_BODY_BYTES) => None,
+        (..=SMALL_JSON_BYTES, ..=SMALL_BODY_BYTES) => Some(Work::Tensor),
+        _ => Some(Work::LargeTensor),
+    };
+    let (whole, max_batch, usual) =
+        (body.clone(), edge.settings.max_batch, edge.timeout_of(&target));
+    let parse = move || decode::request(target, &whole, json_length, max_batch);
+    let peek = || peek_timeout(head, &body).unwrap_or(usual);
+    let request = edge.parse(work, caller, peek, parse).await?;
+    edge.answer(request, body, caller, encode::response).await
+}
+
+fn check_query(query: &str) -> Result<(), Error> {
+    form_urlencoded::parse(query.as_bytes()).try_for_each(|(name, _)| match &*name {
+        "priority" => Err(Error::bad_input(
+            "`priority` is not read in the URL of /infer; put it in the request's `parameters`",
+        )),
+        name => check_misplaced(name, "in the URL of /infer"),
+    })
+}
+
+/// The routes that run no model.
+async fn inform(edge: &Edge, route: Route<'_>, body: &[u8]) -> Result<Response, Error> {
+    let resolve = |model| edge.catalog.resolve(model, route.version);
+    Ok(match (route.action, route.model) {
+        (Action::Ready, None) => readiness(edge.is_ready().await),
+        (Action::Ready, Some(model)) => readiness(edge.can_serve(&*resolve(model)?).await),
+        (Action::Metadata, None) => ok(&edge.server_metadata()),
+        (Action::Metadata, Some(model)) => ok(&edge.model_metadata(&*resolve(model)?)),
+        (Action::Config, Some(model)) => ok(&edge.model_config(&*resolve(model)?)),
+        (Action::Statistics, model) => ok(&edge.statistics(model, route.version)?),
+        (Action::Metrics, _) => metrics(edge).await?,
+        (Action::Index, _) => ok(&edge.index(asks_for_ready(body)).await),
+        _ => ok(&json!({ "live": true })),
+    })
 }
 
 impl Edge {
@@ -219,8 +225,7 @@ impl Edge {
     }
 }
 
-fn route(head: &Parts) -> Result<Route<'_>, Error> {
-    let path = head.uri.path();
+fn route<'a>(used: &Method, path: &'a str) -> Result<Route<'a>, Error> {
     let Some(route) = Route::parse(path) else {
         let advice = format!(
             "nothing is at {path:.128}; POST a photo to /classify, or tensors to \
@@ -230,34 +235,10 @@ fn route(head: &Parts) -> Result<Route<'_>, Error> {
     };
     let method =
         if route.infers() || route.action == Action::Index { Method::POST } else { Method::GET };
-    if head.method != method {
+    if used != method {
         return Err(Error::new(Reason::WrongMethod, format!("use {method} for {path:.128}")));
     }
     Ok(route)
-}
-
-async fn infer(
-    edge: &Edge,
-    bundle: Arc<Bundle>,
-    ballot: Option<Ballot>,
-    head: &Parts,
-    body: Bytes,
-    caller: Caller,
-) -> Result<Response, Error> {
-    let json_length = head.headers.get(&JSON_LENGTH).map(decode::json_length).transpose()?;
-    let json = json_length.and_then(|length| body.get(..length)).unwrap_or(&body);
-    let work = match (json.len(), body.len()) {
-        (..=LIGHT_JSON_BYTES, ..=LIGHT_BODY_BYTES) => None,
-        (..=SMALL_JSON_BYTES, ..=SMALL_BODY_BYTES) => Some(Work::Tensor),
-        _ => Some(Work::LargeTensor),
-    };
-    let (whole, max_batch) = (body.clone(), edge.settings.max_batch);
-    let model = bundle.clone();
-    let parse = move || decode::request(model, &whole, json_length, max_batch);
-    let peek = || peek_timeout(head, &body).or(Some(edge.timeout_of(&bundle)));
-    let mut request = edge.parse(work, &caller, peek, parse).await?;
-    request.ballot = ballot;
-    edge.answer(request, body, caller, encode::response).await
 }
 
 /// The index's body is empty, or `{"ready": true}`.
@@ -274,22 +255,16 @@ async fn metrics(edge: &Edge) -> Result<Response, Error> {
     }
     let snapshot =
         edge.dispatcher.snapshot().await.ok_or(Refusal::Unavailable.because(Cause::OwnPause))?;
-    Ok(web::ok(metrics::CONTENT_TYPE, snapshot.into_text()))
+    Ok(web::ok(metrics::CONTENT_TYPE, snapshot.into_text()).into())
 }
 
 fn readiness(ready: bool) -> Response {
     let status = if ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    json_response(status, json!({ "ready": ready }).to_string().into())
+    Response::json(status, json!({ "ready": ready }).to_string())
 }
 
 fn ok(value: &impl serde::Serialize) -> Response {
-    json_response(StatusCode::OK, to_json(value))
-}
-
-fn to_json(value: &impl serde::Serialize) -> Vec<u8> {
-    let mut json = Vec::with_capacity(512);
-    serde_json::to_writer(&mut json, value).expect("our responses have only strings as keys");
-    json
+    Response::json(StatusCode::OK, to_json(value))
 }
 
 #[cfg(test)]

@@ -1,12 +1,11 @@
 //! The response to `?models=A,B`.
 
 use hyper::StatusCode;
-use hyper::header::HeaderValue;
-use serde::Serialize;
-use serde_json::value::RawValue;
+use serde::{Serialize, Serializer};
+use serde_json::value::{RawValue, to_raw_value};
 use tailcut_transport::error::Error;
 
-use super::{Response, json_response, to_json};
+use super::{Response, to_json};
 
 type Outcome<'a> = (&'a str, Result<Box<RawValue>, Error>);
 
@@ -14,33 +13,24 @@ type Outcome<'a> = (&'a str, Result<Box<RawValue>, Error>);
 struct Results<'a> {
     /// If no model has answered, the first one's refusal stands for the request.
     #[serde(flatten)]
-    refusal: Option<serde_json::Value>,
+    refusal: Option<&'a Error>,
     #[serde(serialize_with = "as_object")]
-    results: Vec<(&'a str, Box<RawValue>)>,
+    results: &'a [Outcome<'a>],
 }
 
-fn as_object<S: serde::Serializer>(
-    results: &[(&str, Box<RawValue>)],
-    to: S,
-) -> Result<S::Ok, S::Error> {
-    to.collect_map(results.iter().map(|(name, result)| (name, result)))
+fn as_object<S: Serializer>(results: &[Outcome], to: S) -> Result<S::Ok, S::Error> {
+    let refusal = |error| to_raw_value(error).expect("its keys are strings");
+    to.collect_map(
+        results.iter().map(|(name, it)| (name, it.as_ref().map_or_else(refusal, Box::clone))),
+    )
 }
 
-pub fn response<'a>(outcomes: &[Outcome<'a>]) -> Response {
-    let refusal = outcomes[0].1.as_ref().err().filter(|_| outcomes.iter().all(|it| it.1.is_err()));
-    let result = |(name, outcome): &Outcome<'a>| {
-        let refusal = |it: &Error| RawValue::from_string(it.to_json()).expect("it is JSON");
-        (*name, outcome.as_ref().map_or_else(refusal, Clone::clone))
-    };
-    let mut body = to_json(&Results {
-        refusal: refusal.map(|it| serde_json::from_str(&it.to_json()).expect("it is JSON")),
-        results: outcomes.iter().map(result).collect(),
-    });
+pub fn response(results: &[Outcome]) -> Response {
+    let refusal = results[0].1.as_ref().err().filter(|_| results.iter().all(|it| it.1.is_err()));
+    let mut body = to_json(&Results { refusal, results });
     body.push(b'\n');
-    let mut response = json_response(StatusCode::OK, body);
-    if let Some((word, status, _)) = refusal.map(|it| it.reason.codes()) {
-        *response.status_mut() = status;
-        response.headers_mut().insert("reason", HeaderValue::from_static(word));
+    match refusal.map(|it| it.reason.codes()) {
+        Some((word, status, _)) => Response::json(status, body).header("reason", word),
+        None => Response::json(StatusCode::OK, body),
     }
-    response
 }

@@ -1,6 +1,8 @@
 //! Connections that have shown no token, where one is needed. Every connection begins as one, and
 //! probes stay so. Together they get a small share of the places, of the memory and of the thread's time.
 
+mod fair_queue;
+
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -11,10 +13,11 @@ use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{sleep_until, timeout};
 
-use crate::arrival::DeferredPoll;
+use self::fair_queue::{FairQueue, First, Ticket};
 use crate::connection::Connection;
-use crate::rota::{First, Peer, Place, Rota};
 use crate::runtime::{self, Owned, cpu_time};
+use crate::socket::arrival::DeferredPoll;
+use crate::socket::reads::Peer;
 use crate::{Protocol, charged};
 
 /// Beyond this many, each new connection drops the oldest.
@@ -30,16 +33,16 @@ const SHARED_BYTES: usize = 16 << 20;
 const BURST: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub(crate) struct Strangers {
+pub(crate) struct Anonymous {
     state: Mutex<State>,
     /// For all that they use, since anyone can have more [`OWN_TIME`] by connecting again.
     all_time: Share<3>,
     /// For what they use beyond their own.
     further_time: Share<10>,
     /// Those who wait for time.
-    queue: Rota,
+    queue: FairQueue,
     /// Those who wait for the thread that shakes hands.
-    handshakes: Arc<Rota>,
+    handshakes: Arc<FairQueue>,
 }
 
 /// One part in so many of the thread's time. It holds when that will have made up for what was used.
@@ -49,14 +52,14 @@ struct Share<const PARTS: u32>(Mutex<Option<Instant>>);
 #[derive(Default)]
 struct State {
     /// Oldest first.
-    all: BTreeMap<u64, Stranger>,
+    all: BTreeMap<u64, Entry>,
     seen: u64,
     /// What some hold beyond their own bytes, and the sum of that.
     excesses: BTreeMap<u64, usize>,
     excess: usize,
 }
 
-struct Stranger {
+struct Entry {
     connection: Arc<Connection>,
     protocol: Protocol,
     came: Instant,
@@ -66,9 +69,9 @@ struct Stranger {
 }
 
 /// Takes a connection off the list when it ends.
-struct Listed<'a>(&'a Strangers, u64);
+struct Listed<'a>(&'a Anonymous, u64);
 
-impl Strangers {
+impl Anonymous {
     /// Drops the oldest if there are too many, or if a new connection `needs_place`.
     pub fn make_room(&self, needs_place: bool) {
         let all = &mut self.state.lock().unwrap().all;
@@ -76,10 +79,11 @@ impl Strangers {
             let grace = if needs_place { GRACE.1 } else { GRACE.0 };
             let mut old = all.iter().take_while(|(_, it)| it.came.elapsed() > grace);
             // An HTTP request that waits at the gate may yet show a token.
-            let can_go = |it: &Stranger| it.protocol == Protocol::Grpc || !it.connection.is_busy();
-            let is_spared =
-                |connection: &Connection| connection.is_known() || connection.awaits_verdict();
-            let found = old.find(|(_, it)| can_go(it) && !is_spared(&it.connection));
+            let found = old.find(|(_, it)| {
+                let state = it.connection.state();
+                let can_go = it.protocol == Protocol::Grpc || !state.is_busy();
+                can_go && !state.is_authorized && !state.awaits_verdict()
+            });
             if let Some((&number, _)) = found {
                 all.remove(&number);
             }
@@ -96,7 +100,7 @@ impl Strangers {
         place: OwnedSemaphorePermit,
     ) -> Option<OwnedSemaphorePermit> {
         let (_stay, dropped) = oneshot::channel();
-        let listed = self.list(Stranger {
+        let listed = self.list(Entry {
             connection: connection.clone(),
             protocol,
             came: Instant::now(),
@@ -111,7 +115,7 @@ impl Strangers {
             }
             let before = cpu_time();
             let is_over = deferred.end(|| conversation.as_mut().poll(cx)).is_ready();
-            if connection.is_known() {
+            if connection.is_authorized() {
                 self.all_time.refund(used);
                 return Poll::Ready(if is_over { Step::Ended } else { Step::Known });
             }
@@ -148,7 +152,7 @@ impl Strangers {
     }
 
     /// A peer's newest goes first, or a flood would keep newcomers out long after it.
-    async fn turn(&self, peer: Peer) -> Place<'_> {
+    async fn turn(&self, peer: Peer) -> Ticket<'_> {
         let place = self.queue.join(peer, First::Newest);
         loop {
             place.is_next().await;
@@ -158,18 +162,18 @@ impl Strangers {
     }
 
     /// Runs a TLS handshake on the thread for those.
-    pub async fn shake_hands<T: Send + 'static>(
+    pub async fn handshake<T: Send + 'static>(
         &self,
         peer: Peer,
         patience: Duration,
         handshake: impl Future<Output = Option<T>> + Send + 'static,
     ) -> Option<T> {
-        let rota = self.handshakes.clone();
-        let task = charged(timeout(patience, async move { rota.run(peer, handshake).await }));
+        let queue = self.handshakes.clone();
+        let task = charged(timeout(patience, async move { queue.run(peer, handshake).await }));
         Owned(runtime::handshakes().spawn(task)).await.ok()?.ok()?
     }
 
-    fn list(&self, stranger: Stranger) -> Listed<'_> {
+    fn list(&self, stranger: Entry) -> Listed<'_> {
         let state = &mut *self.state.lock().unwrap();
         state.seen += 1;
         state.all.insert(state.seen, stranger);
@@ -202,7 +206,7 @@ enum Step {
 }
 
 impl State {
-    fn remove(&mut self, number: u64) -> Option<Stranger> {
+    fn remove(&mut self, number: u64) -> Option<Entry> {
         self.excess -= self.excesses.remove(&number).unwrap_or(0);
         self.all.remove(&number)
     }
@@ -218,14 +222,15 @@ impl Listed<'_> {
             state.excess += excess;
         }
         while state.excess > SHARED_BYTES {
-            let can_go =
-                |it: &&u64| state.all.get(it).is_none_or(|it| !it.connection.awaits_verdict());
+            let can_go = |it: &&u64| {
+                state.all.get(it).is_none_or(|it| !it.connection.state().awaits_verdict())
+            };
             let Some(&oldest) = state.excesses.keys().find(can_go) else { break };
             state.remove(oldest);
         }
     }
 
-    fn remove(&self) -> Option<Stranger> {
+    fn remove(&self) -> Option<Entry> {
         self.0.state.lock().unwrap().remove(self.1)
     }
 }

@@ -1,5 +1,8 @@
 //! `--max-buffered-mb`: the bytes that all requests under way may hold.
 
+pub(crate) mod account;
+pub(crate) mod budget;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,8 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 
 use crate::Limits;
-use crate::account::Account;
 use crate::error::{Error, Reason};
+use crate::memory::account::Account;
 
 /// Bodies above this may not use the last quarter of the memory, so that a flood of large
 /// uploads cannot shut out ordinary queries.

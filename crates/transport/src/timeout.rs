@@ -26,7 +26,7 @@ pub async fn within<F: Future>(patience: Duration, future: F) -> Option<F::Outpu
 
 /// Sleeps, and returns by how much it overslept. A client is allowed that much more at the look
 /// that follows, and so has until the next to go on.
-pub(crate) fn nap(time: Duration) -> impl Future<Output = Duration> {
+pub(crate) fn oversleep(time: Duration) -> impl Future<Output = Duration> {
     let until = Instant::now() + time;
     sleep_until(until.into()).map(move |()| until.elapsed())
 }

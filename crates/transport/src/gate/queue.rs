@@ -1,31 +1,10 @@
-//! Keeps a process that is short of CPU from spending it on requests that will be late anyway.
-//!
-//! All work shares one queue, which a request goes through four times: to be read, sent on, heard of
-//! and answered. Left to grow, that queue makes every answer late. Refusing alone does not cure that,
-//! since refusals can fill a core too. So requests wait here, where waiting costs nothing, and only two
-//! milliseconds' work is let in at a time.
-//!
-//! They go in order, until the wait has not ended for two deadlines, or has grown by half of one
-//! while as much work again is left. That is overload. Then the newest go first, since they can still
-//! be answered in time. Those that have been passed over are refused, with as much of the CPU as that
-//! takes, up to three quarters of it. If even that leaves them late, it is better spent on answers,
-//! and they get only an eighth. HTTP/1 clients cannot send more meanwhile, and so slow down to what
-//! we can do.
-//!
-//! A round of large batches can take far longer than it should. So a request whose time is nearly up
-//! does not wait for the next, but goes ahead.
+//! Whose turn is next at the gate, and how many make a round.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{Notify, oneshot};
-use tokio::time::timeout_at;
-
-use crate::effort::Effort;
-use crate::runtime::cpu_time;
-use crate::triage::{HASTY, LONG_PAUSE, Triage};
+use super::backoff::Backoff;
+use crate::triage::{HASTY, LONG_PAUSE};
 
 /// The CPU time that one round of requests should take, and the bounds on their number.
 const ROUND: Duration = Duration::from_millis(2);
@@ -33,7 +12,7 @@ const TURNS: (f32, f32) = (8.0, 256.0);
 /// In overload, a request is stale once it has waited for one part in this many of its time.
 const STALE: u32 = 4;
 /// While both kinds wait, stale requests get so many of every eight rounds: the second number while
-/// the [`Effort`] to refuse them in time is in vain.
+/// the [`Backoff`] to refuse them in time is in vain.
 const STALE_ROUNDS: (u32, u32) = (6, 1);
 /// A round's time includes work for earlier rounds, so refusals would look dearer than they are.
 const FEWEST_REFUSALS: f32 = 32.0;
@@ -44,23 +23,11 @@ const FLOOD_ROUNDS: u32 = 3;
 /// With more than this waiting, only a hasty request that has just come may go ahead. A timer for each
 /// of the others would slow the refusals.
 const FEW: usize = 256;
-/// With more than this waiting, accepting a connection is a waste of CPU.
-const CROWD: usize = 8192;
-/// After a freeze, the first so many tasks to be woken may be all that there are.
-const BACKLOG_CROWD: u64 = 64;
-
-thread_local!(static IS_OVERLOADED: Cell<bool> = const { Cell::new(false) });
-
-/// Whether this thread's gate is shedding.
-pub fn is_overloaded() -> bool {
-    IS_OVERLOADED.get()
-}
-
 /// Leave to go on.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
     /// How long the request waited, if that was for overload.
-    passed_over: Duration,
+    pub(super) passed_over: Duration,
     /// Many others have been waiting too, so a refusal should cost as little as it can.
     pub(crate) is_in_crowd: bool,
 }
@@ -72,105 +39,28 @@ impl Turn {
     }
 }
 
-pub struct Gate {
-    queue: Mutex<Queue<oneshot::Sender<Turn>>>,
-    has_waiters: Notify,
-}
-
-impl Gate {
-    /// `deadline` is what requests usually have, since their own cannot be seen yet.
-    pub fn new(deadline: Duration) -> Self {
-        Triage::shared().set_usual_timeout(deadline);
-        Self { queue: Mutex::new(Queue::new(deadline)), has_waiters: Notify::new() }
-    }
-
-    pub fn deadline(&self) -> Duration {
-        self.queue.lock().unwrap().deadline
-    }
-
-    pub fn set_deadline(&self, deadline: Duration) {
-        Triage::shared().set_usual_timeout(deadline);
-        self.queue.lock().unwrap().deadline = deadline;
-    }
-
-    /// The request's `timeout`, if it has one, is asked for only if it must wait.
-    pub async fn turn(&self, arrived: Instant, timeout: impl FnOnce() -> Option<Duration>) -> Turn {
-        let (waiter, mut turn) = oneshot::channel();
-        let (place, pressing_at) = {
-            let mut queue = self.queue.lock().unwrap();
-            if let (Round::InOrder, Some(polls)) = (queue.round, Triage::shared().under_way()) {
-                return Turn { is_in_crowd: polls > BACKLOG_CROWD, ..Turn::default() };
-            } else if let Some(turn) = queue.pass(arrived, Instant::now()) {
-                return turn;
-            }
-            let patience = queue.patience(arrived.elapsed(), timeout);
-            (queue.wait(arrived, waiter), patience.map(|it| arrived + it))
-        };
-        self.has_waiters.notify_one();
-        if let Some(at) = pressing_at {
-            if at > Instant::now()
-                && let Ok(turn) = Box::pin(timeout_at(at.into(), &mut turn)).await
-            {
-                return turn.unwrap_or_default();
-            } else if let Some(turn) = self.queue.lock().unwrap().go_ahead(place, Instant::now()) {
-                return turn;
-            }
-        }
-        turn.await.unwrap_or_default()
-    }
-
-    pub(crate) fn has_queue(&self) -> bool {
-        !self.queue.lock().unwrap().waiting.is_empty()
-    }
-
-    pub(crate) fn is_crowded(&self) -> bool {
-        self.queue.lock().unwrap().waiting.len() > CROWD
-    }
-
-    /// Starts round after round. `catch_up` ends once the work that is queued now has been done.
-    pub(crate) async fn run<F: Future>(&self, catch_up: impl Fn() -> F) {
-        loop {
-            self.has_waiters.notified().await;
-            catch_up().await;
-            let mut is_behind = true;
-            while is_behind {
-                let before = cpu_time();
-                let grant = |waiter: oneshot::Sender<_>, turn| waiter.send(turn).is_ok();
-                self.queue.lock().unwrap().start_round(Instant::now(), grant);
-                // Those that were woken run first, and the sockets are polled for newer requests.
-                tokio::task::yield_now().await;
-                catch_up().await;
-                let took = cpu_time().saturating_sub(before);
-                let queue = &mut *self.queue.lock().unwrap();
-                is_behind = queue.end_round(took);
-                IS_OVERLOADED.set(queue.round != Round::InOrder);
-            }
-        }
-    }
-}
-
 /// Whose turn it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Round {
+pub enum Round {
     InOrder,
     Fresh,
     Stale,
 }
 
 /// A request's arrival, and a number that tells it from others.
-type Place = (Instant, u64);
+type Key = (Instant, u64);
 
-struct Queue<W> {
-    deadline: Duration,
-    waiting: BTreeMap<Place, W>,
+pub struct Queue<W> {
+    pub deadline: Duration,
+    pub waiting: BTreeMap<Key, W>,
     waiters_seen: u64,
     /// Since when some have been waiting, and how long the oldest had then.
     behind: Option<(Instant, Duration)>,
     /// How many have had their turn since then.
     served: f32,
     /// While refusals are late.
-    effort: Option<Effort>,
-    round: Round,
+    backoff: Option<Backoff>,
+    pub round: Round,
     rounds: u32,
     /// The turns in a round, for requests that are served and for stale ones, which cost less.
     sizes: [f32; 2],
@@ -180,14 +70,14 @@ struct Queue<W> {
 }
 
 impl<W> Queue<W> {
-    fn new(deadline: Duration) -> Self {
+    pub fn new(deadline: Duration) -> Self {
         Self {
             deadline,
             waiting: BTreeMap::new(),
             waiters_seen: 0,
             behind: None,
             served: 0.0,
-            effort: None,
+            backoff: None,
             round: Round::InOrder,
             rounds: 0,
             sizes: [4.0 * TURNS.0; 2],
@@ -206,7 +96,7 @@ impl<W> Queue<W> {
     }
 
     /// Gives a turn, if this round has one for such a request.
-    fn pass(&mut self, arrived: Instant, now: Instant) -> Option<Turn> {
+    pub fn pass(&mut self, arrived: Instant, now: Instant) -> Option<Turn> {
         let is_its_round = match self.round {
             Round::InOrder => true,
             Round::Fresh => !self.is_stale(arrived, now),
@@ -223,14 +113,14 @@ impl<W> Queue<W> {
         Turn { passed_over, is_in_crowd: self.behind.is_some() }
     }
 
-    fn wait(&mut self, arrived: Instant, waiter: W) -> Place {
+    pub fn wait(&mut self, arrived: Instant, waiter: W) -> Key {
         self.waiters_seen += 1;
         self.waiting.insert((arrived, self.waiters_seen), waiter);
         (arrived, self.waiters_seen)
     }
 
     /// How long a request that has `waited` unread waits in all before it tries to go ahead.
-    fn patience(
+    pub fn patience(
         &self,
         waited: Duration,
         timeout: impl FnOnce() -> Option<Duration>,
@@ -245,14 +135,14 @@ impl<W> Queue<W> {
         (is_hasty || !is_crowd).then(|| timeout.saturating_sub(last_moments))
     }
 
-    fn go_ahead(&mut self, place: Place, now: Instant) -> Option<Turn> {
+    pub fn go_ahead(&mut self, place: Key, now: Instant) -> Option<Turn> {
         (self.gone_ahead < AHEAD).then(|| self.waiting.remove(&place))??;
         self.gone_ahead += 1;
         Some(self.turn_of(place.0, now))
     }
 
     /// `grant` returns whether the waiter was still there.
-    fn start_round(&mut self, now: Instant, mut grant: impl FnMut(W, Turn) -> bool) {
+    pub fn start_round(&mut self, now: Instant, mut grant: impl FnMut(W, Turn) -> bool) {
         let [oldest, newest] = [self.waiting.first_key_value(), self.waiting.last_key_value()]
             .map(|end| end.map_or(now, |((arrived, _), _)| *arrived));
         let (since, first_wait) = *self.behind.get_or_insert((now, now - oldest));
@@ -264,10 +154,10 @@ impl<W> Queue<W> {
             || is_long && now - oldest > first_wait + self.deadline / 2;
         let (has_stale, had_stale) = (self.is_stale(oldest, now), self.round == Round::Stale);
         let (backlog, deadline) = (self.waiting.len(), self.deadline);
-        self.effort = (now - oldest > deadline)
-            .then(|| self.effort.unwrap_or_else(|| Effort::begin(backlog, deadline, now)));
+        self.backoff = (now - oldest > deadline)
+            .then(|| self.backoff.unwrap_or_else(|| Backoff::begin(backlog, deadline, now)));
         let is_in_vain =
-            self.effort.as_mut().is_some_and(|it| it.is_in_vain(backlog, deadline, now));
+            self.backoff.as_mut().is_some_and(|it| it.is_in_vain(backlog, deadline, now));
         let share = if is_in_vain { STALE_ROUNDS.1 } else { STALE_ROUNDS.0 };
         let is_owed = has_stale && self.rounds * share % 8 < share;
         self.round = match is_overload {
@@ -294,7 +184,7 @@ impl<W> Queue<W> {
     }
 
     /// Learns how many requests make a round, and returns whether another is needed.
-    fn end_round(&mut self, took: Duration) -> bool {
+    pub fn end_round(&mut self, took: Duration) -> bool {
         let fewest = if self.round == Round::Stale { FEWEST_REFUSALS } else { TURNS.0 };
         let (taken, size) = (self.taken, self.size());
         if taken >= *size {
@@ -304,7 +194,7 @@ impl<W> Queue<W> {
         self.served += taken;
         if self.waiting.is_empty() {
             (self.behind, self.round, self.taken) = (None, Round::InOrder, 0.0);
-            (self.served, self.effort, self.flooded_rounds) = (0.0, None, 0);
+            (self.served, self.backoff, self.flooded_rounds) = (0.0, None, 0);
         }
         !self.waiting.is_empty()
     }
@@ -315,6 +205,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+    use crate::gate::Gate;
 
     const DEADLINE: Duration = Duration::from_millis(60);
     const ANSWER: Duration = Duration::from_micros(40);

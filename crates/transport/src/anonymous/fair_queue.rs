@@ -3,27 +3,15 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::net::{IpAddr, Ipv6Addr};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::pin::pin;
 use std::sync::Mutex;
 use std::task::{Poll, Waker};
 
+use crate::socket::reads::Peer;
+
 /// More than a handshake needs. Work that goes on and on would keep all later work waiting.
 const STEPS_IN_RANK: usize = 8;
-
-/// An address, or an IPv6 network, since one machine can have all of that. Unix sockets share one.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Peer(Option<IpAddr>);
-
-impl Peer {
-    pub fn at(address: IpAddr) -> Self {
-        Self(Some(match address.to_canonical() {
-            IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() >> 64 << 64).into(),
-            address => address,
-        }))
-    }
-}
 
 /// Which of one peer's connections goes first.
 #[derive(Clone, Copy)]
@@ -33,7 +21,7 @@ pub(crate) enum First {
 }
 
 #[derive(Default)]
-pub(crate) struct Rota(Mutex<State>);
+pub(crate) struct FairQueue(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -45,13 +33,13 @@ struct State {
 }
 
 /// Dropping it calls the next.
-pub(crate) struct Place<'a>(&'a Rota, (Peer, i64));
+pub(crate) struct Ticket<'a>(&'a FairQueue, (Peer, i64));
 
-impl Rota {
-    pub fn join(&self, peer: Peer, first: First) -> Place<'_> {
+impl FairQueue {
+    pub fn join(&self, peer: Peer, first: First) -> Ticket<'_> {
         let state = &mut *self.0.lock().unwrap();
         state.seen += 1;
-        Place(self, (peer, if let First::Oldest = first { state.seen } else { -state.seen }))
+        Ticket(self, (peer, if let First::Oldest = first { state.seen } else { -state.seen }))
     }
 
     /// Takes a turn for each step of `work`. The thread must have nothing more urgent to do.
@@ -61,13 +49,13 @@ impl Rota {
         let mut kept = std::iter::repeat_n(key, STEPS_IN_RANK);
         loop {
             let anew = || self.join(peer, First::Oldest);
-            let place = kept.next().map_or_else(anew, |key| Place(self, key));
-            place.is_next().await;
+            let ticket = kept.next().map_or_else(anew, |key| Ticket(self, key));
+            ticket.is_next().await;
             // Whoever else is ready must get into the queue, and may come before us.
             tokio::task::yield_now().await;
-            place.is_next().await;
+            ticket.is_next().await;
             let step = futures::poll!(work.as_mut());
-            drop(place);
+            drop(ticket);
             match step {
                 Poll::Ready(outcome) => return outcome,
                 Poll::Pending => futures::pending!(),
@@ -87,7 +75,7 @@ impl State {
     }
 }
 
-impl Place<'_> {
+impl Ticket<'_> {
     pub async fn is_next(&self) {
         poll_fn(|cx| {
             let state = &mut *self.0.0.lock().unwrap();
@@ -98,7 +86,7 @@ impl Place<'_> {
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         let state = &mut *self.0.0.lock().unwrap();
         let was_next = state.is_next(self.1);
@@ -124,9 +112,9 @@ mod tests {
 
     #[test]
     fn a_peer_with_one_connection_does_not_wait_for_anothers_hundred() {
-        let (thread, (release, held)) = (on_one_thread("rota"), std::sync::mpsc::channel::<()>());
+        let (thread, (release, held)) = (on_one_thread("queue"), std::sync::mpsc::channel::<()>());
         thread.spawn(async move { held.recv() });
-        let shared = Arc::new((Rota::default(), Mutex::new(Vec::new())));
+        let shared = Arc::new((FairQueue::default(), Mutex::new(Vec::new())));
         let flood = (0..100).map(|it| format!("2001:db8::{it}"));
         let tasks = flood.chain(["10.0.0.1".into()]).enumerate().map(|(number, address)| {
             let (shared, peer) = (shared.clone(), Peer::at(address.parse().unwrap()));
@@ -144,19 +132,19 @@ mod tests {
 
     #[test]
     fn work_that_never_ends_does_not_keep_its_peers_later_work_waiting() {
-        let thread = on_one_thread("rota");
-        let shared = Arc::new((Rota::default(), AtomicUsize::new(0)));
+        let thread = on_one_thread("queue");
+        let shared = Arc::new((FairQueue::default(), AtomicUsize::new(0)));
         let tasks = (0..=20).map(|number| {
             let shared = shared.clone();
             thread.spawn(async move {
-                let (rota, steps) = &*shared;
+                let (queue, steps) = &*shared;
                 let work = async {
                     while number < 20 && steps.fetch_add(1, Relaxed) < 10_000 {
                         tokio::task::yield_now().await;
                     }
                     steps.load(Relaxed)
                 };
-                rota.run(Peer::default(), work).await
+                queue.run(Peer::default(), work).await
             })
         });
         let (release, held) = std::sync::mpsc::channel::<()>();

@@ -1,10 +1,11 @@
 //! A gRPC connection. Each call is worked on by a task of its own, but its response is handed to
 //! `h2` by the connection's task, so that nothing comes between the last look at the clock and the write.
 
+pub(crate) mod peek;
+
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -16,12 +17,11 @@ use h2::{RecvStream, SendStream};
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use hyper::{Request, Response};
-use tailcut_core::frontend::Refusal;
 
-use crate::budget::{Reservation, no_room};
-use crate::connection::{Busy, Connection, OpenCall, STRANGERS_CALLS, Unsent};
-use crate::error::{Error, Reason};
+use crate::connection::{ANONYMOUS_CALLS, Activity, Connection, Guard, OpenCall};
+use crate::error::Error;
 use crate::memory::Lease;
+use crate::memory::budget::{Reservation, no_room};
 use crate::runtime::Owned;
 use crate::triage::in_turn;
 use crate::window::{WIDE_BYTES, Window};
@@ -45,10 +45,10 @@ const PSEUDO_HEADERS: usize = 4;
 
 pub(crate) async fn serve<S: Service>(
     service: &Arc<S>,
-    socket: &mut impl Io,
+    socket: impl Io,
     connection: &Arc<Connection>,
 ) {
-    let mut window = Window::new(connection.spare.wide_starts.clone().try_acquire_owned().ok());
+    let mut window = Window::new(connection.pools.wide_starts.clone().try_acquire_owned().ok());
     let handshake = Box::pin(
         Builder::new()
             .max_concurrent_streams(STREAMS)
@@ -63,15 +63,15 @@ pub(crate) async fn serve<S: Service>(
     );
     let Ok(mut http2) = handshake.await.map(Box::new) else { return };
     let mut writers = FuturesUnordered::new();
-    let mut for_refusals = connection.spare.refusals.second_lease();
+    let mut for_refusals = connection.pools.refusals.second_lease();
     let mut is_closing = false;
     let turns = poll_fn(|cx| {
-        if connection.closing_since().is_some() && !std::mem::replace(&mut is_closing, true) {
+        if connection.closing.initialized() && !std::mem::replace(&mut is_closing, true) {
             http2.graceful_shutdown();
         }
         while let Poll::Ready(Some(_)) = writers.poll_next_unpin(cx) {}
         grant(&mut window, &mut http2, connection);
-        let bytes = if connection.is_known() { TURN_BYTES.1 } else { TURN_BYTES.0 };
+        let bytes = if connection.is_authorized() { TURN_BYTES.1 } else { TURN_BYTES.0 };
         connection.reads.begin_turn(bytes);
         let (writers_before, mut refusals) = (writers.len(), 0);
         while let Poll::Ready(accepted) = http2.poll_accept(cx) {
@@ -85,7 +85,7 @@ pub(crate) async fn serve<S: Service>(
         } else if writers.len() > writers_before {
             cx.waker().wake_by_ref();
         }
-        if connection.is_known() {
+        if connection.is_authorized() {
             window.note_read(bytes - connection.reads.left_in_turn().unwrap_or(bytes));
         }
         grant(&mut window, &mut http2, connection);
@@ -102,21 +102,18 @@ fn grant(
 ) {
     let reserved = window.reserve(&connection.charge);
     http2.set_target_window_size(window.bytes());
-    connection.is_window_shut.store(reserved.is_shut(), Relaxed);
+    connection.state().is_window_shut = reserved.is_shut();
 }
 
 /// Whether there is room for the `refusals` of one turn. If not, the client is hung up on.
 fn has_room(connection: &Connection, refusals: usize, lease: &mut Lease) -> bool {
-    if !connection.is_known() {
-        return refusals <= STRANGERS_CALLS;
+    if !connection.is_authorized() {
+        return refusals <= ANONYMOUS_CALLS;
     }
-    let bytes = refusals.saturating_sub(connection.open_calls() + FEW_REFUSALS) * CALL_BYTES;
+    let state = connection.state();
+    let bytes = refusals.saturating_sub(state.count(Activity::Call) + FEW_REFUSALS) * CALL_BYTES;
     // Others' old bursts must not break the requests that this one has under way.
-    lease.grow_to(bytes).is_ok() || connection.has_work()
-}
-
-fn unavailable(advice: &str) -> Error {
-    Error::new(Reason::Refused(Refusal::Unavailable), advice)
+    lease.grow_to(bytes).is_ok() || state.has_work()
 }
 
 /// A call that has been accepted.
@@ -124,7 +121,7 @@ struct Call {
     work: Owned<grpc::Response>,
     due: Due,
     held: Arc<Held>,
-    _busy: Busy,
+    _busy: Guard,
 }
 
 /// What a call keeps until the last of its response has been written.
@@ -142,19 +139,20 @@ impl Call {
         window: &mut Window,
     ) -> Result<Self, Error> {
         let (head, body) = request.into_parts();
-        service.introduce(connection, &head.headers);
+        service.note_token(connection, &head.headers);
         let plain_headers = head.headers.keys().filter(|&name| name != "grpc-timeout").count();
-        connection.plain_headers.store(PSEUDO_HEADERS + plain_headers, Relaxed);
+        connection.state().plain_headers = PSEUDO_HEADERS + plain_headers;
         let is_stream = head.uri.path().ends_with(grpc::stream::METHOD);
         // Probes must get through, however little room there is.
         let infers = is_stream || head.uri.path().ends_with("/ModelInfer");
         let accept = || {
             if connection
-                .closing_since()
-                .is_some_and(|it| connection.reads.last().earliest > it + LAST_CALLS)
+                .closing
+                .get()
+                .is_some_and(|&it| connection.reads.last().earliest > it + LAST_CALLS)
             {
-                return Err(unavailable("this connection is closing; open another"));
-            } else if infers && connection.is_window_shut.load(Relaxed) {
+                return Err(Error::unavailable("this connection is closing; open another"));
+            } else if infers && connection.state().is_window_shut {
                 return Err(Error::no_window());
             } else if is_stream
                 && window.is_wide_and_unreserved()
@@ -168,14 +166,15 @@ impl Call {
             Ok(Arc::new(Held { _open, _reservation: infers.then(reserve).transpose()? }))
         };
         let held = accept().inspect_err(|error| {
-            if connection.is_known() {
+            if connection.is_authorized() {
                 service.turned_away(error);
             }
         })?;
         let mut origin = Origin::new(Some(connection), connection.reads.last());
         origin.is_reserved = infers;
         let request = Request::from_parts(head, window.body_of(body, is_stream));
-        let (due, _busy, service) = (origin.due.clone(), connection.busy(), service.clone());
+        let (due, _busy, service) =
+            (origin.due.clone(), connection.begin(Activity::Request), service.clone());
         let work = async move {
             let due = origin.due.clone();
             let work = pin!(service.grpc(request, origin));
@@ -185,11 +184,12 @@ impl Call {
     }
 
     async fn response(self) -> (grpc::Response, Arc<Held>) {
-        let response = self.work.await.map_err(|_| unavailable("the call has failed; retry"));
+        let response =
+            self.work.await.map_err(|_| Error::unavailable("the call has failed; retry"));
         // A failure is a head and nothing else.
         let in_time = |it: grpc::Response| match it.body().is_end_stream() {
             true => Ok(it),
-            false => self.due.last_look().map(|()| it),
+            false => self.due.check_before_write().map(|()| it),
         };
         (response.and_then(in_time).unwrap_or_else(|error| grpc::describe(&error)), self.held)
     }
@@ -221,7 +221,11 @@ async fn respond(
             _ = poll_fn(|cx| client.poll_reset(cx)) => return None,
             frame = body.frame() => frame,
         };
-        let piece = |bytes| Piece { bytes, unsent: connection.unsent(), _held: held.clone() };
+        let piece = |bytes| Piece {
+            bytes,
+            unsent: connection.begin(Activity::Unsent),
+            _held: held.clone(),
+        };
         match frame.transpose().ok()?.map(|frame| frame.into_data()) {
             Some(Ok(bytes)) => send(&mut client, piece(bytes)).await?,
             Some(Err(last)) => return client.send_trailers(last.into_trailers().ok()?).ok(),
@@ -242,7 +246,7 @@ async fn send(client: &mut SendStream<Piece>, piece: Piece) -> Option<()> {
 /// A piece of a response, which tells its connection whether the client is reading.
 struct Piece {
     bytes: Bytes,
-    unsent: Unsent,
+    unsent: Guard,
     _held: Option<Arc<Held>>,
 }
 
@@ -257,7 +261,7 @@ impl Buf for Piece {
 
     fn advance(&mut self, count: usize) {
         if count > 0 {
-            self.unsent.some_were_taken();
+            self.unsent.note_progress();
         }
         self.bytes.advance(count);
     }

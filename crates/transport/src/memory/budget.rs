@@ -2,7 +2,7 @@
 //! the new connection, request or window is refused, and what was accepted stays.
 //!
 //! A reservation cannot cover all that a client can make TLS and HTTP/2 keep. So a connection is
-//! charged its reservation or what its [account](crate::account) shows, whichever is more.
+//! charged its reservation or what its [account](crate::memory::account) shows, whichever is more.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -16,9 +16,9 @@ use std::time::{Duration, Instant};
 use futures::task::AtomicWaker;
 
 use crate::Protocol;
-use crate::account::{Account, charge};
 use crate::error::Error;
 use crate::memory::Memory;
+use crate::memory::account::{Account, charge};
 
 /// An idle connection holds about this much: by HTTP/1, and by HTTP/2.
 const HTTP_BYTES: usize = 4 << 10;
@@ -31,9 +31,9 @@ const PARTS: usize = 32;
 /// tenant's crowd shuts another out.
 const SMALL_HOLDING: usize = 2;
 const FEW_CONNECTIONS_BYTES: usize = 1 << 20;
-const STRANGERS_HOLDING: usize = 16;
+const ANONYMOUS_HOLDING: usize = 16;
 /// Beyond this, the oldest strangers give way to new connections.
-const MANY_STRANGERS: usize = 12;
+const MANY_ANONYMOUS: usize = 12;
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 thread_local! {
@@ -69,7 +69,7 @@ pub(crate) struct Budget {
     /// Bodies and photos have limits of their own, and one more that they share with connections.
     memory: Arc<Memory>,
     held: AtomicUsize,
-    strangers: Arc<AtomicUsize>,
+    anonymous: Arc<AtomicUsize>,
     tokens: Mutex<HashMap<u64, Arc<AtomicUsize>>>,
     /// Granted to connections that have streams, whether filled or not.
     windows: AtomicUsize,
@@ -86,7 +86,8 @@ pub(crate) struct Charge {
     /// Its token has no room for another connection.
     is_refused: AtomicBool,
     has_outgrown: AtomicBool,
-    task: AtomicWaker,
+    /// The connection's.
+    pub task: AtomicWaker,
 }
 
 #[derive(Default)]
@@ -115,9 +116,9 @@ pub(crate) struct Reservation(Arc<Charge>);
 
 impl Budget {
     pub fn new(limit: usize, memory: Arc<Memory>) -> Arc<Self> {
-        let (held, strangers, tokens, windows, serving, warned_at) = Default::default();
+        let (held, anonymous, tokens, windows, serving, warned_at) = Default::default();
         let part = limit / PARTS;
-        Arc::new(Self { part, memory, held, strangers, tokens, windows, serving, warned_at })
+        Arc::new(Self { part, memory, held, anonymous, tokens, windows, serving, warned_at })
     }
 
     /// Reserves what a new connection holds, if there is room.
@@ -139,12 +140,12 @@ impl Budget {
         Some(Arc::new(charge))
     }
 
-    pub fn has_many_strangers(&self) -> bool {
-        self.strangers.load(Relaxed) > MANY_STRANGERS * self.part
+    pub fn has_many_anonymous(&self) -> bool {
+        self.anonymous.load(Relaxed) > MANY_ANONYMOUS * self.part
     }
 
     fn holder(&self, owner: Owner) -> Arc<AtomicUsize> {
-        let Some(token) = owner else { return self.strangers.clone() };
+        let Some(token) = owner else { return self.anonymous.clone() };
         charge(None, || self.tokens.lock().unwrap().entry(token).or_default().clone())
     }
 
@@ -153,9 +154,9 @@ impl Budget {
         let holds_less_than = |parts| holder.load(Relaxed) < parts * self.part;
         if holder.load(Relaxed) < FEW_CONNECTIONS_BYTES && is_below(Level::FewConnections) {
             true
-        } else if Arc::ptr_eq(holder, &self.strangers) {
+        } else if Arc::ptr_eq(holder, &self.anonymous) {
             // Any of them may turn out to be a small holder.
-            holds_less_than(STRANGERS_HOLDING) && (is_below(level) || is_below(Level::SmallHolder))
+            holds_less_than(ANONYMOUS_HOLDING) && (is_below(level) || is_below(Level::SmallHolder))
         } else if holds_less_than(SMALL_HOLDING) {
             match level {
                 Level::AnyGrowth => true,
@@ -190,7 +191,7 @@ impl Charge {
     pub fn assign(&self, token: u64) {
         let (Self { budget, .. }, state) = (self, &mut *self.state.lock().unwrap());
         let holder = budget.holder(Some(token));
-        let is_new = Arc::ptr_eq(&state.holder, &budget.strangers) && state.reservations == 0;
+        let is_new = Arc::ptr_eq(&state.holder, &budget.anonymous) && state.reservations == 0;
         if is_new && !budget.has_room(Level::Connection, &holder) {
             self.is_refused.store(true, Relaxed);
             self.task.wake();

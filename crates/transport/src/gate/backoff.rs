@@ -12,7 +12,7 @@ const REST: (u32, u32) = (2, 32);
 const PROGRESS: usize = 32;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Effort {
+pub(crate) struct Backoff {
     is_resting: bool,
     /// At the last review.
     backlog: usize,
@@ -20,7 +20,7 @@ pub(crate) struct Effort {
     next_rest: u32,
 }
 
-impl Effort {
+impl Backoff {
     pub fn begin(backlog: usize, deadline: Duration, now: Instant) -> Self {
         Self {
             is_resting: false,

@@ -1,4 +1,4 @@
-//! An HTTP/1 connection's bytes. It holds no buffer while it is idle.
+//! A connection's bytes. It holds no buffer while it is idle.
 
 use std::future::{pending, poll_fn};
 use std::io;
@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 
-use crate::arrival::Arrival;
-use crate::connection::{Connection, Unsent};
+use crate::connection::{Activity, Connection, Guard};
 use crate::socket::ClientIo;
+use crate::socket::arrival::Arrival;
 
 /// Every response starts with this.
 const RESPONSE_START: &[u8] = b"HTTP/1.";
@@ -31,14 +31,24 @@ struct State<S> {
     /// How much of the next response has been sent.
     sent_early: usize,
     /// The socket would not take the last write.
-    backed_up: Option<Unsent>,
+    backed_up: Option<Guard>,
+    /// When the buffer's bytes came, if they were only [read ahead](Stream::read_ahead).
+    ahead: Option<Box<Arrival>>,
     skipped: Option<Instant>,
 }
 
 impl<S: ClientIo> Stream<S> {
     pub fn new(socket: S, connection: Arc<Connection>) -> Self {
-        let (buffer, sent_early, backed_up, skipped) = Default::default();
-        Self(Mutex::new(State { socket, connection, buffer, sent_early, backed_up, skipped }))
+        let (buffer, sent_early, backed_up, ahead, skipped) = Default::default();
+        Self(Mutex::new(State {
+            socket,
+            connection,
+            buffer,
+            sent_early,
+            backed_up,
+            ahead,
+            skipped,
+        }))
     }
 
     /// The first byte of the next request, if there is one. It is left in the buffer.
@@ -72,6 +82,17 @@ impl<S: ClientIo> Stream<S> {
             ready!(state.poll_fill(cx))?;
         }
         Poll::Ready(Ok((state.buffer.clone(), state.connection.reads.last())))
+    }
+
+    /// The next bytes, if any have come. They do not count as read until they are taken.
+    pub fn read_ahead(&self, cx: &mut Context) -> Bytes {
+        let state = &mut *self.0.lock().unwrap();
+        if state.buffer.is_empty() {
+            // A connection that has failed will fail again.
+            let arrival = state.connection.reads.clone().aside(|| _ = state.poll_fill(cx));
+            state.ahead = Some(arrival.into());
+        }
+        state.buffer.clone()
     }
 
     /// What has been read, and not yet taken.
@@ -128,12 +149,11 @@ impl<S: ClientIo> Stream<S> {
     }
 
     /// Writes a response. Tokio's budget must not put that off, since the clock has been looked at.
-    pub async fn respond(&self, mut response: impl Buf + Send) -> io::Result<()> {
-        response.advance(std::mem::take(&mut self.0.lock().unwrap().sent_early));
-        let mut stream = self;
+    pub async fn respond(mut self: &Self, head: &[u8], body: &[u8]) -> io::Result<()> {
+        let sent_early = std::mem::take(&mut self.0.lock().unwrap().sent_early);
         let write = async {
-            stream.write_all_buf(&mut response).await?;
-            stream.flush().await
+            self.write_all_buf(&mut Buf::chain(&head[sent_early..], body)).await?;
+            self.flush().await
         };
         tokio::task::unconstrained(write).await
     }
@@ -186,7 +206,7 @@ impl<S: ClientIo> State<S> {
         if written.is_ready() {
             self.backed_up = None;
         } else if self.backed_up.is_none() {
-            self.backed_up = Some(self.connection.unsent());
+            self.backed_up = Some(self.connection.begin(Activity::Unsent));
         }
         written
     }
@@ -198,10 +218,12 @@ impl<S: ClientIo> AsyncRead for &Stream<S> {
         cx: &mut Context,
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let State { socket, buffer, .. } = &mut *self.0.lock().unwrap();
+        let State { socket, buffer, ahead, connection, .. } = &mut *self.0.lock().unwrap();
         if buffer.is_empty() {
             return Pin::new(socket).poll_read(cx, buf);
         }
+        // Newer bytes must not share a turn with these.
+        ahead.as_deref().inspect(|&&arrival| connection.reads.note(arrival, usize::MAX));
         buf.put_slice(&buffer.split_to(buffer.len().min(buf.remaining())));
         Poll::Ready(Ok(()))
     }

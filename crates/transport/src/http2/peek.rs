@@ -1,24 +1,18 @@
 //! What a gRPC connection's next bytes say of their calls' time, for a small part of what it costs to
 //! read them properly. Bytes that mislead us harm only their own sender.
 
-use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
-use std::pin::Pin;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
+use std::task::Context;
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use memchr::memmem;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::arrival::Arrival;
-use crate::connection::Connection;
-use crate::triage::{HASTY, Shown};
-use crate::{Io, MAX_TIMEOUT, grpc};
+use crate::connection::{Connection, State};
+use crate::socket::ClientIo;
+use crate::stream::{BUFFER_BYTES, Stream};
+use crate::triage::PeekedTimeout;
+use crate::{MAX_TIMEOUT, grpc};
 
-pub(crate) const GLANCE_BYTES: usize = 8 << 10;
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 /// The name `grpc-timeout`, plain and in HPACK's Huffman code.
 const CALL_TIMEOUT: [&[u8]; 2] = [b"grpc-timeout", b"\x9a\xca\xc8\xb2\x4d\x49\x4f\x6a\x7f"];
@@ -35,51 +29,27 @@ const HUFFMAN: [(u32, u64, &str); 7] = [
 ];
 
 /// What these frames say of their calls. Earlier ones that had no `grpc-timeout` had `plain_headers`.
-pub(crate) fn glance(bytes: &[u8], plain_headers: usize) -> Shown {
+pub(crate) fn peek(bytes: &[u8], plain_headers: usize) -> PeekedTimeout {
     let (timeout, is_sure) = timeout_of_calls(bytes, plain_headers);
-    Shown { timeout, is_sure, is_long: bytes.len() == GLANCE_BYTES }
+    PeekedTimeout { timeout, is_sure, is_long: bytes.len() == BUFFER_BYTES }
 }
 
-/// A socket, and what has been read from it for a glance.
-pub(crate) struct Glanced<T> {
-    state: Mutex<State<T>>,
-    connection: Arc<Connection>,
-}
-
-struct State<T> {
-    socket: T,
-    ahead: Option<(Bytes, Arrival)>,
-}
-
-impl<T: Io> Glanced<T> {
-    pub fn new(socket: T, connection: Arc<Connection>) -> Self {
-        Self { state: Mutex::new(State { socket, ahead: None }), connection }
+/// How long a connection can wait, after a pause that began at `paused`.
+pub(crate) fn can_wait(
+    stream: &Stream<impl ClientIo>,
+    connection: &Connection,
+    cx: &mut Context,
+    paused: Instant,
+) -> Duration {
+    let (owed, bytes) = (connection.time_left_at(paused), stream.read_ahead(cx));
+    if bytes.is_empty() {
+        return owed.unwrap_or(MAX_TIMEOUT);
     }
-
-    /// How long the connection can wait, after a pause that began at `paused`.
-    pub fn can_wait(&self, cx: &mut Context, paused: Instant) -> Duration {
-        let connection = &self.connection;
-        let owed = connection.is_busy().then(|| connection.time_left_at(paused).unwrap_or(HASTY));
-        let Some(bytes) = self.glance(cx) else { return owed.unwrap_or(MAX_TIMEOUT) };
-        let shown = glance(&bytes, connection.plain_headers.load(Relaxed));
-        let is_sure = shown.is_sure && owed.is_none() && !connection.is_shared();
-        let time = Shown { is_sure, ..shown }.can_wait(connection.gate.deadline());
-        time.min(owed.unwrap_or(time))
-    }
-
-    fn glance(&self, cx: &mut Context) -> Option<Bytes> {
-        let State { socket, ahead } = &mut *self.state.lock().unwrap();
-        if ahead.is_none() {
-            let mut bytes = [MaybeUninit::uninit(); GLANCE_BYTES];
-            let mut buffer = ReadBuf::uninit(&mut bytes);
-            // A connection that has failed will fail again.
-            let arrival =
-                self.connection.reads.aside(|| _ = Pin::new(socket).poll_read(cx, &mut buffer));
-            let bytes = Bytes::copy_from_slice(buffer.filled());
-            *ahead = (!bytes.is_empty()).then_some((bytes, arrival));
-        }
-        ahead.as_ref().map(|(bytes, _)| bytes.clone())
-    }
+    let State { plain_headers, is_shared, .. } = *connection.state();
+    let shown = peek(&bytes, plain_headers);
+    let is_sure = shown.is_sure && owed.is_none() && !is_shared;
+    let time = PeekedTimeout { is_sure, ..shown }.can_wait(connection.gate.deadline());
+    time.min(owed.unwrap_or(time))
 }
 
 /// The shortest `timeout` that shows in these frames, and whether they can hide no other.
@@ -154,48 +124,6 @@ fn count_headers(mut block: &[u8]) -> Option<usize> {
         count += 1;
     }
     Some(count)
-}
-
-impl<T: Io> AsyncRead for &Glanced<T> {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        cx: &mut Context,
-        buf: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        let State { socket, ahead } = &mut *self.state.lock().unwrap();
-        let Some((bytes, arrival)) = ahead else { return Pin::new(socket).poll_read(cx, buf) };
-        buf.put_slice(&bytes.split_to(bytes.len().min(buf.remaining())));
-        // Newer bytes must not share a turn with these.
-        self.connection.reads.note(*arrival, usize::MAX);
-        ahead.take_if(|(bytes, _)| bytes.is_empty());
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl<T: Io> AsyncWrite for &Glanced<T> {
-    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        cx: &mut Context,
-        bufs: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.state.lock().unwrap().socket).poll_write_vectored(cx, bufs)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.state.lock().unwrap().socket.is_write_vectored()
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.state.lock().unwrap().socket).poll_flush(cx)
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.state.lock().unwrap().socket).poll_shutdown(cx)
-    }
 }
 
 #[cfg(test)]

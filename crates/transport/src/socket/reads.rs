@@ -1,0 +1,111 @@
+//! What a socket shares with those who read it through TLS or HTTP/2.
+
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Mutex;
+use std::time::Instant;
+
+use super::arrival::Arrival;
+use super::records::Records;
+use crate::ticker::FastTicks;
+
+/// An address, or an IPv6 network, since one machine can have all of that. Unix sockets share one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Peer(Option<IpAddr>);
+
+impl Peer {
+    pub fn at(address: IpAddr) -> Self {
+        Self(Some(match address.to_canonical() {
+            IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() >> 64 << 64).into(),
+            address => address,
+        }))
+    }
+}
+
+pub(crate) struct ReadState {
+    pub peer: Peer,
+    reads: Mutex<Reads>,
+    /// For HTTP/1 in TLS, the only kind whose stamps we believe and whose bytes we do not all see.
+    records: Mutex<Option<Box<Records>>>,
+    stamps: Mutex<Stamps>,
+}
+
+/// Whether the kernel's stamps tell when a connection's requests came.
+#[expect(dead_code, reason = "they are only held")]
+enum Stamps {
+    Untried(FastTicks),
+    Suffice,
+    FallShort(FastTicks),
+}
+
+#[derive(Clone, Copy)]
+struct Reads {
+    last: Arrival,
+    /// For a connection that reads in turns: how much more it may, and whether it has read in this one.
+    turn: Option<(usize, bool)>,
+}
+
+impl ReadState {
+    pub fn new(peer: Peer) -> Self {
+        let reads = Mutex::new(Reads { last: Arrival::at(Instant::now()), turn: None });
+        Self { peer, reads, records: None.into(), stamps: Stamps::Untried(FastTicks::new()).into() }
+    }
+
+    /// When the bytes of the last read came, or those of the last turn.
+    pub fn last(&self) -> Arrival {
+        self.reads.lock().unwrap().last
+    }
+
+    /// One request that has no stamp of its own makes the ticker fast for the connection's life.
+    pub fn note_request(&self, has_own_stamp: bool) {
+        let stamps = &mut *self.stamps.lock().unwrap();
+        match stamps {
+            Stamps::FallShort(_) => {}
+            _ if has_own_stamp => *stamps = Stamps::Suffice,
+            _ => *stamps = Stamps::FallShort(FastTicks::new()),
+        }
+    }
+
+    /// `h2` would read all that there is before it tells of any call, and [`last`](Self::last)
+    /// would then be about other bytes. So a gRPC connection reads in turns, each of which ends once
+    /// it has this many `bytes`.
+    pub fn begin_turn(&self, bytes: usize) {
+        self.reads.lock().unwrap().turn = Some((bytes, false));
+    }
+
+    /// Without this, a read after the last turn would wait for the next for ever, and spin.
+    pub fn end_turns(&self) {
+        self.reads.lock().unwrap().turn = None;
+    }
+
+    /// When the bytes came that `read` takes. They do not count as read until they are [noted](Self::note).
+    pub fn aside(&self, read: impl FnOnce()) -> Arrival {
+        let before = *self.reads.lock().unwrap();
+        self.begin_turn(usize::MAX);
+        read();
+        std::mem::replace(&mut *self.reads.lock().unwrap(), before).last
+    }
+
+    pub fn follow_records(&self) {
+        *self.records.lock().unwrap() = Some(Box::default());
+    }
+
+    /// Gives `None` if they are not followed.
+    pub fn with_records<T>(&self, work: impl FnOnce(&mut Records) -> T) -> Option<T> {
+        self.records.lock().unwrap().as_deref_mut().map(work)
+    }
+
+    pub fn left_in_turn(&self) -> Option<usize> {
+        self.reads.lock().unwrap().turn.map(|(left, _)| left)
+    }
+
+    pub fn note(&self, mut arrival: Arrival, bytes: usize) {
+        let Reads { last, turn } = &mut *self.reads.lock().unwrap();
+        if let Some((left, has_read)) = turn {
+            *left = left.saturating_sub(bytes);
+            if std::mem::replace(has_read, true) {
+                arrival.earliest = arrival.earliest.min(last.earliest);
+            }
+        }
+        *last = arrival;
+    }
+}
