@@ -1,6 +1,6 @@
 //! A link's socket, encrypted or not.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem;
 use std::net::TcpStream;
 use std::os::fd::{AsRawFd, RawFd};
@@ -53,7 +53,14 @@ impl Write for Stream {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         match &mut self.tls {
             None => self.socket.write(bytes),
-            Some(tls) => tls.write(&mut self.socket, bytes),
+            Some(tls) => tls.write(&mut self.socket, &[IoSlice::new(bytes)]),
+        }
+    }
+
+    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        match &mut self.tls {
+            None => self.socket.write_vectored(pieces),
+            Some(tls) => tls.write(&mut self.socket, pieces),
         }
     }
 
@@ -113,9 +120,9 @@ impl Tls {
         decrypted.map(drop).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
     }
 
-    fn write(&mut self, socket: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    fn write(&mut self, socket: &mut TcpStream, pieces: &[IoSlice]) -> io::Result<usize> {
         if self.unreported == 0 {
-            self.unreported = self.session.writer().write(bytes)?;
+            self.unreported = self.session.writer().write_vectored(pieces)?;
         }
         while self.session.wants_write() {
             self.session.write_tls(socket)?;

@@ -52,6 +52,12 @@ async fn more_than_the_sockets_hold_arrives_to_the_last_byte_and_then_the_end_do
     let sizes = [1, 12 << 20, 65_536 - 8, 3, 9 << 20, 16_385];
     let blob = |size: usize| (0..size).map(|index| (index % 251) as u8).collect::<Vec<_>>();
     sizes.iter().for_each(|&size| sender.send(1, &Blob(blob(size))));
+    let in_two_parts = [2, 7 << 20, 16_385, 200_000];
+    for size in in_two_parts {
+        sender.send_with(1, &Blob(blob(1)), blob(size).split_off(1).into());
+    }
+    sender.send(1, &Blob(blob(5)));
+    let sizes = [&sizes[..], &in_two_parts, &[5]].concat();
 
     let give_up = now() + Duration::from_secs(60);
     let mut next_heard = |mut sender: Option<&mut Links<_, _>>| loop {

@@ -4,9 +4,10 @@
 //! four little-endian bytes each, then the message. TCP's own checksum misses about one damaged
 //! packet in 65,000, and a damaged tensor would be a wrong answer marked exact.
 
-use std::io::{ErrorKind, Read, Write};
+use std::collections::VecDeque;
+use std::io::{ErrorKind, IoSlice, Read, Write};
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use tailcut_core::protocol::Version;
 
 use crate::greeting::{GREETING_BYTES, choose, greeting, offer, read_greeting, read_offer};
@@ -16,6 +17,7 @@ use crate::{Decode, Encode, LinkError};
 pub const MAX_BACKLOG_BYTES: usize = 32 << 20;
 
 const HEADER_BYTES: usize = 8;
+const PIECES_PER_WRITE: usize = 32;
 
 /// One connection. After any error it must be dropped.
 pub struct Link<S> {
@@ -23,6 +25,8 @@ pub struct Link<S> {
     stage: Stage,
     /// Received, but not yet a whole frame.
     inbox: Vec<u8>,
+    /// What is to be written: these pieces, and then the outbox.
+    pieces: VecDeque<Bytes>,
     outbox: Vec<u8>,
 }
 
@@ -39,7 +43,7 @@ impl<S: Read + Write> Link<S> {
     /// A server's end.
     pub fn accepted(stream: S) -> Self {
         let mut link = Self::opening(stream, Stage::Accepted, greeting(Version::OLDEST));
-        link.frame(|out| out.extend(offer(Version::NEWEST)));
+        link.frame(Bytes::new(), |out| out.extend(offer(Version::NEWEST)));
         link
     }
 
@@ -54,7 +58,7 @@ impl<S: Read + Write> Link<S> {
     }
 
     fn opening(stream: S, stage: Stage, outbox: Vec<u8>) -> Self {
-        Self { stream, stage, inbox: Vec::new(), outbox }
+        Self { stream, stage, inbox: Vec::new(), pieces: VecDeque::new(), outbox }
     }
 
     pub fn stream(&self) -> &S {
@@ -71,43 +75,65 @@ impl<S: Read + Write> Link<S> {
 
     /// Queues a message for the next [`flush`](Self::flush).
     pub fn send(&mut self, message: &impl Encode) -> Result<(), LinkError> {
+        self.send_with(message, Bytes::new())
+    }
+
+    /// The same for one whose last field takes the rest of the frame. `tail` is added to that without a copy.
+    pub fn send_with(&mut self, message: &impl Encode, tail: Bytes) -> Result<(), LinkError> {
         let version = self.version().ok_or(LinkError::NotGreeted)?;
-        if self.outbox.len() > MAX_BACKLOG_BYTES {
+        if self.unflushed_bytes() > MAX_BACKLOG_BYTES {
             return Err(LinkError::Backlog(MAX_BACKLOG_BYTES));
         }
         if version >= message.since() {
-            self.frame(|out| message.encode(version, out));
+            self.frame(tail, |out| message.encode(version, out));
         }
         Ok(())
     }
 
-    fn frame(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+    fn frame(&mut self, tail: Bytes, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.outbox.len();
         self.outbox.extend([0; HEADER_BYTES]);
         write(&mut self.outbox);
         let (header, body) = self.outbox[start..].split_at_mut(HEADER_BYTES);
-        header[..4].copy_from_slice(&u32::try_from(body.len()).unwrap_or(u32::MAX).to_le_bytes());
-        header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+        let (length, mut crc) = (body.len() + tail.len(), crc32fast::Hasher::new());
+        [body, &tail[..]].iter().for_each(|part| crc.update(part));
+        header[..4].copy_from_slice(&u32::try_from(length).unwrap_or(u32::MAX).to_le_bytes());
+        header[4..].copy_from_slice(&crc.finalize().to_le_bytes());
+        if !tail.is_empty() {
+            self.pieces.extend([std::mem::take(&mut self.outbox).into(), tail]);
+        }
     }
 
     pub fn unflushed_bytes(&self) -> usize {
-        self.outbox.len()
+        self.pieces.iter().map(Bytes::len).sum::<usize>() + self.outbox.len()
     }
 
     pub fn is_flushed(&self) -> bool {
-        self.outbox.is_empty()
+        self.pieces.is_empty() && self.outbox.is_empty()
     }
 
     /// Writes as much as the stream takes, and keeps the rest.
     pub fn flush(&mut self) -> Result<(), LinkError> {
         let mut rest = &self.outbox[..];
-        while !rest.is_empty() {
-            match self.stream.write(rest) {
+        while !(self.pieces.is_empty() && rest.is_empty()) {
+            let written = if self.pieces.is_empty() {
+                self.stream.write(rest)
+            } else {
+                let all = self.pieces.iter().map(|it| &it[..]).chain([rest]).map(IoSlice::new);
+                self.stream.write_vectored(&Vec::from_iter(all.take(PIECES_PER_WRITE)))
+            };
+            let mut written = match written {
                 Ok(0) => return Err(LinkError::Closed),
-                Ok(written) => rest = &rest[written..],
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error.into()),
+                Err(error) if error.kind() == ErrorKind::Interrupted => 0,
+                written => written?,
+            };
+            while let Some(piece) = self.pieces.pop_front_if(|it| it.len() <= written) {
+                written -= piece.len();
+            }
+            match self.pieces.front_mut() {
+                Some(piece) => piece.advance(written),
+                None => rest.advance(written),
             }
         }
         // Only once, since TLS takes little at each write and this moves all the rest.
@@ -131,9 +157,14 @@ impl<S: Read + Write> Link<S> {
                 Err(error) => return Err(error.into()),
             }
         };
+        if let (Stage::Agreed(version), []) = (self.stage, &self.inbox[..]) {
+            let taken = take_frames(&scratch[..read], version, deliver)?;
+            self.inbox.extend_from_slice(&scratch[taken..read]);
+            return Ok(read);
+        }
         self.inbox.extend_from_slice(&scratch[..read]);
         if let Some(version) = self.agree::<M>()? {
-            self.take_frames(version, deliver)?;
+            self.inbox.drain(..take_frames(&self.inbox, version, deliver)?);
         }
         Ok(read)
     }
@@ -162,20 +193,20 @@ impl<S: Read + Write> Link<S> {
         self.stage = Stage::Agreed(version);
         Ok(Some(version))
     }
+}
 
-    fn take_frames<M: Decode>(
-        &mut self,
-        version: Version,
-        mut deliver: impl FnMut(M),
-    ) -> Result<(), LinkError> {
-        let mut rest = &self.inbox[..];
-        while let Some((frame, after)) = split_frame(rest, M::MAX_BYTES)? {
-            deliver(M::decode(version, frame)?);
-            rest = after;
-        }
-        self.inbox.drain(..self.inbox.len() - rest.len());
-        Ok(())
+/// Delivers the messages of all whole frames, and returns how many bytes those took.
+fn take_frames<M: Decode>(
+    received: &[u8],
+    version: Version,
+    mut deliver: impl FnMut(M),
+) -> Result<usize, LinkError> {
+    let mut rest = received;
+    while let Some((frame, after)) = split_frame(rest, M::MAX_BYTES)? {
+        deliver(M::decode(version, frame)?);
+        rest = after;
     }
+    Ok(received.len() - rest.len())
 }
 
 /// A frame's message, and the bytes after it.

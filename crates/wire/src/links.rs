@@ -9,6 +9,7 @@ use std::net::TcpStream;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 
+use bytes::Bytes;
 pub use mio::Waker;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
@@ -112,12 +113,17 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
 
     /// Queues a message until the end of the turn. A link that is gone swallows it.
     pub fn send(&mut self, id: u64, message: &impl Encode) {
+        self.send_with(id, message, Bytes::new());
+    }
+
+    /// See [`Link::send_with`].
+    pub fn send_with(&mut self, id: u64, message: &impl Encode, tail: Bytes) {
         let Some(link) = self.links.get_mut(&id) else { return };
         // A link with older bytes is listed already, or will be once it has room again.
         if link.is_flushed() {
             self.unflushed.push(id);
         }
-        if let Err(error) = link.send(message) {
+        if let Err(error) = link.send_with(message, tail) {
             self.close(id, error);
         }
     }

@@ -157,6 +157,20 @@ fn reply() -> impl Strategy<Value = Reply> {
 
 proptest! {
     #[test]
+    fn an_input_that_is_not_copied_makes_the_same_bytes(requests in vec(request(), 0..8)) {
+        let (expected, mut link) = (to_bytes(&requests), Link::new(Peer::default()));
+        for mut request in requests {
+            let tail = match &mut request {
+                ToServer::Run(job) => std::mem::take(&mut job.input),
+                _ => Bytes::new(),
+            };
+            link.send_with(&request, tail).unwrap();
+        }
+        link.flush().unwrap();
+        prop_assert_eq!(&link.stream().received, &expected);
+    }
+
+    #[test]
     fn requests_survive_any_fragmenting(sent in vec(request(), 0..8), read_size in 1..400usize) {
         let (received, end) = from_bytes::<Request>(to_bytes(&sent), read_size);
         prop_assert_eq!(received, sent);

@@ -6,6 +6,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
+use bytes::Bytes;
 use tailcut_bundle::Input;
 use tailcut_core::Output;
 use tailcut_core::frontend::LinkId;
@@ -16,6 +17,8 @@ pub type Links = tailcut_wire::Links<ToFrontend<Output>, Stream>;
 
 /// A link is handed no more while it has this much unwritten.
 const ENOUGH_BYTES: usize = 1 << 20;
+/// A longer input is written from where it is.
+const MOST_COPIED_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
 pub struct Pacer(HashMap<LinkId, VecDeque<ToServer<Input>>>);
@@ -23,7 +26,7 @@ pub struct Pacer(HashMap<LinkId, VecDeque<ToServer<Input>>>);
 impl Pacer {
     pub fn send(&mut self, links: &mut Links, link: LinkId, message: ToServer<Input>) {
         if has_room(links, link) && !self.0.contains_key(&link) {
-            links.send(link.0, &message);
+            send(links, link, message);
         } else {
             self.0.entry(link).or_default().push_back(message);
         }
@@ -35,7 +38,7 @@ impl Pacer {
             while has_room(links, link)
                 && let Some(message) = held.pop_front()
             {
-                links.send(link.0, &message);
+                send(links, link, message);
             }
             !held.is_empty()
         });
@@ -45,6 +48,16 @@ impl Pacer {
     pub fn can_release(&self, links: &Links) -> bool {
         self.0.keys().any(|&link| has_room(links, link))
     }
+}
+
+fn send(links: &mut Links, link: LinkId, mut message: ToServer<Input>) {
+    let tail = match &mut message {
+        ToServer::Run(job) if job.input.as_ref().len() > MOST_COPIED_BYTES => {
+            Bytes::from_owner(std::mem::replace(&mut job.input, Bytes::new().into()))
+        }
+        _ => Bytes::new(),
+    };
+    links.send_with(link.0, &message, tail);
 }
 
 fn has_room(links: &Links, link: LinkId) -> bool {
