@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 /// Each client draws this many at random. With fewer, some frontends would be drawn far more often
@@ -46,4 +48,13 @@ pub(crate) fn stable_hash(name: &str) -> u64 {
     name.bytes().fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
         (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
     })
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ServerInfo {
+    pub name: Arc<str>,
+    pub address: Arc<str>,
+    pub rack: Arc<str>,
+    /// Empty if it names none, and so is near to every frontend.
+    pub zone: Arc<str>,
 }

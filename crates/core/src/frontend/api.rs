@@ -5,9 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::quarantine::CrashedInput;
-use super::servers::{Disconnect, Ring, ServerInfo};
+use super::servers::{Culprit, Disconnect, FailedRecheck, Ring, ServerInfo};
 use super::status::VersionStatus;
-use super::trust::{Culprit, FailedRecheck};
 use crate::collector::Claim;
 use crate::protocol::{LinkId, Priority, ToFrontend, ToServer};
 use crate::{Code, SizeId, Time};

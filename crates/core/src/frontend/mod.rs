@@ -1,26 +1,32 @@
 //! A frontend's decisions: events go in, and actions come out.
 //!
+//! Each part uses only those below it, and the types in [`api`] and [`status`].
+//!
 //! | | |
 //! |---|---|
-//! | [`admission`] | Holds a tenant to its share of the servers. |
 //! | [`tasks`] | A query's life, from its first job to its response. Start there. |
-//! | [`servers`] | Which servers we talk to, how they are, and which one gets a job. |
-//! | [`plan`] | How long jobs take, what redundancy may cost, and so what each query gets. |
-//! | [`groups`] | Queries that share a parity query, and how a lost one is rebuilt. |
+//! | [`checks`] | Whether servers' outputs and reconstructions are right. |
+//! | [`context`] | What both of those need in order to send a job. |
 //! | [`versions`] | What is kept for each version of a model, and each of its tenants. |
-//! | [`trust`] | Servers whose outputs are wrong. |
+//! | [`groups`] | Queries that share a parity query, and how a lost one is rebuilt. |
+//! | [`plan`] | How long jobs take, what redundancy may cost, and so what each query gets. |
+//! | [`admission`] | Holds a tenant to its share of the servers. |
 //! | [`quarantine`] | Inputs that crash the model, or that it fails on. |
+//! | [`servers`] | Which servers we talk to, how they are, and which one gets a job. |
+//! | [`pauses`] | When this frontend was not running. |
 
 mod admission;
 mod api;
+mod checks;
 mod config;
+mod context;
 mod groups;
+mod pauses;
 mod plan;
 mod quarantine;
 mod servers;
 mod status;
 mod tasks;
-mod trust;
 mod versions;
 
 use std::time::Duration;
@@ -29,13 +35,15 @@ pub use admission::{Admitted, Lag, Shares};
 pub use api::{
     Action, Answer, Cause, Event, Finding, Miss, Query, Reconstruction, Refusal, Suspect, Tenant,
 };
+use checks::Case;
 pub use config::Config;
 pub use plan::{Policy, UnknownPolicy};
-pub use servers::{Disconnect, Health, Ring, Room, ServerInfo};
-pub use status::{JobStatus, LeastTimes, Stats, Status, VersionStatus};
+use servers::{Culprit, Witness};
+pub use servers::{
+    Disconnect, FailedRecheck, FencedServer, Fences, Health, Ring, Room, ServerInfo,
+};
+pub use status::{Checks, JobStatus, LeastTimes, Stats, Status, VersionStatus};
 use tasks::Tasks;
-pub use trust::{Checks, FailedRecheck, FencedServer, Fences};
-use trust::{Culprit, Witness};
 
 pub use crate::collector::Claim;
 use crate::collector::{self, Collector};
@@ -51,16 +59,22 @@ use crate::{Code, Digest, Role, Time};
 pub struct Frontend<C: Code, T> {
     tasks: Tasks<C, T>,
     collector: Collector<Query<C, T>>,
+    /// What the other frontends were last told.
+    shared: Vec<Suspect>,
 }
 
 impl<C: Code, T> Frontend<C, T> {
     pub fn new(config: Config) -> Self {
-        Self { collector: Collector::new(&config.name), tasks: Tasks::new(config) }
+        Self {
+            collector: Collector::new(&config.name),
+            tasks: Tasks::new(config),
+            shared: Vec::new(),
+        }
     }
 
     /// Applies one event. `now` must never go backwards.
     pub fn handle(&mut self, event: Event<C, T>, now: Time) {
-        let Self { tasks, collector } = self;
+        let Self { tasks, collector, .. } = self;
         tasks.look_for_a_pause(now);
         match event {
             Event::Query(query) => match query.claim.clone() {
@@ -82,11 +96,14 @@ impl<C: Code, T> Frontend<C, T> {
             Event::Unreachable(link) => tasks.unreachable(link, now),
             Event::Fleet(ring) => {
                 collector.follow(ring.addresses(), ring.frontends());
-                tasks.follow(ring, now);
+                tasks.cx.servers.set_ring(ring);
+                tasks.checks.rechecks.review(&mut tasks.cx, now);
+                tasks.spoil_doubted_groups(now);
+                tasks.upkeep(now);
             }
             Event::Suspects(suspects) => {
-                tasks.rechecks.heard = suspects.iter().filter_map(|it| it.culprit).collect();
-                tasks.review_rechecks(now);
+                tasks.checks.rechecks.heard = suspects.iter().filter_map(|it| it.culprit).collect();
+                tasks.checks.rechecks.review(&mut tasks.cx, now);
                 tasks.quarantine.hear(suspects.iter().filter_map(|it| it.crashed), now);
             }
             Event::Tick => {
@@ -94,9 +111,23 @@ impl<C: Code, T> Frontend<C, T> {
                 tasks.tick(now);
             }
         }
+        self.tasks.spoil_doubted_groups(now);
+        self.share_suspects();
         self.act_for_collector(now);
         self.tasks.dispatch_backlog(now);
         self.tasks.skip_stale_timers();
+    }
+
+    fn share_suspects(&mut self) {
+        let Tasks { cx, checks, quarantine, .. } = &mut self.tasks;
+        let inputs = quarantine.to_share().iter().map(|&it| (Some(it), None));
+        let servers = checks.rechecks.to_share(cx.servers.fences()).map(|it| (None, Some(it)));
+        let all = inputs.chain(servers).map(|(crashed, culprit)| Suspect { crashed, culprit });
+        let suspects = Vec::from_iter(all);
+        if suspects != self.shared {
+            self.shared.clone_from(&suspects);
+            cx.actions.push_back(Action::Share(suspects));
+        }
     }
 
     /// Another frontend's output is checked as if we had asked for it ourselves.
@@ -110,7 +141,7 @@ impl<C: Code, T> Frontend<C, T> {
         };
         let Some((server, numerics)) = self.collector.server(link) else { return };
         let found = found
-            .filter(|&(bundle, _)| !self.tasks.servers.is_excluded(Culprit { server, bundle }));
+            .filter(|&(bundle, _)| !self.tasks.cx.servers.is_excluded(Culprit { server, bundle }));
         let answers = |Query { code, .. }: &Query<C, T>| {
             found
                 .as_ref()
@@ -118,10 +149,15 @@ impl<C: Code, T> Frontend<C, T> {
         };
         if let Some((query, (_, output))) = self.collector.settle(link, tag, answers).zip(found) {
             let witness = Witness { link, server, numerics };
-            self.tasks.spot_check_collected(&query, witness, &output, now);
+            let Tasks { cx, checks, .. } = &mut self.tasks;
+            if let Some(other) = checks.spot.second_server(cx, &query.code, witness) {
+                let (code, input) = (query.code.clone(), query.input.clone());
+                let case = Case::new(code, Role::Model, input, (witness, output.clone()));
+                checks.spot.ask(cx, case, other, now);
+            }
             self.tasks.stats.collected += u64::from(now <= query.deadline);
             let answer = Answer { output, reconstruction: None };
-            self.tasks.actions.push_back(Action::respond(
+            self.tasks.cx.actions.push_back(Action::respond(
                 query.client,
                 query.deadline,
                 Ok(answer),
@@ -149,12 +185,12 @@ impl<C: Code, T> Frontend<C, T> {
                     continue;
                 }
             };
-            self.tasks.actions.push_back(action);
+            self.tasks.cx.actions.push_back(action);
         }
     }
 
     pub fn poll_action(&mut self) -> Option<Action<C, T>> {
-        self.tasks.actions.pop_front()
+        self.tasks.cx.actions.pop_front()
     }
 
     /// When to deliver [`Event::Tick`]. The time may already have passed.
@@ -169,22 +205,22 @@ impl<C: Code, T> Frontend<C, T> {
 
     /// Whether some connected server holds this bundle.
     pub fn can_serve(&self, bundle: Digest) -> bool {
-        self.tasks.servers.holding(bundle) > 0
+        self.tasks.cx.servers.holding(bundle) > 0
     }
 
     /// How long a query for this bundle usually takes, once that has been measured.
     pub fn service_time(&self, bundle: Digest) -> Option<Duration> {
-        Some(self.tasks.versions.get(bundle)?.latency.measured(Role::Model)?.median)
+        Some(self.tasks.cx.versions.get(bundle)?.latency.measured(Role::Model)?.median)
     }
 
     /// `None` until its queries have been timed.
     pub fn least_times(&self, bundle: Digest) -> Option<LeastTimes> {
-        self.tasks.versions.get(bundle)?.least_times(self.tasks.config.policy)
+        self.tasks.cx.versions.get(bundle)?.least_times(self.tasks.config.policy)
     }
 
     /// The same, or until that is known, the median of the times that servers report.
     pub fn best_guess_of_times(&self, bundle: Digest) -> Option<LeastTimes> {
-        let median = self.tasks.versions.get(bundle)?.latency.median_run();
+        let median = self.tasks.cx.versions.get(bundle)?.latency.median_run();
         self.least_times(bundle).or(median.map(|exact| LeastTimes { exact, any: exact }))
     }
 
@@ -192,7 +228,7 @@ impl<C: Code, T> Frontend<C, T> {
     pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
         // Any query that is being collected may be handed back and run. If those took no room, a
         // tenant with made-up receipts would always find the servers idle.
-        let (room, held) = (self.tasks.servers.room(bundle, now)?, self.collector.held() as f32);
+        let (room, held) = (self.tasks.cx.servers.room(bundle, now)?, self.collector.held() as f32);
         Some(Room { in_use: room.in_use + held / room.reached, ..room })
     }
 

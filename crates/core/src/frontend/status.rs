@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::servers::{Health, ServerInfo};
-use super::trust::Checks;
 
 /// Counts since the frontend started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,6 +43,16 @@ pub struct Stats {
     /// Answers that a smaller job gave, because no server had room for the query's own.
     #[serde(default)]
     pub rebuilt_for_room: u64,
+}
+
+/// How comparisons have ended.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Checks {
+    pub agreed: u64,
+    pub differed: u64,
+    /// Of those that differed, the ones after which a server that may be wrong stayed in service.
+    pub unsettled: u64,
 }
 
 impl Stats {

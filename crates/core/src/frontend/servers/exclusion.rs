@@ -4,13 +4,21 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashSet;
 
+use super::fences::{Culprit, Fences};
 use super::link::{Link, State};
 use super::{ServerInfo, Servers};
-use crate::frontend::trust::{Culprit, Fences, Witness};
 use crate::numerics::Numerics;
 use crate::point::ServerId;
 use crate::protocol::{Class, LinkId, RecheckId, ToServer};
 use crate::{Digest, Time};
+
+/// A server that has given an output.
+#[derive(Clone, Copy)]
+pub struct Witness {
+    pub link: LinkId,
+    pub server: ServerId,
+    pub numerics: Numerics,
+}
 
 /// What one link's server says of its rechecks, and what it has been told.
 #[derive(Default)]

@@ -7,15 +7,14 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::exclusion::Notices;
+use super::fences::Culprit;
 use super::flight::{Flight, Watch};
 use super::lag::Lag;
 use super::queue::{Pace, Queue};
 use super::reserving::Reserved;
-use super::ring::ServerInfo;
 use super::zones::Remote;
-use crate::frontend::trust::Culprit;
 use crate::numerics::Numerics;
-use crate::point::ServerId;
+use crate::point::{ServerId, ServerInfo};
 use crate::protocol::{JobId, LinkId, Load, QUEUED_PER_LANE};
 use crate::{Digest, Time};
 

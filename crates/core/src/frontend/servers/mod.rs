@@ -1,6 +1,7 @@
 //! The servers that this frontend talks to: which they are, how they are, and what they hold for us.
 
 mod exclusion;
+mod fences;
 mod flight;
 mod homes;
 mod known;
@@ -15,6 +16,8 @@ mod zones;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use exclusion::Witness;
+pub use fences::{Culprit, FailedRecheck, FencedServer, Fences};
 pub use flight::{Flight, Watch};
 pub use known::{Room, Usage};
 pub use link::{Disconnect, Health, Place};
@@ -22,13 +25,13 @@ use link::{Link, State};
 pub use queue::Pace;
 use rand::Rng;
 use ring::Deck;
-pub use ring::{Ring, ServerInfo};
+pub use ring::Ring;
 pub use routing::{LaneNeeds, Needs, Route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::trust::Culprit;
 use crate::backoff::retry_after;
 use crate::point::ServerId;
+pub use crate::point::ServerInfo;
 use crate::protocol::{JobId, LinkId, Load};
 use crate::{Digest, Time};
 
@@ -52,6 +55,7 @@ const STALL_WINDOW: f32 = 8192.0;
 const FALSE_ALARM_WINDOW: f32 = 1024.0;
 
 /// Links to a subset of the ring: as many servers as this frontend's load needs.
+#[derive(Default)]
 pub struct Servers {
     frontend: Arc<str>,
     links: Vec<Link>,
@@ -90,25 +94,7 @@ pub enum Chore {
 /// Choosing servers, and keeping links to them open.
 impl Servers {
     pub fn new(frontend: Arc<str>) -> Self {
-        Self {
-            frontend,
-            links: Vec::new(),
-            index: FxHashMap::default(),
-            ring: Arc::default(),
-            decks: None,
-            spill: FxHashMap::default(),
-            racks: Vec::new(),
-            excluded: FxHashSet::default(),
-            sought: Vec::new(),
-            peak_flights: 0.0,
-            is_searching: false,
-            last_link: 0,
-            next_upkeep: Time::ZERO,
-            jobs_sent: [0; 2],
-            suspicions: 0,
-            stall_risk: 0.0,
-            false_alarms: 0.0,
-        }
+        Self { frontend, ..Self::default() }
     }
 
     /// It takes effect at the next upkeep.

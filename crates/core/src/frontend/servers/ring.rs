@@ -12,23 +12,14 @@ use std::sync::Arc;
 use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
+use super::fences::Fences;
 use crate::Digest;
-use crate::frontend::trust::Fences;
-use crate::point::{ServerId, stable_hash};
+use crate::point::{ServerId, ServerInfo, stable_hash};
 
 /// The first stretch is at least this long, and every frontend has this many racks if there are.
 const FIRST_STRETCH: usize = 8;
 /// A zone is taken to have at least one in this many of the frontends.
 const MOST_ZONES: usize = 8;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ServerInfo {
-    pub name: Arc<str>,
-    pub address: Arc<str>,
-    pub rack: Arc<str>,
-    /// Empty if it names none, and so is near to every frontend.
-    pub zone: Arc<str>,
-}
 
 /// The servers that a frontend draws one set of links from.
 pub(super) struct Deck {

@@ -48,6 +48,11 @@ pub struct LaneNeeds {
 }
 
 impl Needs<'_> {
+    pub fn any_server(bundle: Digest, turn: Duration) -> Self {
+        let safe_wait = Duration::ZERO;
+        Self { bundle, turn, safe_wait, apart_from: &[], tried: &[], lane: None, blind: false }
+    }
+
     pub(super) fn allow(&self, link: &Link) -> bool {
         link.serves(self.bundle)
             && !link.is_full()

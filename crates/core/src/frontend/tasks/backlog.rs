@@ -9,14 +9,13 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::Tasks;
-use super::sending::Why;
-use super::task::{Setback, Task};
+use super::task::{QueueId, Setback, Task, Ticket, Why};
 use super::timers::Timer;
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::Schedule;
 use crate::frontend::servers::{LaneNeeds, Needs};
 use crate::protocol::{JobId, LinkId, Priority, QUEUED_PER_LANE, Reservation, ToServer};
-use crate::{Code, Digest, Time};
+use crate::{Code, Time};
 
 /// A job cannot go where its task has another, so a free lane is tried on this many of each queue.
 const LOOK_AHEAD: usize = 3;
@@ -25,21 +24,11 @@ const MOST_COLLISIONS: usize = 6;
 /// A query yields only while it has time for this many of its jobs.
 const JOBS_TO_SPARE: u32 = 3;
 
-/// Jobs that can use the same servers: by priority and bundle.
-type QueueId = (Priority, Digest);
-
 #[derive(Default)]
 pub struct Backlog {
     /// By when each expires. None is empty.
     queues: BTreeMap<QueueId, BTreeSet<(Time, JobId)>>,
     is_due_a_review: bool,
-}
-
-/// A task's place in the backlog.
-#[derive(Clone, Copy)]
-pub struct Ticket {
-    why: Why,
-    queue: QueueId,
 }
 
 impl Backlog {
@@ -66,15 +55,15 @@ impl<C: Code, T> Tasks<C, T> {
     /// Work that yields does so on any hardware, since it must never stand in a server's queue.
     pub(super) fn binds_late(&mut self, id: JobId) -> bool {
         let Task { code, priority, collisions, .. } = &self.table[&id];
-        self.versions.get_or_add(code).binds_late(self.rules) && *collisions < MOST_COLLISIONS
-            || priority.yields() && self.servers.take_reservations(code.digest())
+        self.cx.versions.get_or_add(code).binds_late(self.rules) && *collisions < MOST_COLLISIONS
+            || priority.yields() && self.cx.servers.take_reservations(code.digest())
     }
 
     /// Has a new query yield, if its job would hold a lane for longer than another model's can wait.
     pub(super) fn make_way(&mut self, id: JobId, now: Time) {
         let task = self.table.get_mut(&id).expect("it has just been added");
         let Schedule { timing, slack, expires, .. } = task.schedule;
-        let version = self.versions.get_or_add(&task.code);
+        let version = self.cx.versions.get_or_add(&task.code);
         if task.priority != Priority::LIVE {
             return;
         }
@@ -89,7 +78,7 @@ impl<C: Code, T> Tasks<C, T> {
             expires - JOBS_TO_SPARE * if timing.measured { timing.nearly_all } else { takes };
         if now < until
             && version.can_bind_late(self.rules)
-            && self.versions.would_hold_up_another(task.code.digest(), takes, now)
+            && self.cx.versions.would_hold_up_another(task.code.digest(), takes, now)
         {
             task.priority = Priority::PATIENT;
             self.timers.set(until, Timer::Hurry(id));
@@ -115,7 +104,7 @@ impl<C: Code, T> Tasks<C, T> {
         // One that goes last is refused at once if it would be late though every lane were ours.
         let is_last = |jobs: &&BTreeSet<_>| jobs.last() < Some(&(expires, id));
         if let Some(jobs) = self.backlog.queues.get(&queue).filter(is_last)
-            && let Some(room) = self.servers.room(bundle, now)
+            && let Some(room) = self.cx.servers.room(bundle, now)
         {
             let turns = (jobs.len() as f32 / room.reached) as u32;
             if turns as usize >= QUEUED_PER_LANE || now + timing.turn * turns > expires {
@@ -155,15 +144,15 @@ impl<C: Code, T> Tasks<C, T> {
             can_ask_first: self.flights_of(id).next().is_none(),
             most_lag: ((schedule.expires - schedule.timing.median) - now) / 2,
             may_leave_zone: now >= schedule.began + schedule.safe_wait()
-                || !self.servers.suffice_nearby(code.digest()),
+                || !self.cx.servers.suffice_nearby(code.digest()),
         }
     }
 
     pub(super) fn take_grant(&mut self, link: LinkId, now: Time) {
-        self.servers.granted(link);
+        self.cx.servers.granted(link);
         self.start_waiting_jobs(now);
-        if self.servers.release(link) {
-            self.actions.push_back(Action::Send { link, message: ToServer::Release });
+        if self.cx.servers.release(link) {
+            self.cx.send(link, ToServer::Release);
         }
     }
 
@@ -199,7 +188,7 @@ impl<C: Code, T> Tasks<C, T> {
         let sent = if self.is_hopeless(id, now) {
             self.leave_backlog(id);
             Err(Refusal::Overloaded)
-        } else if is_review || self.servers.has_lane_for(priority) {
+        } else if is_review || self.cx.servers.has_lane_for(priority) {
             self.next_job(id, why, now)
         } else {
             return false;
@@ -218,25 +207,18 @@ impl<C: Code, T> Tasks<C, T> {
         let first = SmallVec::<[_; 8]>::from_iter(first).into_iter().map(|(id, lane)| {
             let Task { code, tried, schedule, .. } = &self.table[&id];
             let Schedule { timing, expires, .. } = *schedule;
-            let needs = Needs {
-                bundle: code.digest(),
-                turn: timing.turn,
-                safe_wait: Duration::ZERO,
-                apart_from: &[],
-                tried,
-                lane: Some(lane),
-                blind: false,
-            };
+            let needs =
+                Needs { tried, lane: Some(lane), ..Needs::any_server(code.digest(), timing.turn) };
             let (slack, hold) = ((expires - timing.median) - now, timing.round_trip + timing.grace);
             (needs, Reservation { priority: lane.priority, slack, hold })
         });
         let waiting = self.backlog.queues.values().map(BTreeSet::len).sum();
-        self.servers.reserve(
+        self.cx.servers.reserve(
             &SmallVec::<[_; 8]>::from_iter(first),
             (waiting, round_trip),
             now,
             |link, it| {
-                self.actions.push_back(Action::Send { link, message: ToServer::Reserve(it) })
+                self.cx.actions.push_back(Action::Send { link, message: ToServer::Reserve(it) })
             },
         );
     }

@@ -5,8 +5,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::Tasks;
-use super::sending::Why;
-use super::task::{Cover, Task};
+use super::task::{Cover, Task, Why};
 use super::timers::Timer;
 use crate::frontend::api::Refusal;
 use crate::frontend::groups::{Group, GroupId};
@@ -25,7 +24,7 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn cover(&mut self, id: JobId, now: Time) {
         let is_bare = |it: &&Task<C, T>| matches!(it.cover, Cover::None) && it.waiting.is_some();
         let Some(task) = self.table.get(&id).filter(is_bare) else { return };
-        let can_spend = self.versions.get_or_add(&task.code).budget.can_spend();
+        let can_spend = self.cx.versions.get_or_add(&task.code).budget.can_spend();
         match task.plan.seat {
             Some(seat) => self.join_group(id, seat, can_spend, now),
             None if can_spend => self.send_spare(id, now),
@@ -55,7 +54,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = &self.table[&id];
         let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
         // Parity needs a server of its own.
-        let room = self.servers.holding_nearby(code.digest()).saturating_sub(1);
+        let room = self.cx.servers.holding_nearby(code.digest()).saturating_sub(1);
         let expires = task.schedule.expires;
         let Some(tenant) = task.tenant.filter(|_| room > 0 && task.servers_left > 0) else {
             return;
@@ -117,9 +116,12 @@ impl<C: Code, T> Tasks<C, T> {
                 self.dissolve(id, now);
                 return self.send_spare(member, now);
             }
-            None => {
-                self.versions.get_or_add(code).best_role(members.len(), left).and_then(Role::size)
-            }
+            None => self
+                .cx
+                .versions
+                .get_or_add(code)
+                .best_role(members.len(), left)
+                .and_then(Role::size),
         };
         match size {
             Some(size) => self.send_parity(id, size, now),
@@ -145,6 +147,16 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
+    /// To follow every event, so that nothing is rebuilt from a contradicted server's output.
+    pub fn spoil_doubted_groups(&mut self, now: Time) {
+        let doubted = self.checks.rechecks.doubted.drain(..);
+        for member in Vec::from_iter(doubted.flat_map(|bundle| self.groups.spoil(bundle))) {
+            if self.table.get(&member).is_some_and(Task::had_trouble) {
+                self.try_again(member, Refusal::Unavailable, now);
+            }
+        }
+    }
+
     fn send_parity(&mut self, id: GroupId, size: SizeId, now: Time) {
         let group = self.groups.get_mut(id).expect("it has live tasks");
         let members = || group.members().iter().filter_map(|member| self.table.get(member));
@@ -155,7 +167,7 @@ impl<C: Code, T> Tasks<C, T> {
         let plan = Plan { backup_after: None, seat: None, ..most_patient.plan };
         let batch = most_patient.batch;
         let priority = members().map(|task| task.priority).min().unwrap_or_default();
-        let version = self.versions.get_or_add(&code);
+        let version = self.cx.versions.get_or_add(&code);
         let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);
         version.budget.spend(version.latency.cost(role));
         self.stats.count_group(group.members().len());

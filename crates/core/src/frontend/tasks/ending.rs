@@ -5,10 +5,10 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::Tasks;
-use super::sending::Why;
-use super::task::{Setback, Task};
+use super::task::{Setback, Task, Why};
 use super::timers::Timer;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
+use crate::frontend::checks::Unchecked;
 use crate::frontend::groups::Group;
 use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
@@ -50,7 +50,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = &self.table[&id];
         let Schedule { timing, began, expires, .. } = task.schedule;
         let own = || self.flights_of(id).filter(|(_, it)| it.role == Role::Model);
-        let is_silent = own().any(|(at, _)| self.servers.is_silent(at.link));
+        let is_silent = own().any(|(at, _)| self.cx.servers.is_silent(at.link));
         let is_straggler = own().any(|(_, it)| it.sent_at + timing.nearly_all <= now);
         // Where the model has too little time, a stall that is over has made no difference.
         let had_time = began + timing.nearly_all <= expires;
@@ -62,7 +62,7 @@ impl<C: Code, T> Tasks<C, T> {
             Setback::CrowdedOut => true,
             Setback::Overdue | Setback::Stalled => had_time || own().next().is_none(),
         };
-        let version = self.versions.get_or_add(&task.code);
+        let version = self.cx.versions.get_or_add(&task.code);
         let stays_saturated = version.budget.stays_saturated();
         is_free || version.tenants.stream(task.owner).rebuilt.spend_if_allowed(stays_saturated)
     }
@@ -71,7 +71,7 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn reconstruction(&mut self, id: JobId) -> Option<Answer<C>> {
         let task = &self.table[&id];
         let (tenant, least) = (task.tenant?, task.waiting.as_ref()?.min_confidence);
-        let agreement = self.versions.get_or_add(&task.code).tenants.agreement_of(tenant);
+        let agreement = self.cx.versions.get_or_add(&task.code).tenants.agreement_of(tenant);
         if agreement.is_too_low() || self.quarantine.has_failed(|| task.fingerprint()) {
             return None;
         }
@@ -132,7 +132,7 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn allow_second_tries(&mut self, id: JobId) {
         if let Some(Task { tried, failed_on, .. }) = self.table.get_mut(&id) {
             tried.retain(|link| {
-                failed_on.contains(link) || self.servers.flight(*link, id).is_some()
+                failed_on.contains(link) || self.cx.servers.flight(*link, id).is_some()
             });
         }
     }
@@ -182,7 +182,7 @@ impl<C: Code, T> Tasks<C, T> {
         if is_stalled {
             task.suffer(Setback::Stalled);
         }
-        let servers = self.servers.holding(task.code.digest());
+        let servers = self.cx.servers.holding(task.code.digest());
         let is_in_quarantine =
             || self.quarantine.limit(|| task.fingerprint(), now) == Limit::Quarantined;
         let refusal = match refusal {
@@ -194,8 +194,33 @@ impl<C: Code, T> Tasks<C, T> {
             }
             refusal => refusal,
         };
-        let cause = task.cause(refusal, self.paused);
+        let cause = task.cause(refusal, self.pauses.total);
         self.finish(id, Err(Miss { refusal, cause }), now);
+    }
+
+    /// The task is about to end. If it has no exact output but could be rebuilt, that is kept until
+    /// its own job ends. One that has not started is cancelled, so now and then it gets another.
+    fn check_later(&mut self, id: JobId, outcome: &Result<Answer<C>, Miss>, now: Time) {
+        let is_running = self.flights_of(id).any(|(_, it)| it.role == Role::Model);
+        let rebuilt = match outcome {
+            Ok(Answer { reconstruction: Some(_), output }) => Some(output.clone()),
+            Err(_) => self.group_of(id).and_then(|it| Some(it.rebuild_member(id)?.output)),
+            Ok(_) => None,
+        };
+        let Some(rebuilt) = rebuilt else { return };
+        let task = &self.table[&id];
+        let unchecked =
+            Unchecked { code: task.code.clone(), tenant: task.owner, rebuilt, is_check: false };
+        // Its input may have caused the trouble, so the check is one of its query's servers.
+        let is_barred = task.had_trouble() && task.servers_left == 0
+            || self.limit_of(id, now) == Limit::Quarantined;
+        let (input, takes) = ((!is_barred).then_some(&task.input), task.schedule.timing.median);
+        let check =
+            outcome.as_ref().ok().and_then(|_| unchecked.served(&mut self.cx, input, takes, now));
+        if let Some(job) = check.or(is_running.then_some(id)) {
+            let is_check = check.is_some();
+            self.checks.reconstructions.expect(job, Unchecked { is_check, ..unchecked });
+        }
     }
 
     /// Ends a task, and responds to its client.
@@ -205,7 +230,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.check_later(id, &outcome, now);
         let has_jobs = self.flights_of(id).next().is_some();
         let mut task = self.table.remove(&id).expect("only a task that we have can end");
-        let version = self.versions.get_or_add(&task.code);
+        let version = self.cx.versions.get_or_add(&task.code);
         match (&outcome, task.role) {
             (Ok(answer), Role::Model) => {
                 let Schedule { timing, began, expires, .. } = task.schedule;
@@ -216,7 +241,7 @@ impl<C: Code, T> Tasks<C, T> {
                     && !lacked_time;
                 if task.priority != Priority::BACKGROUND {
                     let silent = if binds_late {
-                        self.servers.silent_share(task.code.digest())
+                        self.cx.servers.silent_share(task.code.digest())
                     } else {
                         0.0
                     };
@@ -237,9 +262,9 @@ impl<C: Code, T> Tasks<C, T> {
         if let Some(group) = task.group().and_then(|group| self.groups.leave(group)) {
             self.stats.count_losses(group.lost());
             let news = version.watch(group.tenant(), |agreement| agreement.sample(group, now));
-            self.actions.extend(news.map(Action::CrossedFloor));
+            self.cx.actions.extend(news.map(Action::CrossedFloor));
         }
-        self.actions.extend(task.waiting.take().map(|waiting| waiting.respond(outcome, now)));
+        self.cx.actions.extend(task.waiting.take().map(|waiting| waiting.respond(outcome, now)));
         if has_jobs {
             self.ended.insert(id, task);
         }

@@ -1,55 +1,66 @@
 //! What servers say of their jobs, and what follows when they say nothing.
 
 use super::Tasks;
-use super::sending::Why;
-use super::task::{Cover, Setback, Task};
+use super::task::{Cover, Setback, Task, Why};
 use crate::frontend::api::{Action, Refusal};
+use crate::frontend::checks::Case;
 use crate::frontend::plan::Sample;
-use crate::frontend::servers::{Disconnect, Flight};
+use crate::frontend::servers::{Disconnect, FailedRecheck, Flight};
 use crate::protocol::{DropReason, JobId, LinkId, ToFrontend, Update};
 use crate::{Code, Digest, Fingerprint, Role, SizeId, Time};
 
 impl<C: Code, T> Tasks<C, T> {
     pub fn hear(&mut self, link: LinkId, message: ToFrontend<C::Output>, now: Time) {
-        if !self.servers.heard(link, message.load, now) {
+        if !self.cx.servers.heard(link, message.load, now) {
             return;
         }
         match message.update {
             Update::Serving { lanes, bundles, .. } => {
-                self.servers.serving(link, lanes, bundles);
-                self.review_rechecks(now);
-                if self.servers.needs_a_stand_in(link) {
+                self.cx.servers.serving(link, lanes, bundles);
+                self.checks.rechecks.review(&mut self.cx, now);
+                if self.cx.servers.needs_a_stand_in(link) {
                     self.upkeep(now);
                 }
             }
             Update::Rechecking(bundle) | Update::WasOutvoted(bundle) => {
-                self.servers.note_contradicted(link, bundle, None)
+                self.cx.servers.note_contradicted(link, bundle, None)
             }
-            Update::FailedRecheck(bundle, id) => self.hear_of_failure(link, bundle, id),
+            Update::FailedRecheck(bundle, id) => {
+                self.cx.servers.note_contradicted(link, bundle, Some(id));
+                if let Some(server) = self.cx.servers.info(link).cloned() {
+                    let failed = FailedRecheck { id, server, bundle, witnesses: Vec::new() };
+                    self.checks.rechecks.fail(failed);
+                }
+            }
             Update::Done { job, bundle, output, queued, ran } => {
                 if let Some(fault) = self.fault_in(link, job, bundle, &output) {
                     return self.cut_off(link, fault, now);
                 }
-                let flight = self.servers.land(link, job, now).expect("it has been checked");
+                let flight = self.cx.servers.land(link, job, now).expect("it has been checked");
                 self.time_job(
                     link,
                     &flight,
                     Sample { total: now - flight.sent_at, queued, ran },
                     now,
                 );
-                if !self.servers.is_link_excluded(link, bundle) {
+                if !self.cx.servers.is_link_excluded(link, bundle) {
                     self.job_done(link, &flight, output, now);
-                } else if !self.recheck_with(link, job, &output, now) {
+                } else if !self.checks.rechecks.job_ran(
+                    &mut self.cx,
+                    (link, job),
+                    Some(&output),
+                    now,
+                ) {
                     // It has been contradicted since it was sent the job.
                     self.job_dropped(link, &flight, DropReason::Faulty, now);
                 }
             }
-            Update::Dropped { job, why } => match self.servers.land(link, job, now) {
+            Update::Dropped { job, why } => match self.cx.servers.land(link, job, now) {
                 Some(flight) => self.job_dropped(link, &flight, why, now),
                 None => self.cut_off(link, Disconnect::Garbage, now),
             },
             update @ (Update::Class(_) | Update::Tolerates(_)) => {
-                self.servers.numerics(link).into_iter().for_each(|it| it.hear(&update))
+                self.cx.servers.numerics(link).into_iter().for_each(|it| it.hear(&update))
             }
             Update::Granted => self.take_grant(link, now),
             Update::Heartbeat
@@ -69,9 +80,9 @@ impl<C: Code, T> Tasks<C, T> {
     ) -> Option<Disconnect> {
         // A task keeps its code, though its version be dropped. Without either, nobody gets the output.
         let code = self.table.get(&job).map(|task| &task.code);
-        let code = code.or_else(|| Some(&self.versions.get(bundle)?.code));
+        let code = code.or_else(|| Some(&self.cx.versions.get(bundle)?.code));
         let is_plausible = |role| code.is_none_or(|code| code.is_plausible(role, output));
-        match self.servers.flight(link, job) {
+        match self.cx.servers.flight(link, job) {
             Some((_, flight)) if flight.bundle != bundle => Some(Disconnect::WrongBundle),
             Some((_, flight)) if is_plausible(flight.role) => None,
             _ => Some(Disconnect::Garbage),
@@ -79,23 +90,23 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     fn time_job(&mut self, link: LinkId, flight: &Flight, sample: Sample, now: Time) {
-        let Some(version) = self.versions.get_mut(flight.bundle) else { return };
+        let Some(version) = self.cx.versions.get_mut(flight.bundle) else { return };
         let usual = version.latency.measured(flight.role);
         let is_prompt = usual.is_none_or(|it| sample.service() <= it.overdue + it.grace / 2);
-        self.servers.finished_job(link, is_prompt);
+        self.cx.servers.finished_job(link, is_prompt);
         if flight.role == Role::Model {
             version.latency.note(sample);
         }
-        if flight.sent_at < self.woke_at {
+        if flight.sent_at < self.pauses.woke_at {
             return;
         }
-        if !self.servers.is_remote(link) {
+        if !self.cx.servers.is_remote(link) {
             version.latency.note_trip(sample);
         }
         if let Some(usual) = usual.filter(|_| flight.role == Role::Model) {
-            self.servers.time_answer(link, flight, sample.service(), usual.median, now);
+            self.cx.servers.time_answer(link, flight, sample.service(), usual.median, now);
         }
-        if !flight.stalled && self.servers.is_typical(link, flight) {
+        if !flight.stalled && self.cx.servers.is_typical(link, flight) {
             version.latency.record(flight.role, sample);
         }
     }
@@ -105,8 +116,7 @@ impl<C: Code, T> Tasks<C, T> {
         if !self.quarantine.is_empty() {
             self.inputs_of(flight).for_each(|input| self.quarantine.clear(input));
         }
-        self.check_with(flight, Some(&output), now);
-        self.compare(id, link, &output, now);
+        self.checks.job_done(&mut self.cx, (link, flight), &output, now);
 
         let Some(task) = self.table.get_mut(&id) else { return };
         if let (Role::Model, Role::Parity(size)) = (task.role, flight.role) {
@@ -115,11 +125,30 @@ impl<C: Code, T> Tasks<C, T> {
         // Now we know that the input was not what its other jobs failed on.
         for failed in std::mem::take(&mut task.failed_on) {
             if self.rules.resends {
-                self.servers.failed_job(failed);
+                self.cx.servers.failed_job(failed);
             }
         }
         self.spot_check(id, link, &output, now);
         self.take_output(id, output, now);
+    }
+
+    /// Runs a task that has just been answered, and so is known to be harmless, on one more server:
+    /// one that gets no other way to show that it has recovered, or now and then any of its class.
+    fn spot_check(&mut self, id: JobId, link: LinkId, output: &C::Output, now: Time) {
+        let (Task { code, role, input, .. }, cx) = (&self.table[&id], &mut self.cx);
+        let Some(witness) = cx.servers.witness(link) else { return };
+        let other = self.checks.spot.second_server(cx, code, witness).or_else(|| {
+            let slow = cx.servers.due_a_probe(code.digest(), now);
+            let slow = slow.filter(|&it| it != link && *role == Role::Model)?;
+            cx.versions.get_or_add(code).budget.spend_probe().then(|| {
+                cx.servers.probed(slow, now);
+                slow
+            })
+        });
+        if let Some(other) = other {
+            let case = Case::new(code.clone(), *role, input.clone(), (witness, output.clone()));
+            self.checks.spot.ask(cx, case, other, now);
+        }
     }
 
     fn smaller_job_done(&mut self, id: JobId, size: SizeId, output: C::Output, now: Time) {
@@ -155,10 +184,9 @@ impl<C: Code, T> Tasks<C, T> {
         }
         // The others have an output for this input, so to fail on it is to differ.
         if matches!(why, DropReason::Failed | DropReason::Faulty)
-            && let Some(pending) = self.rechecks.take(id)
+            && self.checks.rechecks.job_ran(&mut self.cx, (link, id), None, now)
         {
-            pending.ran(false);
-            return self.review_rechecks(now);
+            return;
         }
         self.gave_no_output(flight, false, now);
         let Some(task) = self.table.get_mut(&id) else { return };
@@ -166,14 +194,14 @@ impl<C: Code, T> Tasks<C, T> {
             DropReason::Failed if flight.role == Role::Model => {
                 task.failed_on.push(link);
                 task.tenant = None;
-                if self.servers.holding(flight.bundle) == 1 {
+                if self.cx.servers.holding(flight.bundle) == 1 {
                     task.tried.retain(|tried| *tried != link);
                 }
                 return self.try_again(id, Refusal::Deadline, now);
             }
             // It says nothing of the input, so every policy asks again, though of the same server.
             DropReason::Faulty if flight.role == Role::Model => {
-                if self.servers.holding(flight.bundle) == 1 {
+                if self.cx.servers.holding(flight.bundle) == 1 {
                     task.tried.retain(|tried| *tried != link);
                 }
                 let goes_on = self.counted_on(id) == 0 && self.is_needed(id);
@@ -210,7 +238,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Closes a link that is stuck or talks nonsense.
     pub(super) fn cut_off(&mut self, link: LinkId, why: Disconnect, now: Time) {
-        self.actions.push_back(Action::Disconnect(link, why));
+        self.cx.actions.push_back(Action::Disconnect(link, why));
         self.lose_jobs(link, why == Disconnect::Stuck, now);
     }
 
@@ -221,7 +249,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// If the server `might_have_woken`, its queries are lost by our doing. So it does not count among
     /// their servers, and every policy asks again.
     fn lose_jobs(&mut self, link: LinkId, might_have_woken: bool, now: Time) {
-        for flight in self.servers.link_down(link, now) {
+        for flight in self.cx.servers.link_down(link, now) {
             self.lose_job(&flight, might_have_woken);
             self.gave_no_output(&flight, true, now);
             let is_owed = might_have_woken && !self.rules.resends && flight.role == Role::Model;
@@ -234,7 +262,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Its jobs never got there, for all we know, so they have harmed nobody.
     pub fn unreachable(&mut self, link: LinkId, now: Time) {
-        for flight in self.servers.link_down(link, now) {
+        for flight in self.cx.servers.link_down(link, now) {
             self.lose_job(&flight, true);
             self.gave_no_output(&flight, false, now);
             self.job_in_trouble(flight.job, true, now);
@@ -253,10 +281,8 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     fn gave_no_output(&mut self, flight: &Flight, is_lost: bool, now: Time) {
-        self.check_with(flight, None, now);
-        self.compare_without(flight.job, is_lost, now);
-        if let Some(pending) = self.rechecks.take(flight.job) {
-            pending.did_not_run(is_lost, now);
-        }
+        self.checks.job_dropped(&mut self.cx, flight, is_lost, now);
+        // A lost link's other jobs are about to turn to their groups.
+        self.spoil_doubted_groups(now);
     }
 }

@@ -8,46 +8,38 @@
 //!    [group](covering), whose parity query is a task too.
 //! 4. We [hear](hearing) of each job's end, or of its server's silence, and send another if need be.
 //! 5. It [ends](ending) with its exact output, with a reconstruction once that is overdue, or else
-//!    with a refusal. A reconstruction is [checked](checking) afterwards.
+//!    with a refusal. A reconstruction is [checked](super::checks) afterwards.
 
 mod backlog;
-mod checking;
-mod comparing;
 mod covering;
 mod ending;
 mod hearing;
-mod rechecking;
 mod sending;
 mod task;
 mod timers;
 
 use std::cell::OnceCell;
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use backlog::Backlog;
-use checking::Unchecked;
-use rand::SeedableRng;
-use rand_pcg::Pcg32;
 use rustc_hash::FxHashMap;
-use sending::Why;
-use task::{Task, Waiting};
+use task::{Task, Waiting, Why};
 use timers::{Timer, Timers};
 
-use super::api::{Action, Query, Refusal, Suspect};
+use super::api::{Action, Query, Refusal};
+use super::checks::Checks;
 use super::config::Config;
+use super::context::Context;
 use super::groups::{Group, Groups};
+use super::pauses::Pauses;
 use super::plan::{Rules, Schedule, Use};
 use super::quarantine::{Limit, Quarantine};
-use super::servers::{Chore, Disconnect, Flight, Place, Servers};
+use super::servers::{Chore, Disconnect, Flight, Place};
 use super::status::{JobStatus, Stats, Status};
-use super::trust::{Rechecks, SpotChecks};
-use super::versions::{Occasion, Versions};
+use super::versions::Occasion;
 use crate::protocol::{JobId, LinkId, ToServer};
 use crate::{Code, Role, Time};
 
-/// If we are this late for a timer, we were not running.
-const PAUSE: Duration = Duration::from_millis(5);
 /// No more than this run one query, since its input may be what ends a backend.
 const MOST_SERVERS: usize = 3;
 /// The rows of one request come closer together than this.
@@ -55,76 +47,52 @@ const BETWEEN_ROWS: Duration = Duration::from_millis(1);
 
 pub struct Tasks<C: Code, T> {
     pub config: Config,
-    pub servers: Servers,
-    pub versions: Versions<C>,
+    pub cx: Context<C, T>,
+    pub checks: Checks<C>,
     pub quarantine: Quarantine,
-    pub rechecks: Rechecks<C>,
-    pub actions: VecDeque<Action<C, T>>,
     pub stats: Stats,
     rules: Rules,
     table: FxHashMap<JobId, Task<C, T>>,
     /// Those that have ended before their jobs, which may yet be reported as crashed.
     ended: FxHashMap<JobId, Task<C, T>>,
-    last_id: u64,
     groups: Groups<C>,
     backlog: Backlog,
     /// The request whose rows are coming, and when the last is taken to have come.
     arriving: Option<(u64, Time)>,
-    unchecked: FxHashMap<JobId, Unchecked<C>>,
-    spot_checks: SpotChecks<C>,
-    /// What the other frontends were last told.
-    shared: Vec<Suspect>,
     timers: Timers,
-    /// When we last came back from a pause of our own, which the jobs then in flight seem to include.
-    woke_at: Time,
-    /// All such pauses together.
-    paused: Duration,
-    /// How late our ticks have been of late, which shows whether we are short of CPU.
-    lateness: Duration,
-    last_event: Time,
-    rng: Pcg32,
+    pauses: Pauses,
 }
 
 impl<C: Code, T> Tasks<C, T> {
     pub fn new(config: Config) -> Self {
         let rules = config.policy.rules();
         Self {
-            servers: Servers::new(config.name.clone()),
-            versions: Versions::new(&config),
+            cx: Context::new(&config),
+            checks: Checks::new(),
             quarantine: Quarantine::default(),
-            rechecks: Rechecks::new(),
-            actions: VecDeque::new(),
+            stats: Stats::default(),
             rules,
             table: FxHashMap::default(),
             ended: FxHashMap::default(),
-            last_id: 0,
             groups: Groups::new(rules.parity == Use::Always),
             backlog: Backlog::default(),
             arriving: None,
-            unchecked: FxHashMap::default(),
-            spot_checks: SpotChecks::new(),
-            shared: Vec::new(),
             timers: Timers::default(),
-            stats: Stats::default(),
-            woke_at: Time::ZERO,
-            paused: Duration::ZERO,
-            lateness: Duration::ZERO,
-            last_event: Time::ZERO,
-            rng: Pcg32::seed_from_u64(config.seed),
+            pauses: Pauses::default(),
             config,
         }
     }
 
     pub fn admit(&mut self, query: Query<C, T>, now: Time) {
         // What an idle frontend has slept through must not pass for lateness.
-        if self.table.is_empty() && now >= self.servers.next_upkeep() {
+        if self.table.is_empty() && now >= self.cx.servers.next_upkeep() {
             self.upkeep(now);
         }
         let Query { client, code, input, tenant, deadline, min_confidence, claim, .. } = query;
         let (expires, fingerprint) = (self.config.expiry(deadline, now), OnceCell::new());
         let limit =
             self.quarantine.limit(|| *fingerprint.get_or_init(|| code.fingerprint(&input)), now);
-        let version = self.versions.get_or_add(&code);
+        let version = self.cx.versions.get_or_add(&code);
         let timing = version.latency.timing(Role::Model, expires - now);
         let schedule = Schedule::new(timing, now, expires);
         let rules = version.rules(self.config.policy);
@@ -138,9 +106,9 @@ impl<C: Code, T> Tasks<C, T> {
             exact_only,
             most_rebuilt: query.most_rebuilt,
             schedule: &schedule,
-            stall_risk: self.servers.stall_risk(),
-            false_alarms: self.servers.false_alarms(),
-            lateness: self.lateness,
+            stall_risk: self.cx.servers.stall_risk(),
+            false_alarms: self.cx.servers.false_alarms(),
+            lateness: self.pauses.lateness,
             trial: self
                 .groups
                 .filling(code.digest(), tenant)
@@ -173,21 +141,16 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     fn add(&mut self, task: Task<C, T>) -> JobId {
-        let id = self.fresh_id();
+        let id = self.cx.fresh_id();
         self.timers.set(task.schedule.expires, Timer::Expire(id));
-        self.table.insert(id, Task { paused_before: self.paused, ..task });
+        self.table.insert(id, Task { paused_before: self.pauses.total, ..task });
         id
-    }
-
-    fn fresh_id(&mut self) -> JobId {
-        self.last_id += 1;
-        JobId(self.last_id)
     }
 
     /// The task's jobs that no server has ended yet.
     fn flights_of(&self, id: JobId) -> impl Iterator<Item = (Place, &Flight)> {
         let tried = self.table.get(&id).into_iter().flat_map(|task| &task.tried);
-        tried.filter_map(move |&link| self.servers.flight(link, id))
+        tried.filter_map(move |&link| self.cx.servers.flight(link, id))
     }
 
     /// How many of the task's jobs show no sign of trouble.
@@ -211,34 +174,28 @@ impl<C: Code, T> Tasks<C, T> {
     pub fn next_tick(&self) -> Option<Time> {
         let timer = self.timers.first().map(|(at, _)| at);
         // An idle frontend whose links are all up never wakes.
-        let is_settled = self.servers.are_settled()
+        let is_settled = self.cx.servers.are_settled()
             && self.quarantine.is_settled()
-            && self.rechecks.is_settled()
+            && self.checks.rechecks.is_settled()
             && self.ended.is_empty()
             && self.backlog.is_empty();
-        let upkeep = (!is_settled).then(|| self.servers.next_upkeep());
-        [timer, self.servers.next_alarm(), upkeep].into_iter().flatten().min()
+        let upkeep = (!is_settled).then(|| self.cx.servers.next_upkeep());
+        [timer, self.cx.servers.next_alarm(), upkeep].into_iter().flatten().min()
     }
 
     /// With a long deadline the first timer is far off, and only an alarm shows a short pause.
     pub fn look_for_a_pause(&mut self, now: Time) {
-        let last_event = std::mem::replace(&mut self.last_event, now);
         let timer = self.timers.first().map(|(due, _)| due);
-        let due = if now - last_event > PAUSE { self.next_tick() } else { timer };
-        if let Some(due) = due.filter(|&due| now > due + PAUSE) {
-            self.woke_at = now;
-            self.paused += now - due.max(last_event);
-        }
+        let due = if self.pauses.may_have_ended(now) { self.next_tick() } else { timer };
+        self.pauses.note_event(due, now);
     }
 
     pub fn tick(&mut self, now: Time) {
         if let Some(due) = self.next_tick().filter(|&due| due <= now) {
-            // The cap keeps one pause from passing for a shortage.
-            let late = (now - due).min(2 * self.lateness + Duration::from_millis(1));
-            self.lateness = (7 * self.lateness + late) / 8;
+            self.pauses.note_tick(now - due);
         }
         // All at once, so that no job is moved to a server that is about to be written off too.
-        for (job, is_silent) in self.servers.check_alarms(now) {
+        for (job, is_silent) in self.cx.servers.check_alarms(now) {
             self.job_in_trouble(job, is_silent, now);
         }
         while let Some((_, timer)) = self.timers.first().filter(|&(at, _)| at <= now) {
@@ -257,34 +214,32 @@ impl<C: Code, T> Tasks<C, T> {
                 }
             }
         }
-        if now >= self.servers.next_upkeep() {
+        if now >= self.cx.servers.next_upkeep() {
             self.upkeep(now);
         }
     }
 
     pub fn upkeep(&mut self, now: Time) {
-        let missed = self.servers.upkeeps_missed(now);
-        for chore in self.servers.upkeep(now) {
+        let missed = self.cx.servers.upkeeps_missed(now);
+        for chore in self.cx.servers.upkeep(now) {
             match chore {
                 Chore::Open(link, address) => {
-                    self.actions.push_back(Action::Connect { link, address })
+                    self.cx.actions.push_back(Action::Connect { link, address })
                 }
                 Chore::Close(link, why) => self.cut_off(link, why, now),
-                Chore::Ping(link) => {
-                    self.actions.push_back(Action::Send { link, message: ToServer::Ping })
-                }
+                Chore::Ping(link) => self.cx.send(link, ToServer::Ping),
             }
         }
-        let unwanted = self.servers.drop_unwanted().into_iter();
-        self.actions.extend(unwanted.map(|link| Action::Disconnect(link, Disconnect::Unneeded)));
+        let unwanted = self.cx.servers.drop_unwanted().into_iter();
+        self.cx.actions.extend(unwanted.map(|link| Action::Disconnect(link, Disconnect::Unneeded)));
 
         self.ended.retain(|&id, task| {
-            task.tried.iter().any(|&link| self.servers.flight(link, id).is_some())
+            task.tried.iter().any(|&link| self.cx.servers.flight(link, id).is_some())
         });
         self.backlog.review();
         self.quarantine.review(now);
-        self.review_rechecks(now);
-        self.versions.review(missed, |bundle| self.servers.usage(bundle, now));
+        self.checks.rechecks.review(&mut self.cx, now);
+        self.cx.versions.review(missed, |bundle| self.cx.servers.usage(bundle, now));
     }
 
     /// Most queries are answered long before their timers, which should not wake the driver.
@@ -312,13 +267,13 @@ impl<C: Code, T> Tasks<C, T> {
 /// What an operator may know.
 impl<C: Code, T> Tasks<C, T> {
     pub fn is_idle(&self) -> bool {
-        self.table.is_empty() && self.actions.is_empty()
+        self.table.is_empty() && self.cx.actions.is_empty()
     }
 
     pub fn job_status(&self, link: LinkId, job: JobId) -> Option<JobStatus<'_, T>> {
         let task = self.table.get(&job)?;
         Some(JobStatus {
-            server: self.servers.info(link)?,
+            server: self.cx.servers.info(link)?,
             client: task.waiting.as_ref().map(Waiting::client),
             group: task.group().map(|id| id.0),
             slot: self.group_of(job).and_then(|it| it.members().iter().position(|&it| it == job)),
@@ -326,20 +281,20 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     pub fn status(&self) -> Status<C> {
-        let [fenced, suspended] = self.servers.fences().counts();
+        let [fenced, suspended] = self.cx.servers.fences().counts();
         Status {
             stats: Stats {
-                suspicions: self.servers.suspicions(),
-                jobs_by_zone: self.servers.jobs_sent,
-                checks: self.spot_checks.checks.clone(),
+                suspicions: self.cx.servers.suspicions(),
+                jobs_by_zone: self.cx.servers.jobs_sent,
+                checks: self.checks.spot.checks.clone(),
                 fenced,
                 suspended,
-                quarantined: self.quarantine.count(self.last_event),
+                quarantined: self.quarantine.count(self.pauses.last_event),
                 ..self.stats.clone()
             },
-            cover: self.versions.iter().map(|it| it.budget.cover()).fold(1.0, f32::min),
-            servers: self.servers.health(),
-            versions: self.versions.iter().map(|it| it.status()).collect(),
+            cover: self.cx.versions.iter().map(|it| it.budget.cover()).fold(1.0, f32::min),
+            servers: self.cx.servers.health(),
+            versions: self.cx.versions.iter().map(|it| it.status()).collect(),
         }
     }
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::Tasks;
-use super::task::{Cover, Setback, Task};
+use super::task::{Cover, Setback, Task, Why};
 use super::timers::Timer;
-use crate::frontend::api::{Action, Refusal};
+use crate::frontend::api::Refusal;
+use crate::frontend::context::SLOWEST_HEARTBEAT;
 use crate::frontend::plan::{Schedule, Use};
 use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::{Flight, Needs, Pace, Route, Watch};
@@ -19,22 +20,6 @@ use crate::{Code, Role, Time};
 const MOST_TRIES: usize = 10;
 /// The last of those are kept for a query that has nothing else running, and may go to a smaller job.
 const TRIES_KEPT: usize = 2;
-/// Even a job that is not watched for stalls has this, so that a hang is not taken for a dead link.
-pub const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(500);
-/// No client waits for a spot check, so it has this long.
-pub const CHECK_TIME: Duration = Duration::from_secs(1);
-
-/// Why a task needs a job.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Why {
-    Begun,
-    /// Its plan says so, though nothing is wrong.
-    Precaution,
-    /// A server had no room. Sending it on is no extra work, as it never started.
-    TurnedAway,
-    /// Its job is overdue, or came to nothing.
-    Trouble,
-}
 
 /// One job, as far as it differs from its task.
 pub(super) struct Attempt {
@@ -104,7 +89,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// be late to be worth waiting for.
     pub(super) fn on_a_lane(&self, id: JobId, lag: Duration, now: Time) -> (Attempt, bool) {
         let task @ Task { schedule, .. } = &self.table[&id];
-        let version = self.versions.get(task.code.digest()).expect("`binds_late` has added it");
+        let version = self.cx.versions.get(task.code.digest()).expect("`binds_late` has added it");
         let (has_other, left) = (self.counted_on(id) > 0, schedule.expires - now);
         let used = version.rebuilt_used(task.owner);
         let is_paid = has_other || task.setback >= Setback::CrowdedOut;
@@ -137,7 +122,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// A query's own job has just been given a lane.
     fn plan_backup(&mut self, id: JobId, now: Time) {
         let task @ Task { schedule, .. } = &self.table[&id];
-        let version = self.versions.get(task.code.digest()).expect("its job has been sent");
+        let version = self.cx.versions.get(task.code.digest()).expect("its job has been sent");
         let may_shrink = self.may_shrink(task, version, true, 0.0);
         // Timers are late too, and a job must be encoded.
         let margin = schedule.timing.grace.as_secs_f32() / 4.0;
@@ -152,7 +137,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// own: the parity model's, on a group of one.
     fn most_faithful(&self, id: JobId, route: &Route, now: Time) -> Attempt {
         let task @ Task { schedule, .. } = &self.table[&id];
-        let version = self.versions.get(task.code.digest()).expect("`next_job` has added it");
+        let version = self.cx.versions.get(task.code.digest()).expect("`next_job` has added it");
         // A short burst is worth a gamble on the deadline. In lasting overload that would only swap
         // prompt refusals for late ones.
         let longest_wait = match &version.budget {
@@ -200,7 +185,7 @@ impl<C: Code, T> Tasks<C, T> {
             &self.table[&id];
         let is_spent = |it: &Version<C>| it.rebuilt_used(*owner) > 1.0;
         *began + timing.nearly_all > *expires
-            && self.versions.get(code.digest()).is_some_and(is_spent)
+            && self.cx.versions.get(code.digest()).is_some_and(is_spent)
     }
 
     /// Whether the task may have a smaller job than its own.
@@ -227,7 +212,7 @@ impl<C: Code, T> Tasks<C, T> {
         // A job that we have written off still takes up a lane, so its replacement is extra work.
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
         let tries = task.tried.len() + 1;
-        let patience = if tries < self.servers.holding(task.code.digest()) {
+        let patience = if tries < self.cx.servers.holding(task.code.digest()) {
             // Each server that turns it away makes a free lane elsewhere less likely.
             (wait + schedule.patience() * (tries as u32 + 1) / 2).min(longest_wait)
         } else {
@@ -250,7 +235,7 @@ impl<C: Code, T> Tasks<C, T> {
         if let (Role::Model, Role::Parity(size)) = (task.role, role) {
             input = task.code.encode(size, &[input]);
             if is_alone && task.setback < Setback::CrowdedOut {
-                self.versions.get_or_add(&task.code).tenants.stream(task.owner).rebuilt.spend();
+                self.cx.versions.get_or_add(&task.code).tenants.stream(task.owner).rebuilt.spend();
                 task.suffer(Setback::CrowdedOut);
             }
             if let Cover::None = task.cover {
@@ -286,7 +271,7 @@ impl<C: Code, T> Tasks<C, T> {
             overdue_at,
         });
         let flight = Flight { had_lane: has_lane, watch, ..Flight::of(&job, expires) };
-        self.launch(
+        self.cx.launch(
             route.place.link,
             job,
             flight,
@@ -327,15 +312,19 @@ impl<C: Code, T> Tasks<C, T> {
             lane: needs_a_lane.then(|| self.lane_needs(id, now)),
             blind: self.rules.is_blind,
         };
-        let apart =
-            self.servers.route(&Needs { apart_from: &apart_from, ..anywhere }, &mut self.rng, now);
+        let apart = self.cx.servers.route(
+            &Needs { apart_from: &apart_from, ..anywhere },
+            &mut self.cx.rng,
+            now,
+        );
         // Sharing a server with the group beats a long queue, and in a small fleet not running at all.
         let is_good = |route: &Route| {
             apart_from.is_empty() || route.wait <= anywhere.safe_wait || filling.is_none()
         };
-        let route =
-            apart.filter(is_good).or_else(|| self.servers.route(&anywhere, &mut self.rng, now));
-        route.ok_or(if why != Why::Trouble && self.servers.holding(bundle) > 0 {
+        let route = apart
+            .filter(is_good)
+            .or_else(|| self.cx.servers.route(&anywhere, &mut self.cx.rng, now));
+        route.ok_or(if why != Why::Trouble && self.cx.servers.holding(bundle) > 0 {
             Refusal::Overloaded
         } else {
             Refusal::Unavailable
@@ -345,7 +334,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn pay_for(&mut self, id: JobId, why: Why, role: Role) -> Result<(), Refusal> {
         // A job that takes the place of one that has ended adds nothing to the servers' load.
         let is_free = self.flights_of(id).next().is_none();
-        let version = self.versions.get_or_add(&self.table[&id].code);
+        let version = self.cx.versions.get_or_add(&self.table[&id].code);
         let is_copy = u64::from(role == Role::Model);
         match why {
             Why::Begun => {}
@@ -362,21 +351,9 @@ impl<C: Code, T> Tasks<C, T> {
         Ok(())
     }
 
-    pub(super) fn launch(
-        &mut self,
-        link: LinkId,
-        job: Job<C::Input>,
-        flight: Flight,
-        pace: Option<Pace>,
-    ) {
-        self.servers.launch(link, flight, pace);
-        self.actions.push_back(Action::Send { link, message: ToServer::Run(job) });
-    }
-
     /// Cancels what is left of a task's jobs.
     pub(super) fn cancel(&mut self, id: JobId) {
         let links: SmallVec<[LinkId; 2]> = self.flights_of(id).map(|(at, _)| at.link).collect();
-        let cancel = |link| Action::Send { link, message: ToServer::Cancel(id) };
-        self.actions.extend(links.into_iter().map(cancel));
+        links.into_iter().for_each(|link| self.cx.send(link, ToServer::Cancel(id)));
     }
 }

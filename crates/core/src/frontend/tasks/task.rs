@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::backlog::Ticket;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
 use crate::frontend::plan::{Plan, Schedule};
 use crate::protocol::{Keep, LinkId, Priority, Tag};
-use crate::{Code, Fingerprint, Role, Time};
+use crate::{Code, Digest, Fingerprint, Role, Time};
 
 /// A query's prediction, or a group's parity. Its jobs share its id, as no server holds two.
 pub struct Task<C: Code, T> {
@@ -49,6 +48,28 @@ pub struct Task<C: Code, T> {
     pub paused_before: Duration,
     /// `None` for a parity query, and once its client has gone.
     pub waiting: Option<Waiting<T>>,
+}
+
+/// Why a task needs a job.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Why {
+    Begun,
+    /// Its plan says so, though nothing is wrong.
+    Precaution,
+    /// A server had no room. Sending it on is no extra work, as it never started.
+    TurnedAway,
+    /// Its job is overdue, or came to nothing.
+    Trouble,
+}
+
+/// Jobs that can use the same servers: by priority and bundle.
+pub type QueueId = (Priority, Digest);
+
+/// A task's place in the backlog.
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    pub why: Why,
+    pub queue: QueueId,
 }
 
 /// What a query could be rebuilt from. It is one thing at most.

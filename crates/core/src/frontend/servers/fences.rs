@@ -1,10 +1,17 @@
 //! What a frontend tells the store about servers that failed a recheck, and what it hears back.
 
-use super::rechecks::Culprit;
+use serde::{Deserialize, Serialize};
+
 use crate::Digest;
-use crate::frontend::servers::ServerInfo;
-use crate::point::ServerId;
+use crate::point::{ServerId, ServerInfo};
 use crate::protocol::RecheckId;
+
+/// A server, by its address, and the version that it got wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Culprit {
+    pub server: ServerId,
+    pub bundle: Digest,
+}
 
 /// A server that still differed from its class after a fresh load.
 #[derive(Clone, Debug, PartialEq, Eq)]

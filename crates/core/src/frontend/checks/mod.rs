@@ -1,0 +1,63 @@
+//! Jobs that no client waits for, which show whether servers and reconstructions are right.
+
+mod case;
+mod pending;
+mod rechecks;
+mod reconstructions;
+mod spot_checks;
+
+pub use case::Case;
+use rechecks::Rechecks;
+use reconstructions::Reconstructions;
+pub use reconstructions::Unchecked;
+use spot_checks::SpotChecks;
+
+use super::context::Context;
+use super::servers::Flight;
+use crate::protocol::LinkId;
+use crate::{Code, Time};
+
+pub struct Checks<C: Code> {
+    pub spot: SpotChecks<C>,
+    pub rechecks: Rechecks<C>,
+    pub reconstructions: Reconstructions<C>,
+}
+
+impl<C: Code> Checks<C> {
+    pub fn new() -> Self {
+        Self {
+            spot: SpotChecks::new(),
+            rechecks: Rechecks::new(),
+            reconstructions: Reconstructions::new(),
+        }
+    }
+
+    /// Takes any job's output, unless its server is being kept out.
+    pub fn job_done<T>(
+        &mut self,
+        cx: &mut Context<C, T>,
+        (link, flight): (LinkId, &Flight),
+        output: &C::Output,
+        now: Time,
+    ) {
+        self.reconstructions.job_ended(cx, flight, Some(output), now);
+        if let Some(case) = self.spot.compare(cx, flight.job, link, output) {
+            self.spot.pursue(cx, case, &mut self.rechecks, now);
+        }
+    }
+
+    /// Takes the end of any other job, which `is_lost` if its server or its worker was.
+    pub fn job_dropped<T>(
+        &mut self,
+        cx: &mut Context<C, T>,
+        flight: &Flight,
+        is_lost: bool,
+        now: Time,
+    ) {
+        self.reconstructions.job_ended(cx, flight, None, now);
+        if let Some(case) = self.spot.skip(flight.job, is_lost) {
+            self.spot.pursue(cx, case, &mut self.rechecks, now);
+        }
+        self.rechecks.job_dropped(flight.job, is_lost, now);
+    }
+}
