@@ -28,11 +28,13 @@ export WITHOUT
 # PyPI's etcd 3.5.1 can lose a write when it is killed, so the tests that kill it use Debian's if they can.
 SOUND_ETCD = $(if $(filter debian,$(WITHOUT)),true,PYTHONPATH=harness $(BIN)/python -c 'import debian; print(debian.etcd())')
 
-RUST_TESTS := cargo test --workspace --locked
+# These crates' tests run on a simulated clock, and keep every core busy.
+SIMULATED := tailcut-core tailcut-sim tailcut-survey
+RUST_TESTS := cargo test --locked --workspace $(SIMULATED:%=--exclude %)
 PRODUCTION_TESTS := $(RUST_TESTS) --no-default-features --test nodes
 
 .PHONY: help demo demo-real demo-small demo-photos live build previous train-deps peer-deps test test-kubernetes audit lint deny format wheel production image lock clean
-.PHONY: test-setup test-programs test-tools test-rust test-python lint-rust lint-python
+.PHONY: test-setup test-programs test-simulated test-tools test-rust test-python lint-rust lint-python
 # Other targets would build different executables under one name in target/.
 ifeq ($(MAKECMDGOALS),test)
 MAKEFLAGS += --jobs
@@ -71,8 +73,8 @@ peer-deps: build .venv/peers/installed ## Install Envoy and Ray Serve, for bench
 
 test: test-rust test-python ## Run formatting checks, lints and all tests
 
-# All of this ends before any test starts, so that no compiler takes a test's cores.
-test-setup: lint build test-programs
+# All of this ends before any test with a real clock starts, so that it cannot take that test's cores.
+test-setup: lint build test-programs test-simulated
 test-setup: $(if $(filter previous,$(WITHOUT)),,previous)
 test-setup: $(if $(filter debian,$(WITHOUT)),,test-tools)
 test-setup: $(if $(filter backends,$(WITHOUT)),,.venv/backends/installed .venv/perf-analyzer/installed)
@@ -80,6 +82,9 @@ test-setup: $(if $(filter backends,$(WITHOUT)),,.venv/backends/installed .venv/p
 test-programs:
 	$(PRODUCTION_TESTS) --no-run
 	$(RUST_TESTS) --no-run
+
+test-simulated:
+	nice cargo test --locked $(SIMULATED:%=--package %) --target-dir target/simulated
 
 test-tools: .venv/test.installed
 	PYTHONPATH=harness $(BIN)/python -m debian
