@@ -1,5 +1,7 @@
 //! The layers that have no weights.
 
+use std::ops::Range;
+
 use tailcut_bundle::Datatype;
 
 use crate::network::Run;
@@ -136,6 +138,8 @@ pub struct Output {
     /// The input may have more, to fill its last vector.
     pub channels: usize,
     pub is_of_bytes: bool,
+    /// It is aligned as the runtime's own tensors are, since the order of some of its sums depends on that.
+    pub room: Tensor,
 }
 
 impl Output {
@@ -147,16 +151,18 @@ impl Output {
         }
     }
 
-    pub fn run(&self, run: &mut Run) -> Vec<u8> {
-        let (words, step) = (run.words(self.input), self.input.step());
-        if self.is_of_bytes {
-            let bytes = |pixel| &bytemuck::cast_slice::<_, u8>(pixel)[..self.channels];
-            return Vec::from_iter(words.chunks(step).map(bytes)).concat();
+    /// Returns where its bytes are in the working space.
+    pub fn run(&self, run: &mut Run) -> Range<usize> {
+        let Self { input, channels, is_of_bytes, room } = *self;
+        let (all, pixels, step) = (run.all_words(), input.pixels(), input.step());
+        let words = if is_of_bytes { channels / 4 } else { channels };
+        let (per_pixel, per_word) = if is_of_bytes { (words, 1) } else { (1, pixels) };
+        for word in 0..words {
+            for pixel in 0..pixels {
+                all[room.at + pixel * per_pixel + word * per_word] =
+                    all[input.at + pixel * step + word];
+            }
         }
-        let mut planes = Vec::with_capacity(self.channels * self.input.pixels());
-        for channel in 0..self.channels {
-            planes.extend(words[channel..].iter().step_by(step).map(|it| it.to_le_bytes()));
-        }
-        planes.into_flattened()
+        4 * room.at..4 * (room.at + words * pixels)
     }
 }

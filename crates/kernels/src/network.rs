@@ -104,12 +104,12 @@ impl Network {
 
     /// Runs one image. It gives an output only if all of the network was whole after its last use,
     /// and stops within a band of one layer once `stop` is set.
-    pub fn run(
-        &self,
+    pub fn run<'a>(
+        &'a self,
         input: &[f32],
-        space: &mut WorkingSpace,
+        space: &'a mut WorkingSpace,
         stop: &AtomicBool,
-    ) -> Result<InputTensor<'_>, Failure> {
+    ) -> Result<InputTensor<'a>, Failure> {
         let Self { plan, output_name: name, checksum, weights } = self;
         let is_whole = || plan.checksum() == *checksum;
         if !is_whole() {
@@ -130,9 +130,11 @@ impl Network {
             }
         };
         ended.ok_or(Failure::Stopped)?;
-        let ((datatype, shape), data) = (plan.output.kind(), plan.output.run(&mut run).into());
-        let output = InputTensor { name, datatype, shape: shape.into(), data };
-        if run.weights.were_whole() && is_whole() { Ok(output) } else { Err(Failure::Damaged) }
+        let ((datatype, shape), bytes) = (plan.output.kind(), plan.output.run(&mut run));
+        if !(run.weights.were_whole() && is_whole()) {
+            return Err(Failure::Damaged);
+        }
+        Ok(InputTensor { name, datatype, shape: shape.into(), data: space.memory[bytes].into() })
     }
 }
 

@@ -72,11 +72,12 @@ impl Network {
         while let Some(operator) = planner.operators.first() {
             planner.next().with_context(|| format!("at a `{}`", operator.node.operator))?;
         }
-        let Planner { values, words, layers, packed, .. } = planner;
-        ensure!(u32::try_from(words).is_ok());
         let name = &graph.nodes[count - 1].outputs[0];
-        let Value { tensor, channels, is_of_bytes, .. } = values[&**name];
-        let output = Output { input: tensor, channels, is_of_bytes };
+        let Value { tensor, channels, is_of_bytes, .. } = planner.values[&**name];
+        let output =
+            Output { input: tensor, channels, is_of_bytes, room: planner.allocate(tensor, 1) };
+        let Planner { words, layers, packed, .. } = planner;
+        ensure!(u32::try_from(words).is_ok());
         let element = if is_of_bytes { u8::KIND } else { f32::KIND };
         let port = Port::new(name, element, &output.kind().1.map(|it| it as i64));
         let head = head::of(&model, &graph.nodes, count, &port)?;
