@@ -158,6 +158,8 @@ pub struct Reservation {
     pub slack: Duration,
     /// How long to keep the lane for a frontend that does not reply.
     pub hold: Duration,
+    /// Whether a job that yields is to be stopped for it. If not, it waits for one to end.
+    pub may_stop: bool,
 }
 
 /// One inference for a server to run. Its times are on the frontend's clock.

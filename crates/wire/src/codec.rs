@@ -106,11 +106,12 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 }
                 out.put_slice(job.input.as_ref());
             }
-            Self::Reserve(Reservation { priority, slack, hold }) => {
+            Self::Reserve(Reservation { priority, slack, hold, may_stop }) => {
                 out.put_u8(RESERVE);
                 out.put_u8(priority.0);
                 put_duration(out, *slack);
                 put_duration(out, *hold);
+                out.put_u8((*may_stop).into());
             }
             Self::Release => out.put_u8(RELEASE),
             Self::Collect(tag) => {
@@ -210,6 +211,7 @@ impl Decode for ToServer<Bytes> {
                 priority: Priority(rest.try_get_u8()?),
                 slack: get_duration(rest)?,
                 hold: get_duration(rest)?,
+                may_stop: get_flag(rest)?,
             }),
             RELEASE => Self::Release,
             COLLECT => Self::Collect(get_tag(rest)?),

@@ -103,11 +103,12 @@ fn request() -> impl Strategy<Value = Request> {
     });
     prop_oneof![
         run,
-        (any::<u8>(), duration(), duration()).prop_map(
-            |(priority, slack, hold)| ToServer::Reserve(Reservation {
+        (any::<u8>(), duration(), duration(), any::<bool>()).prop_map(
+            |(priority, slack, hold, may_stop)| ToServer::Reserve(Reservation {
                 priority: Priority(priority),
                 slack,
-                hold
+                hold,
+                may_stop
             })
         ),
         Just(ToServer::Release),

@@ -20,8 +20,8 @@ use tenants::{Standing, Tenants};
 use times::Kind;
 
 use crate::protocol::{
-    Class, Cores, DropReason, Job, JobId, Keep, Load, Priority, QUEUED_PER_LANE, Tag, ToFrontend,
-    ToServer, Update,
+    Class, Cores, DropReason, Job, JobId, Keep, Load, Priority, QUEUED_PER_LANE, Reservation, Tag,
+    ToFrontend, ToServer, Update,
 };
 use crate::{Digest, PeerClock, Role, SMALLER, Time};
 
@@ -387,8 +387,9 @@ impl<I, O: Clone> Server<I, O> {
 
     /// Gives each lane that nobody has a claim on to the most urgent reservation.
     fn grant_lanes(&mut self, now: Time) {
-        while let Some(priority) = self.reservations.first() {
-            let taken = self.rivals(priority).count() + self.reservations.grants(priority).count();
+        while let Some(Reservation { priority, may_stop, .. }) = self.reservations.first() {
+            let claim = if may_stop { priority } else { Priority::BACKGROUND };
+            let taken = self.rivals(claim).count() + self.reservations.grants(claim).count();
             let lanes = match self.lanes.count() {
                 // Some are left for queries, if such a job could not be stopped for them.
                 all if priority.yields() && !self.is_on_cores => all - all / 4,

@@ -37,13 +37,13 @@ impl Reservations {
     }
 
     fn most_urgent(&self) -> Option<usize> {
-        (0..self.waiting.len())
-            .min_by_key(|&at| (self.waiting[at].1.priority, self.waiting[at].1.slack))
+        let urgency = |it: Reservation| (it.priority, !it.may_stop, it.slack);
+        (0..self.waiting.len()).min_by_key(|&at| urgency(self.waiting[at].1))
     }
 
-    /// The priority of the one that is next.
-    pub fn first(&self) -> Option<Priority> {
-        Some(self.waiting[self.most_urgent()?].1.priority)
+    /// The one that is next.
+    pub fn first(&self) -> Option<Reservation> {
+        Some(self.waiting[self.most_urgent()?].1)
     }
 
     /// Keeps a lane for that one.

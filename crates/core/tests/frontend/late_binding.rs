@@ -62,6 +62,17 @@ fn a_free_lane_needs_no_reservation() {
 }
 
 #[test]
+fn a_query_waits_a_little_for_a_lane_before_it_stops_background_work() {
+    let h = &mut idle();
+    h.load.cores.as_mut().unwrap().would_stop = Some(Duration::from_millis(20));
+    h.run_until(h.now_ms() + 1, &[]);
+    h.query(5);
+    assert!(h.sent.is_empty() && !h.reserved[0].1.may_stop);
+    h.run_until(h.now_ms() + 7, &[]);
+    assert_eq!(h.sent.len(), 1);
+}
+
+#[test]
 fn the_most_urgent_goes_first_within_each_priority() {
     let h = &mut full();
     query(h, 1, 100, Priority::BACKGROUND);

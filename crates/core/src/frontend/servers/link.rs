@@ -345,6 +345,10 @@ impl Link {
         self.load.cores.is_some()
     }
 
+    pub fn would_stop(&self) -> Option<Duration> {
+        self.load.cores?.would_stop
+    }
+
     pub fn takes_reservations(&self) -> bool {
         self.load.takes_reservations
     }
@@ -475,7 +479,7 @@ impl Link {
             let booked = f32::from(self.queue.at(self.lanes, turn, now).booked());
             let rows = f32::from(self.load.busy_percent) / 100.0 * lanes;
             turn.mul_f32(BATCH_TOLL * booked * crowding / rows.max(1.0))
-        } else if let Some(age) = self.load.cores.and_then(|it| it.would_stop) {
+        } else if let Some(age) = self.would_stop() {
             // It is that job's loss, so it counts for less than a wait.
             (age + (now - self.last_heard)).min(turn) / 16
         } else if self.is_out_of_touch() && fullness * lanes >= lanes - 1.0 {

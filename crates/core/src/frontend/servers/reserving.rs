@@ -33,12 +33,18 @@ impl Reserved {
 impl Link {
     /// A server that we have a reservation with will grant us any lane that it has free. Jobs that
     /// yield always ask first, since reports do not count each other's.
-    pub(super) fn has_lane_for(&self, priority: Priority, can_ask_first: bool) -> bool {
+    pub(super) fn has_lane_for(
+        &self,
+        priority: Priority,
+        can_ask_first: bool,
+        may_stop: bool,
+    ) -> bool {
         let Reserved { standing, granted } = self.reserved;
         let covers = |ours: Priority| !ours.yields() || priority.yields();
         let must_ask = priority.yields()
             || can_ask_first && self.race_risk() > RISK_BORNE
-            || standing.is_some_and(|it| covers(it.priority));
+            || !may_stop && self.would_stop().is_some()
+            || standing.is_some_and(|it| covers(it.priority) && (it.may_stop || !may_stop));
         (granted.is_some_and(covers) || !must_ask && self.has_free_lane()) && !self.is_suspect()
     }
 }
@@ -48,8 +54,13 @@ impl Servers {
         self.links.iter().filter(|link| link.serves(bundle)).all(Link::takes_reservations)
     }
 
-    pub fn has_lane_for(&self, priority: Priority) -> bool {
-        self.links.iter().any(|link| link.has_lane_for(priority, false))
+    pub fn has_lane_for(&self, priority: Priority, may_stop: bool) -> bool {
+        self.links.iter().any(|link| link.has_lane_for(priority, false, may_stop))
+    }
+
+    /// Whether some server is full, but for jobs that yield.
+    pub fn have_jobs_to_stop(&self) -> bool {
+        self.links.iter().any(|link| link.would_stop().is_some())
     }
 
     pub fn granted(&mut self, id: LinkId) {
@@ -91,7 +102,8 @@ impl Servers {
             let (Needs { turn, .. }, new) = first[at];
             let tolerance = Duration::max(turn, new.slack).mul_f32(TOLERANCE);
             let is_like = |old: Reservation| {
-                old.priority == new.priority && old.slack.abs_diff(new.slack) <= tolerance
+                (old.priority, old.may_stop) == (new.priority, new.may_stop)
+                    && old.slack.abs_diff(new.slack) <= tolerance
             };
             if link.takes_reservations() && !link.reserved.standing.is_some_and(is_like) {
                 link.reserved.standing = Some(new);

@@ -45,6 +45,8 @@ pub struct LaneNeeds {
     pub may_leave_zone: bool,
     /// Whether it may reserve a lane that seems to be free. A second job has no time for that.
     pub can_ask_first: bool,
+    /// Whether it takes a lane from a job that yields.
+    pub may_stop: bool,
 }
 
 impl Needs<'_> {
@@ -150,7 +152,9 @@ pub fn route(
         let mut rated = (links.clone())
             .filter(|link| link.remote.is_some() == is_remote)
             .filter(|link| {
-                needs.lane.is_none_or(|it| link.has_lane_for(it.priority, it.can_ask_first))
+                needs
+                    .lane
+                    .is_none_or(|it| link.has_lane_for(it.priority, it.can_ask_first, it.may_stop))
             })
             .filter(|link| needs.allow(link))
             .map(&mut cost);

@@ -111,6 +111,12 @@ impl<C: Code, T> Tasks<C, T> {
                 return Err(Refusal::Overloaded);
             }
         }
+        if task.priority == Priority::LIVE
+            && now < task.schedule.stops_others_at()
+            && self.cx.servers.have_jobs_to_stop()
+        {
+            self.timers.set(task.schedule.stops_others_at(), Timer::Hurry(id));
+        }
         task.suffer(Setback::Queued);
         task.awaits_a_lane = Some(Ticket { why, queue });
         self.backlog.queues.entry(queue).or_default().insert((expires, id));
@@ -141,11 +147,20 @@ impl<C: Code, T> Tasks<C, T> {
         let Task { code, priority, schedule, .. } = &self.table[&id];
         LaneNeeds {
             priority: *priority,
+            may_stop: self.may_stop_others(id, now),
             can_ask_first: self.flights_of(id).next().is_none(),
             most_lag: ((schedule.expires - schedule.timing.median) - now) / 2,
             may_leave_zone: now >= schedule.began + schedule.safe_wait()
                 || !self.cx.servers.suffice_nearby(code.digest()),
         }
+    }
+
+    fn may_stop_others(&self, id: JobId, now: Time) -> bool {
+        let task = &self.table[&id];
+        now >= task.schedule.stops_others_at()
+            || task.priority.yields()
+            || task.had_trouble()
+            || !self.cx.servers.have_jobs_to_stop()
     }
 
     pub(super) fn take_grant(&mut self, link: LinkId, now: Time) {
@@ -188,7 +203,8 @@ impl<C: Code, T> Tasks<C, T> {
         let sent = if self.is_hopeless(id, now) {
             self.leave_backlog(id);
             Err(Refusal::Overloaded)
-        } else if is_review || self.cx.servers.has_lane_for(priority) {
+        } else if is_review || self.cx.servers.has_lane_for(priority, self.may_stop_others(id, now))
+        {
             self.next_job(id, why, now)
         } else {
             return false;
@@ -210,7 +226,7 @@ impl<C: Code, T> Tasks<C, T> {
             let needs =
                 Needs { tried, lane: Some(lane), ..Needs::any_server(code.digest(), timing.turn) };
             let (slack, hold) = ((expires - timing.median) - now, timing.round_trip + timing.grace);
-            (needs, Reservation { priority: lane.priority, slack, hold })
+            (needs, Reservation { priority: lane.priority, slack, hold, may_stop: lane.may_stop })
         });
         let waiting = self.backlog.queues.values().map(BTreeSet::len).sum();
         self.cx.servers.reserve(

@@ -15,7 +15,7 @@ pub enum Timer {
     Spare(JobId),
     /// The query is overdue, and a reconstruction may answer it.
     Release(JobId),
-    /// A patient query no longer has time to be stopped and run again.
+    /// A query no longer has time to be stopped and run again, or to wait for a job that could be.
     Hurry(JobId),
     /// There may be a server, or a re-send to spare, by now.
     Retry(JobId),

@@ -12,7 +12,8 @@ fn shared(lanes: u16, is_on_cores: bool) -> Server<u64, ()> {
 
 fn reserve(peer: PeerId, priority: Priority, slack_ms: u64) -> Event<u64, ()> {
     let (slack, hold) = (Duration::from_millis(slack_ms), Duration::from_millis(3));
-    Event::Message { peer, message: ToServer::Reserve(Reservation { priority, slack, hold }) }
+    let reservation = Reservation { priority, slack, hold, may_stop: slack_ms < 1000 };
+    Event::Message { peer, message: ToServer::Reserve(reservation) }
 }
 
 /// A job that expects a lane to be free.
@@ -87,6 +88,17 @@ fn a_query_stops_the_background_job_that_has_done_least_and_only_if_it_must() {
     assert_eq!(send(server, 4, Priority::LIVE, 7), ["stop lane 1"]);
     server.handle(Event::Finished { lane: 1, result: Err(DropReason::Cancelled) }, at(8));
     assert_eq!(drain(server, 8), ["start 4", "Cancelled 2"]);
+}
+
+#[test]
+fn a_query_that_can_wait_gets_a_background_jobs_lane_when_that_ends() {
+    let server = &mut shared(1, true);
+    send(server, 1, Priority::BACKGROUND, 0);
+    server.handle(reserve(PEER, Priority::BACKGROUND, 0), at(1));
+    server.handle(reserve(RIVAL, Priority::LIVE, 1000), at(2));
+    assert_eq!(granted(server, 2), []);
+    server.handle(finished(), at(5));
+    assert_eq!(granted(server, 5), [RIVAL]);
 }
 
 #[test]

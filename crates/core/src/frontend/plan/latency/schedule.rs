@@ -84,6 +84,12 @@ impl Schedule {
         self.safe_start + to_even_odds.mul_f32(MOST_GAMBLED * used.min(1.0).powi(3))
     }
 
+    /// Until then a query waits for a lane to come free, and throws no work away. Among many lanes one
+    /// nearly always does.
+    pub fn stops_others_at(&self) -> Time {
+        self.began + (self.slack / 4).min(self.timing.turn / 3)
+    }
+
     /// The longest queue that costs a job nothing. The other half of the slack is kept for trouble.
     pub fn safe_wait(&self) -> Duration {
         self.slack / 2
