@@ -10,10 +10,13 @@ use tailcut_workload::Summary;
 const WORKLOAD: &str = "seed = 1\nduration_s = 6\nwarmup_s = 2\ndeadline_ms = 60
     fleet = { servers = 15, spare = 0.0, frontends = 18, racks = 15, zones = 3 }
     service = { lanes = 10, median_ms = 32, sigma = 0.1 }
-    network = { zone_round_trip_ms = 1 }
     [traffic]\nqps = [[0, 2550]]";
 
 fn play(client: &str, more: &str) -> Summary {
+    play_apart(1, client, more)
+}
+
+fn play_apart(round_trip_ms: u32, client: &str, more: &str) -> Summary {
     #[derive(Parser)]
     struct Flags {
         #[command(flatten)]
@@ -21,7 +24,8 @@ fn play(client: &str, more: &str) -> Summary {
     }
     let flags = Flags::parse_from(["sim", "--client", client]);
     let settings = flags.assumptions.settings(Policy::Auto).unwrap();
-    let summary = simulate(&format!("{WORKLOAD}\n{more}").parse().unwrap(), &settings).summary;
+    let text = format!("{WORKLOAD}\n{more}\n[network]\nzone_round_trip_ms = {round_trip_ms}");
+    let summary = simulate(&text.parse().unwrap(), &settings).summary;
     assert_eq!(summary.violations, 0);
     summary
 }
@@ -36,6 +40,12 @@ fn rows_stay_in_their_zone_while_all_is_well() {
 fn a_zone_with_more_queries_than_lanes_spills_what_it_must() {
     let Summary { cross_zone, missed, .. } = play("stock", "zone_weights = [4, 1, 1]");
     assert!((0.2..0.4).contains(&cross_zone) && missed < 0.001, "{cross_zone}, {missed}");
+}
+
+#[test]
+fn it_also_spills_to_zones_that_take_most_of_a_querys_slack_to_reach() {
+    let Summary { cross_zone, missed, .. } = play_apart(10, "stock", "zone_weights = [2, 1, 1]");
+    assert!(cross_zone > 0.1 && missed < 0.001, "{cross_zone}, {missed}");
 }
 
 #[test]

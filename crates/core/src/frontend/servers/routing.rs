@@ -61,10 +61,16 @@ impl Needs<'_> {
             && !self.tried.contains(&link.id)
             && !self.apart_from.iter().any(|place| place.server == link.server_id)
             && self.lane.is_none_or(|it| {
-                link.lag_for(self.turn) <= it.most_lag
+                link.lag_for(self.turn) <= it.most_lag + allowance(link)
                     && (it.may_leave_zone || link.remote.is_none())
             })
     }
+}
+
+/// A job gives only half of its slack to a queue or a slow server, since either may be worse than it
+/// seems. The way to another zone is known, and may take it all.
+fn allowance(link: &Link) -> Duration {
+    link.detour() / 2
 }
 
 #[derive(Clone, Copy)]
@@ -123,7 +129,7 @@ pub fn route(
         let wait = if is_ready { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
         let handicap = if blind { 0.0 } else { link.handicap(turn, now) };
         let lag = if blind { Duration::ZERO } else { link.lag_for(turn) };
-        let too_full = wait.unwrap_or_default() + lag > needs.safe_wait;
+        let too_full = wait.unwrap_or_default() + lag > needs.safe_wait + allowance(link);
         let cost = Cost {
             suspect: link.is_suspect(),
             leaving: !link.wanted,
