@@ -1,6 +1,6 @@
 //! Thousands of members in one process, for `benchmarks/large_fleet.py`.
 //!
-//! Each has a connection to etcd of its own, and runs a real node's registration, mirror and directory
+//! Each has a connection to etcd of its own, and runs a real node's registration, replica and directory
 //! on it. It loads no model and takes no query, and the members parse each state of the store only once
 //! between them. Every fifth is a frontend.
 //!
@@ -17,10 +17,10 @@ use clap::Parser;
 use serde::Serialize;
 use tailcut_fleet::rollout::Phase;
 use tailcut_fleet::session::{
-    Bundles, Directory, Inputs, Mirror, Registered, Registration, Session, Standing,
+    Bundles, Directory, Inputs, JoinState, Registered, Registration, Replica, Session,
 };
 use tailcut_fleet::store::{Address, Snapshot};
-use tailcut_fleet::{Kind, Member, Memory, Model, Report, Settings};
+use tailcut_fleet::{Kind, Member, Model, ModelSummary, Report, Settings};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
@@ -90,7 +90,7 @@ impl Process {
                 Arc::make_mut(&mut report.epochs).insert(name.clone(), model.epoch);
                 Arc::make_mut(&mut report.settings).insert(name.clone(), settings.epoch);
                 Arc::make_mut(&mut report.memories)
-                    .insert(name.clone(), Memory::of(&model, &settings));
+                    .insert(name.clone(), ModelSummary::of(&model, &settings));
                 match holds {
                     true => Arc::make_mut(&mut report.loaded).extend(live.clone()),
                     false => _ = Arc::make_mut(&mut report.elsewhere).insert(name.clone()),
@@ -150,8 +150,8 @@ impl Node {
         let note_renewals = async {
             let mut last = None;
             while renewals.changed().await.is_ok() {
-                let Registered { until, standing, .. } = *renewals.borrow();
-                if standing == Standing::Joined && std::mem::replace(&mut last, until) != until {
+                let Registered { until, state, .. } = *renewals.borrow();
+                if state == JoinState::Joined && std::mem::replace(&mut last, until) != until {
                     self.progress.lock().unwrap().renewed_at = now();
                 }
             }
@@ -177,12 +177,12 @@ impl Node {
         states: watch::Sender<Option<Arc<State>>>,
     ) -> Result<()> {
         session.wait_for_layout().await;
-        let (mut mirror, mut is_new) = (Mirror::open(session).await, false);
+        let (mut replica, mut is_new) = (Replica::open(session).await, false);
         loop {
-            is_new |= mirror.read().await.1;
+            is_new |= replica.read().await.1;
             self.progress.lock().unwrap().read_at = now();
             if is_new {
-                let state = self.process.state(&mirror.snapshot)?;
+                let state = self.process.state(&replica.snapshot)?;
                 declare.send_if_modified(|it| std::mem::replace(it, state.bundles.clone()) != *it);
                 if !registered.borrow().covers(&state.bundles) {
                     registered.wait_for(|it| it.covers(&state.bundles)).await?;
@@ -193,7 +193,7 @@ impl Node {
                 states.send_replace(Some(state));
                 is_new = false;
             }
-            mirror.wait().await;
+            replica.wait().await;
         }
     }
 

@@ -15,15 +15,13 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::Member;
-use crate::contents::Contents;
-use crate::epoch::{Announcement, Epoch, LeaseState};
+use crate::records::{Announcement, Contents, Epoch, LeaseState, Member};
 use crate::store::Store;
 
 /// How long a server gives its store to contradict what was pushed.
 pub const TIME_TO_CONTRADICT: Duration = Duration::from_secs(2);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
-/// It covers that time, and the server's [grace](crate::epoch::GRACE).
+/// It covers that time, and the server's [grace](crate::GRACE).
 const PUSH_TIMEOUT: Duration = Duration::from_secs(8);
 const PUSH_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Each takes two descriptors, and a command may have only 1,024.

@@ -8,13 +8,11 @@ use anyhow::{Result, bail, ensure};
 use tailcut_secure::Dialer;
 use tokio::time::{Instant, sleep};
 
-use crate::contents::Contents;
-use crate::epoch::GRACE;
 use crate::processes::{Process, Processes, with_partners};
+use crate::records::{Contents, GRACE, Kind, Member, Report};
 use crate::server_link::{Reply, push};
 use crate::status::warnings;
 use crate::store::Store;
-use crate::{Kind, Member, Report};
 
 /// How long the nodes have to hear of it from the store.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -84,7 +82,7 @@ impl Order<'_> {
     }
 
     /// Those of the `unheard` that nothing stops.
-    fn holdouts<'a>(&self, processes: &Processes, unheard: &[&'a Process]) -> Vec<&'a Process> {
+    fn unconfirmed<'a>(&self, processes: &Processes, unheard: &[&'a Process]) -> Vec<&'a Process> {
         let paired = with_partners(unheard, |model, digest| self.concerns(model, digest));
         let unbound = processes
             .unbound_frontends()
@@ -101,14 +99,14 @@ impl Order<'_> {
 }
 
 /// The nodes that have not confirmed an order.
-pub struct Holdouts {
+pub struct Unconfirmed {
     /// These may still be answering against it.
     answering: Vec<Member>,
     /// These have a lease, and may still have what was withdrawn.
     behind: Vec<Member>,
 }
 
-impl Holdouts {
+impl Unconfirmed {
     fn names(&self) -> Option<String> {
         let names = |kind| warnings::names_of(self.answering.iter().filter(|it| it.kind == kind));
         let both = [Kind::Frontend, Kind::Server].into_iter().filter_map(names);
@@ -143,7 +141,7 @@ pub async fn confirm(
     model: &str,
     ended: Ended<'_>,
     are_down: bool,
-) -> Result<Holdouts> {
+) -> Result<Unconfirmed> {
     let read = async || anyhow::Ok(Order { model, ended, contents: Contents::read(store).await? });
     let (given, began) = (read().await?, Instant::now());
     // By their records' keys, once the order has been pushed.
@@ -177,9 +175,9 @@ pub async fn confirm(
         }
         let unheard = processes.running().filter(is_unheard);
         let unheard = Vec::from_iter(unheard.filter(|it| !acknowledged.contains(&it.key)));
-        let holdouts = now.holdouts(&processes, &unheard);
+        let unconfirmed = now.unconfirmed(&processes, &unheard);
         // One that has only just died may be no cause for doubt once its lease has ended.
-        if holdouts.iter().any(is_present) && began.elapsed() < processes.time_to_be_missed() {
+        if unconfirmed.iter().any(is_present) && began.elapsed() < processes.time_to_be_missed() {
             sleep(rest).await;
             continue;
         }
@@ -188,13 +186,13 @@ pub async fn confirm(
             Err(error) => tracing::debug!("cannot sweep the records of the dead: {error:#}"),
             Ok(()) => {}
         }
-        if relies_on_servers && holdouts.is_empty() {
+        if relies_on_servers && unconfirmed.is_empty() {
             sleep(GRACE + LETTING_GO).await;
         }
         let node = |it: &Process| it.record.node.clone();
         let behind = unheard.into_iter().filter(|it| is_present(it) && ended != Ended::Terms);
-        let answering = holdouts.into_iter().map(node).collect();
-        return Ok(Holdouts { answering, behind: behind.map(node).collect() });
+        let answering = unconfirmed.into_iter().map(node).collect();
+        return Ok(Unconfirmed { answering, behind: behind.map(node).collect() });
     }
 }
 

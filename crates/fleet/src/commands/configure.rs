@@ -2,12 +2,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::wait_for_nodes;
+use super::common::{AbsentArgs, LOOK_EVERY, PATIENCE, block_on, share, wait_for_nodes};
+use crate::records::{Defaults, Kind, Model, Placement, Report, Settings, Transaction};
 use crate::status::warnings;
 use crate::store::{Store, StoreArgs};
-use crate::transaction::Transaction;
+use crate::validation::check_name;
 use crate::withdrawal::Ended;
-use crate::{Defaults, Kind, Model, Placement, Report, Settings};
 
 /// What `--place-on` takes for no placement at all.
 const EVERYWHERE: &str = "all";
@@ -28,11 +28,11 @@ pub struct Args {
     #[arg(long, alias = "deadline-ms", value_name = "MS", value_parser = deadline_us)]
     default_deadline_ms: Option<u64>,
     /// The `min_confidence` of a request that sets none, from 0 to 1
-    #[arg(long, alias = "min-confidence", value_name = "SHARE", value_parser = super::share)]
+    #[arg(long, alias = "min-confidence", value_name = "SHARE", value_parser = share)]
     default_min_confidence: Option<f64>,
     /// The largest share of its answers that may be rebuilt because no server has room or time for the model
     /// itself, from 0 to 1. It begins at 0.05
-    #[arg(long, value_name = "SHARE", value_parser = super::share)]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
     most_rebuilt: Option<f64>,
     /// Hold it only on the servers with one of these labels, racks or names, or else on `all`
     #[arg(long, value_name = "PLACE,...", value_delimiter = ',')]
@@ -46,7 +46,7 @@ pub struct Args {
     #[arg(long)]
     before_deploy: bool,
     #[command(flatten)]
-    absent: super::AbsentArgs,
+    absent: AbsentArgs,
     #[command(flatten)]
     store: StoreArgs,
 }
@@ -59,7 +59,7 @@ fn deadline_us(text: &str) -> Result<u64, &'static str> {
 pub fn run(args: Args) -> Result<()> {
     let address = args.store.address();
     let store = if args.before_deploy { address.open() } else { address.open_existing() }?;
-    let settings = super::block_on(args.apply(&*store))?;
+    let settings = block_on(args.apply(&*store))?;
     let summary = settings.summary().unwrap_or_else(|| "no settings of its own".into());
     println!("{}: {summary}", args.model);
     Ok(())
@@ -69,7 +69,7 @@ impl Args {
     /// Does the command's work on a store that is open.
     pub async fn apply(&self, store: &dyn Store) -> Result<Settings> {
         let name = &self.model;
-        crate::check_name(name)?;
+        check_name(name)?;
         let model = match Model::find(store, Some(name)).await {
             Ok(model) => Some(model),
             Err(_) if self.before_deploy && !Model::exists(store, name).await? => None,
@@ -109,10 +109,10 @@ impl Args {
         })
         .await?;
         // A move is safe though some frontends miss it, and so is a model that they cannot know of yet.
-        let mut patience = super::PATIENCE;
+        let mut patience = PATIENCE;
         if has_defaults && model.is_some() {
-            let holdouts = self.absent.confirm(store, &self.store, name, Ended::Terms).await?;
-            holdouts
+            let unconfirmed = self.absent.confirm(store, &self.store, name, Ended::Terms).await?;
+            unconfirmed
                 .ensure_none("by the old ones")
                 .context("the new settings are not confirmed")?;
             patience = Duration::ZERO;
@@ -239,7 +239,7 @@ impl Args {
             if nodes.iter().all(|node| is_done(&model, node)) || began.elapsed() >= patience {
                 return Ok((model, nodes));
             }
-            tokio::time::sleep(super::LOOK_EVERY).await;
+            tokio::time::sleep(LOOK_EVERY).await;
         }
     }
 
@@ -253,7 +253,7 @@ impl Args {
                 Ok(now) if now.settings().is_ok_and(|it| it.placement != *to) => {
                     return self.overtaken();
                 }
-                _ => tokio::time::sleep(super::LOOK_EVERY).await,
+                _ => tokio::time::sleep(LOOK_EVERY).await,
             }
         }
     }

@@ -7,13 +7,15 @@ use tailcut_bundle::{Bundle, Manifest, PARITY_FILE};
 use tailcut_core::frontend::Config;
 use tailcut_runtime::{bare, recorder};
 
-use crate::bundles::{self, BundleStore};
+use super::common::{block_on, wait_for_nodes};
+use super::{interface, lost};
+use crate::bundles::BundleStore;
 use crate::files::create_dir_durably;
+use crate::records::{Defaults, Model, Report, Settings, Transaction, Version};
 use crate::status::warnings;
 use crate::store::{Address, Store, StoreArgs};
-use crate::timing::{self, Timing};
-use crate::transaction::Transaction;
-use crate::{Defaults, Model, Report, Settings, Version, interface};
+use crate::timing::Timing;
+use crate::{bundles, timing};
 
 /// How long `deploy` waits for the nodes to load a version that serves at once.
 const FIRST_LOAD: Duration = Duration::from_secs(8);
@@ -49,12 +51,12 @@ pub fn run(args: Args) -> Result<()> {
     let (bundle, took) = args.answers.record(bundle, &mut notes)?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     let (address, place) = (args.store.address(), args.bundle_store.as_deref());
-    let model = super::block_on(async {
+    let model = block_on(async {
         deploy_to(&*address.open()?, &address, &bundle, place, args.refill).await
     })?;
     let (name, version) = (&model.name, &bundle.manifest().version);
     println!("deployed version {version} of {name} ({:.12})", bundle.digest().to_string());
-    let nodes = super::block_on(async { Report::list(&*args.store.address().open()?).await });
+    let nodes = block_on(async { Report::list(&*args.store.address().open()?).await });
     if nodes.as_ref().is_ok_and(Vec::is_empty) {
         eprintln!("note: no node uses this store yet; that of `tailcut up` is `STATE/store`");
     }
@@ -67,13 +69,13 @@ pub fn run(args: Args) -> Result<()> {
         eprintln!("{level}: it serves exact answers only, and spends nothing on parity: {why}");
     }
     if let Some(took) = took
-        && let Err(error) = super::block_on(compare_with_deadline(&args, &bundle, took))
+        && let Err(error) = block_on(compare_with_deadline(&args, &bundle, took))
     {
         eprintln!("warning: cannot read its deadline: {error:#}");
     }
     if model.current != *version {
         println!("to serve it, run `tailcut rollout start {version} --model {name}`");
-    } else if let Err(error) = super::block_on(warn_of_trouble(&args.store.address(), &model)) {
+    } else if let Err(error) = block_on(warn_of_trouble(&args.store.address(), &model)) {
         eprintln!("warning: cannot tell whether the nodes have loaded it: {error:#}");
     }
     Ok(())
@@ -105,7 +107,7 @@ async fn warn_of_trouble(store: &Address, model: &Model) -> Result<()> {
             || node.elsewhere.contains(&model.name)
             || node.problems.contains_key(digest) && node.has_seen(&model.name, model.epoch)
     };
-    let nodes = super::wait_for_nodes(&*store.open()?, FIRST_LOAD, has_tried).await?;
+    let nodes = wait_for_nodes(&*store.open()?, FIRST_LOAD, has_tried).await?;
     for warning in warnings::failed_loads(model, &nodes).chain(warnings::unplaced(model, &nodes)) {
         eprintln!("warning: {warning}");
     }
@@ -212,9 +214,9 @@ async fn read_and_check<'a>(store: &'a dyn Store, bundle: &'a Bundle) -> Result<
     let mut transaction = Transaction::of(store, &bundle.manifest().model).await?;
     check_unused(&transaction, bundle)?;
     if transaction.may_be_lost() {
-        super::lost::check_serving(&fleet, bundle)?;
+        lost::check_serving(&fleet, bundle)?;
         if !transaction.has_settings() {
-            super::lost::check_settings(&fleet, &bundle.manifest().model)?;
+            lost::check_settings(&fleet, &bundle.manifest().model)?;
         }
     }
     transaction.keep_order_of(&fleet);

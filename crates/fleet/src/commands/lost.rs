@@ -2,14 +2,12 @@
 //!
 //! A record's first version serves at once, so it must be the one that the nodes serve already.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use tailcut_bundle::{Bundle, Manifest};
 
-use crate::rollout::Plan;
+use crate::records::{Model, Plan, Report, Transaction};
 use crate::status::warnings;
 use crate::store::Store;
-use crate::transaction::Transaction;
-use crate::{Model, Report};
 
 pub fn check_serving(fleet: &[Report], bundle: &Bundle) -> Result<()> {
     let (Manifest { model, version, .. }, digest) = (bundle.manifest(), bundle.digest_hex());
@@ -69,12 +67,9 @@ pub async fn rejoin(
     let is_theirs =
         foreign.all(|node| node.memories.get(name).is_some_and(|it| it.digest == *digest));
     ensure!(is_theirs || !plan.has_trial(), warning);
-    loop {
-        let transaction = Transaction::of(store, name).await?;
-        let model = transaction.model()?.context("the model has gone from the store")?;
-        model.version(version)?;
-        if transaction.write_model(model.settled(version, None)).await?.is_some() {
-            return Ok(());
-        }
-    }
+    let settle = |transaction: &mut Transaction| {
+        let model = transaction.existing_model()?;
+        model.version(version).map(|_| model.settled(version, None))
+    };
+    Model::transact(store, name, settle).await.map(drop)
 }

@@ -1,12 +1,11 @@
 //! Keeps a tool that repeats its order, as the chart's Job does, from undoing what has happened since.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
-use super::rollout::{GONE, follow};
+use super::common::follow_rollout;
+use crate::records::{Model, Outcome, Report, Transaction};
 use crate::status::ModelStatus;
 use crate::store::Store;
-use crate::transaction::Transaction;
-use crate::{Model, Outcome, Report};
 
 /// The model, if `order` has been given already.
 pub async fn find_repeat(
@@ -17,8 +16,8 @@ pub async fn find_repeat(
 ) -> Result<Option<Model>> {
     loop {
         let mut transaction = Transaction::of(store, name).await?;
-        let model = transaction.model()?.context(GONE)?;
-        if let Some(last) = transaction.last_order() {
+        let model = transaction.existing_model()?;
+        if let Some(last) = transaction.metadata.last_order(name) {
             return Ok((last == order).then_some(model));
         }
         // A tool may have given it before it began to pass `--once`.
@@ -26,7 +25,7 @@ pub async fn find_repeat(
         {
             return Ok(None);
         }
-        transaction.remember_order(order);
+        transaction.metadata.remember_order(name, order);
         transaction.write_model(model).await?;
     }
 }
@@ -35,11 +34,15 @@ pub async fn find_repeat(
 pub async fn forget(store: &dyn Store, name: &str, version: &str) -> Result<()> {
     loop {
         let mut transaction = Transaction::of(store, name).await?;
-        if !transaction.last_order().is_some_and(|it| it.starts_with(&format!("{version}/"))) {
+        if !transaction
+            .metadata
+            .last_order(name)
+            .is_some_and(|it| it.starts_with(&format!("{version}/")))
+        {
             return Ok(());
         }
-        let model = transaction.model()?.context(GONE)?;
-        transaction.remember_order("");
+        let model = transaction.existing_model()?;
+        transaction.metadata.remember_order(name, "");
         transaction.write_model(model).await?;
     }
 }
@@ -56,7 +59,7 @@ pub async fn repeat(
     };
     let mut status = ModelStatus::new(model, fleet);
     if is_under_way(&status.model) {
-        status = follow(store, status).await?;
+        status = follow_rollout(store, status).await?;
         ensure!(
             is_under_way(&status.model) || status.model.current == version,
             "{}\nversion {} is still serving",

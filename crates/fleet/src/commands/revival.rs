@@ -2,11 +2,11 @@
 
 use anyhow::{Result, bail};
 
-use super::AbsentArgs;
+use super::common::{AbsentArgs, PATIENCE, wait_for_nodes};
 use crate::processes::Processes;
+use crate::records::{Model, Report, Settings};
 use crate::status::warnings;
 use crate::store::Store;
-use crate::{Model, Report, Settings};
 
 /// Servers hold a frontend that is cut off to a version's share, unless either is of the previous
 /// release. It could then give all its queries to a version that it last knew as the serving one.
@@ -28,7 +28,7 @@ pub async fn check(
         processes.write_off_absent();
     }
     let is_behind = |node: &Report| !node.is_server() && !node.has_seen(&model.name, model.epoch);
-    let fleet = super::wait_for_nodes(store, super::PATIENCE, |node| !is_behind(node)).await?;
+    let fleet = wait_for_nodes(store, PATIENCE, |node| !is_behind(node)).await?;
     let unheard = processes.unbound_frontends().map(|it| &it.record.node);
     let unheard =
         unheard.filter(|node| !fleet.iter().any(|it| it.member == **node && !is_behind(it)));

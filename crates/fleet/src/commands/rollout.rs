@@ -1,19 +1,21 @@
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
-use super::{FROM_WITHDRAWN, lost, once, revival, share};
-use crate::interface::Interfaces;
-use crate::rollout::{Counts, Driver, Plan, Rollout, lacks_counts};
+use super::common::{
+    AbsentArgs, FROM_WITHDRAWN, PATIENCE, began, block_on, follow_rollout, servers_for_rollout,
+    share, wait_for_nodes,
+};
+use super::interface::Interfaces;
+use super::{lost, once, revival};
+use crate::records::{Counts, Model, Outcome, Plan, Report, Rollout, Transaction};
+use crate::rollout::lacks_counts;
 use crate::status::ModelStatus;
 use crate::store::{Store, StoreArgs};
-use crate::transaction::Transaction;
 use crate::withdrawal::Ended;
-use crate::{Model, Outcome, Report};
 
 /// Below this share of mirrored queries, a new version serves only by force.
 const LEAST_AGREEMENT: f64 = 0.8;
 const OTHER_TENSORS: &str =
     "deploy it under another model name, or pass `--new-tensors` if no client minds";
-pub(super) const GONE: &str = "the model has gone from the store";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -147,12 +149,12 @@ struct Target {
     #[arg(long)]
     detach: bool,
     #[command(flatten)]
-    absent: super::AbsentArgs,
+    absent: AbsentArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let store = args.order.target().store.address().open_existing()?;
-    super::block_on(args.apply(&*store))
+    block_on(args.apply(&*store))
 }
 
 impl Order {
@@ -238,7 +240,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let mut before = Model::find(store, target.model.as_deref()).await?;
     let name = before.name.clone();
     let mut fleet = Report::list(store).await?;
-    let servers = super::servers_for_rollout(store, &name, &fleet).await;
+    let servers = servers_for_rollout(store, &name, &fleet).await;
 
     if let Order::Start(start @ Start { version, .. }) = order
         && let Some(identity) = start.identity()
@@ -267,22 +269,19 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     }
     let (counts, judged) = (Counts::of(&before, &fleet), mirror_of(&before));
 
-    let model = loop {
-        let mut transaction = Transaction::of(store, &name).await?;
-        let now = transaction.model()?.context(GONE)?;
+    let carry_out = |transaction: &mut Transaction| {
+        let now = transaction.existing_model()?;
         if let Order::Start(start) = order {
             if start.version == now.current && !start.plan().has_trial() {
-                transaction.impose();
+                transaction.metadata.impose(&name);
             }
             if let Some(identity) = start.identity() {
-                transaction.remember_order(&identity);
+                transaction.metadata.remember_order(&name, &identity);
             }
         }
-        let next = order.carry_out(now, servers, &known, judged)?;
-        if let Some(stored) = transaction.write_model(next).await? {
-            break stored;
-        }
+        order.carry_out(now, servers, &known, judged)
     };
+    let model = Model::transact(store, &name, carry_out).await?;
     if matches!(order, Order::Rollback(_)) && model.rollout.is_none() {
         eprintln!(
             "note: that was rolled back already, and version {} goes on serving; `tailcut rollout \
@@ -307,7 +306,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     }
     let mut status = ModelStatus::new(model.clone(), &fleet);
     if !target.detach {
-        status = follow(store, status).await?;
+        status = follow_rollout(store, status).await?;
     } else if target.store.credentials.admin_token.is_some() {
         eprintln!(
             "note: only frontends that hold the admin token can carry this out; if none does, \
@@ -323,8 +322,9 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
         .as_ref()
         .filter(|it| matches!(order, Order::Canary { share, .. } if *share < it.plan.canary_share));
     if let Some(Rollout { to, .. }) = lowered.filter(|_| is_under_way && !target.detach) {
-        let holdouts = target.absent.confirm(store, &target.store, &name, Ended::Share(to)).await?;
-        holdouts.ensure_none("with the old share")?;
+        let unconfirmed =
+            target.absent.confirm(store, &target.store, &name, Ended::Share(to)).await?;
+        unconfirmed.ensure_none("with the old share")?;
     } else if !target.detach && !is_under_way || target.absent.forget_absent {
         let ended = match (order, &status.model.outcome) {
             (Order::Rollback(_), Some(Outcome::RolledBack { version, .. })) => {
@@ -333,7 +333,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
             _ => Ended::Versions,
         };
         let told = target.absent.confirm(store, &target.store, &name, ended).await;
-        let confirmed = told.and_then(|holdouts| holdouts.ensure_none(FROM_WITHDRAWN));
+        let confirmed = told.and_then(|unconfirmed| unconfirmed.ensure_none(FROM_WITHDRAWN));
         if matches!(order, Order::Rollback(_)) {
             confirmed?;
         } else if let Err(doubt) = confirmed {
@@ -357,11 +357,6 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     Ok(())
 }
 
-/// Tells one rollout from the next.
-fn began(model: &Model) -> Option<u64> {
-    model.rollout.as_ref().map(|rollout| rollout.began)
-}
-
 /// When the mirror began, if there is one that no order has ended yet.
 fn mirror_of(model: &Model) -> Option<u64> {
     let is_mirror = |it: &&Rollout| it.plan.mirror_share > 0.0 && it.plan.hold_s.is_none();
@@ -370,27 +365,26 @@ fn mirror_of(model: &Model) -> Option<u64> {
 
 /// Ends whatever rollout would stand in the way of one to `version`.
 async fn make_way(store: &dyn Store, name: &str, version: &str, fleet: &[Report]) -> Result<()> {
-    let abandon = |model: Option<Model>| {
-        let model = model.context(GONE)?;
+    let abandon = |transaction: &mut Transaction| {
+        let model = transaction.existing_model()?;
         model.version(version)?;
         let is_in_the_way = model.rollout.as_ref().is_some_and(|it| it.to != version);
         Ok(if is_in_the_way { model.abandon() } else { model })
     };
-    let model = Model::update(store, name, abandon).await?;
+    let model = Model::transact(store, name, abandon).await?;
     if model.is_rolling_back() {
-        follow(store, ModelStatus::new(model, fleet)).await?;
+        follow_rollout(store, ModelStatus::new(model, fleet)).await?;
     }
     Ok(())
 }
 
 /// Frontends report their counts now and then, and at once when the model has a new epoch.
 async fn ask_for_counts(store: &dyn Store, name: &str) -> Result<(Model, Vec<Report>)> {
-    let touch = |model: Option<Model>| {
-        model.map(|model| Model { epoch: model.epoch + 1, ..model }).context(GONE)
-    };
-    let model = Model::update(store, name, touch).await?;
+    let touch =
+        |it: &mut Transaction| it.existing_model().map(|it| Model { epoch: it.epoch + 1, ..it });
+    let model = Model::transact(store, name, touch).await?;
     let has_told = |node: &Report| node.is_server() || node.has_seen(name, model.epoch);
-    let fleet = super::wait_for_nodes(store, super::PATIENCE, has_told).await?;
+    let fleet = wait_for_nodes(store, PATIENCE, has_told).await?;
     Ok((model, fleet))
 }
 
@@ -411,37 +405,4 @@ fn check_agreement(model: &Model, fleet: &[Report]) -> Result<()> {
         mirrored.all
     );
     Ok(())
-}
-
-/// Shows progress until the rollout ends or is held. It drives the rollout too, so that one can
-/// finish in a fleet that has no frontend yet.
-pub(super) async fn follow(store: &dyn Store, mut status: ModelStatus) -> Result<ModelStatus> {
-    let (mut driver, mut shown) = (Driver::default(), String::new());
-    let ours = began(&status.model);
-    while let Some((rollout, progress)) = status.model.rollout.as_ref().zip(status.progress) {
-        if Some(rollout.began) != ours || rollout.is_held() && progress.frontends.all() {
-            break;
-        }
-        let mut line = status.rollout_line().unwrap_or_default();
-        let stepped = async {
-            let fleet = driver.step(store).await?;
-            anyhow::Ok(ModelStatus::new(
-                Model::find(store, Some(&status.model.name)).await?,
-                &fleet,
-            ))
-        };
-        match stepped.await {
-            Ok(now) => status = now,
-            Err(error) if matches!(Model::exists(store, &status.model.name).await, Ok(false)) => {
-                return Err(error);
-            }
-            Err(error) => line = format!("waiting for the store: {error:#}"),
-        }
-        if line != shown {
-            eprintln!("{line}");
-            shown = line;
-        }
-        tokio::time::sleep(driver.rest(1)).await;
-    }
-    Ok(status)
 }

@@ -1,13 +1,12 @@
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 
-use crate::interface::Interfaces;
+use super::common::{AbsentArgs, FROM_WITHDRAWN, block_on, follow_rollout, servers_for_rollout};
+use super::interface::Interfaces;
+use crate::records::{Model, Report, Settings, Transaction};
 use crate::status::{ModelStatus, warnings};
 use crate::store::{Store, StoreArgs};
-use crate::transaction::Transaction;
 use crate::withdrawal::Ended;
-use crate::{Model, Report, Settings};
 
-const GONE: &str = "the model has gone from the store";
 const OTHER_TENSORS: &str = "first move its traffic with `tailcut rollout start VERSION`, which \
                              takes `--new-tensors` if no client minds";
 
@@ -23,21 +22,21 @@ pub struct Args {
     #[arg(long)]
     force: bool,
     #[command(flatten)]
-    absent: super::AbsentArgs,
+    absent: AbsentArgs,
     #[command(flatten)]
     store: StoreArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let store = args.store.address().open_existing()?;
-    super::block_on(async {
+    block_on(async {
         args.apply(&*store).await?;
         let (model, ended) = match args.target.split_once('/') {
             Some((model, version)) => (model, Ended::Version(version)),
             None => (&*args.target, Ended::Versions),
         };
-        let holdouts = args.absent.confirm(&*store, &args.store, model, ended).await?;
-        holdouts.ensure_none(super::FROM_WITHDRAWN)
+        let unconfirmed = args.absent.confirm(&*store, &args.store, model, ended).await?;
+        unconfirmed.ensure_none(FROM_WITHDRAWN)
     })?;
     println!("undeployed {}", args.target);
     Ok(())
@@ -174,9 +173,9 @@ async fn step_to_removal(transaction: Transaction<'_>) -> Result<bool> {
 /// Moves the traffic by a rollout, so that no query misses, or else clears the way for one.
 async fn vacate(store: &dyn Store, name: &str, version: &str, known: &Interfaces) -> Result<()> {
     let fleet = Report::list(store).await?;
-    let servers = super::servers_for_rollout(store, name, &fleet).await;
-    let order = |model: Option<Model>| {
-        let model = model.context(GONE)?;
+    let servers = servers_for_rollout(store, name, &fleet).await;
+    let order = |transaction: &mut Transaction| {
+        let model = transaction.existing_model()?;
         if let Some(advice) = warnings::foreign(&model, &fleet) {
             bail!(advice);
         }
@@ -189,9 +188,9 @@ async fn vacate(store: &dyn Store, name: &str, version: &str, known: &Interfaces
         }
         Ok(model.vacate(version, servers))
     };
-    let model = Model::update(store, name, order).await?;
+    let model = Model::transact(store, name, order).await?;
     let is_in_the_way = model.is_rolling_back() && model.current == version;
-    let ended = super::rollout::follow(store, ModelStatus::new(model, &fleet)).await?;
+    let ended = follow_rollout(store, ModelStatus::new(model, &fleet)).await?;
     // That rollback had to end before another rollout could begin, perhaps to another version.
     if is_in_the_way {
         return Ok(());

@@ -2,7 +2,8 @@
 
 use anyhow::{Result, ensure};
 
-use crate::fences::FenceList;
+use super::common::block_on;
+use crate::records::FenceList;
 use crate::store::StoreArgs;
 
 #[derive(Debug, clap::Args)]
@@ -16,7 +17,7 @@ pub struct Args {
 
 pub fn run(Args { target, store }: Args) -> Result<()> {
     let store = store.address().open_existing()?;
-    let lifted = super::block_on(FenceList::update(&*store, |list| list.lift(&target)))?;
+    let lifted = block_on(FenceList::update(&*store, |list| list.lift(&target)))?;
     ensure!(
         !lifted.is_empty(),
         "no machine or server called `{target}` is fenced\nhint: `tailcut status` lists the fences"

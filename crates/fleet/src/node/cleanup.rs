@@ -6,19 +6,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tailcut_secure::Dialer;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{broadcast, watch};
 use tokio::task::{AbortHandle, spawn_blocking};
 use tokio::time::sleep;
 
+use super::context::Context;
 use crate::backoff::{Backoff, jittered};
-use crate::processes::exit::Handles;
-use crate::processes::{Processes, ROUND, Record, key_of_end, remove};
+use crate::processes::{Liveness, ProcessRecord, Processes, ROUND, key_of_end, remove};
+use crate::records::{Kind, Member};
 use crate::server_link::watch_for_end;
 use crate::session::Session;
 use crate::store::{Lease, Section, Store};
-use crate::{Kind, Member};
+use crate::validation::check_name;
 
 /// How often the records are read while no lease is seen to end.
 const SWEEP_EVERY: Duration = Duration::from_secs(120);
@@ -26,9 +26,12 @@ const SWEEP_EVERY: Duration = Duration::from_secs(120);
 const WATCHERS: usize = 6;
 const LEAST_WATCHED: usize = 32;
 
-/// The members that have a lease, as one frontend sees them.
-#[derive(Clone, Default, PartialEq)]
+/// The members, as one frontend sees them.
+#[derive(Clone, Default)]
 pub struct Peers {
+    /// The servers that it routes to.
+    pub routed: Vec<Member>,
+    /// These two are of those that have a lease.
     pub servers: Vec<Member>,
     pub frontends: usize,
 }
@@ -52,7 +55,7 @@ pub async fn sweep_servers(session: Arc<Session>) {
 }
 
 /// Removes the records of the processes that had our cache before us, and have ended.
-pub async fn retire_predecessors(store: Arc<dyn Store>, ours: Handles) -> Result<()> {
+pub async fn retire_predecessors(store: Arc<dyn Store>, ours: Liveness) -> Result<()> {
     let locks = spawn_blocking(move || ours.left_behind()).await?;
     sleep(ROUND).await;
     for lock in locks {
@@ -66,7 +69,7 @@ pub async fn retire_predecessors(store: Arc<dyn Store>, ours: Handles) -> Result
 
 async fn retire(store: &dyn Store, key: String) -> Result<bool> {
     let Some(json) = store.get(Section::Reports, &key).await? else { return Ok(true) };
-    let Record { node, .. } = serde_json::from_str(&json)?;
+    let ProcessRecord { node, .. } = serde_json::from_str(&json)?;
     // If it still has a lease, our disk is only a copy of its own.
     let report = store.get(Section::Reports, &node.key()).await?;
     let holder = report.and_then(|json| Member::parse(&json));
@@ -75,22 +78,17 @@ async fn retire(store: &dyn Store, key: String) -> Result<bool> {
 }
 
 /// Each frontend watches some of the servers, and tells the store of those that it sees end.
-pub async fn watch_servers(
-    store: Arc<dyn Store>,
-    dialer: Dialer,
-    me: Member,
-    mut peers: watch::Receiver<Peers>,
-) {
+pub async fn watch_servers(context: Arc<Context>, mut peers: watch::Receiver<Peers>) {
     let (order, mut watches) = (RandomState::new(), BTreeMap::<_, AbortHandle>::new());
     while peers.changed().await.is_ok() {
-        let Peers { mut servers, frontends } = peers.borrow_and_update().clone();
+        let Peers { mut servers, frontends, .. } = peers.borrow_and_update().clone();
         servers.retain(|it| it.process.is_some());
         servers.sort_by_cached_key(|it| order.hash_one(&it.name));
         servers.truncate((WATCHERS * servers.len() / frontends.max(1)).max(LEAST_WATCHED));
         let mut before = std::mem::take(&mut watches);
         for server in servers {
             let process = server.process.clone();
-            let new = watch(store.clone(), dialer.clone(), server, me.process.clone());
+            let new = watch(context.clone(), server);
             let watch = before.remove(&process).unwrap_or_else(|| tokio::spawn(new).abort_handle());
             watches.insert(process, watch);
         }
@@ -98,24 +96,19 @@ pub async fn watch_servers(
     }
 }
 
-async fn watch(
-    store: Arc<dyn Store>,
-    dialer: Dialer,
-    server: Member,
-    ours: Option<String>,
-) -> Result<()> {
+async fn watch(context: Arc<Context>, server: Member) {
+    let Session { store, me, .. } = &*context.session;
     let mut backoff = Backoff::default();
     loop {
-        match watch_for_end(&dialer, &server, ours.clone()).await {
+        match watch_for_end(&context.dialer, &server, me.process.clone()).await {
             Ok(true) => break,
-            Ok(false) => return Ok(()),
+            Ok(false) => return,
             Err(_) => sleep(backoff.next()).await,
         }
     }
     let key = key_of_end(Kind::Frontend, &server.process.unwrap_or_default());
     // This watch ends with the server's lease, and the store may be down for longer.
-    tokio::spawn(report_end(store, key));
-    Ok(())
+    tokio::spawn(report_end(store.clone(), key));
 }
 
 async fn report_end(store: Arc<dyn Store>, key: String) {
@@ -129,9 +122,7 @@ async fn report_end(store: Arc<dyn Store>, key: String) {
 pub async fn report_ends(store: Arc<dyn Store>, mut ends: broadcast::Receiver<String>) {
     loop {
         let key = match ends.recv().await {
-            Ok(process) if crate::check_name(&process).is_ok() => {
-                key_of_end(Kind::Server, &process)
-            }
+            Ok(process) if check_name(&process).is_ok() => key_of_end(Kind::Server, &process),
             Ok(_) | Err(RecvError::Lagged(_)) => continue,
             Err(RecvError::Closed) => return,
         };

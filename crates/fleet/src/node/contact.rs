@@ -6,38 +6,28 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::session::{Registered, Standing};
+use super::context::Context;
+use crate::records::{Kind, Member};
+use crate::session::JoinState;
 use crate::store::{Section, Store};
-use crate::{Findings, Kind, Member};
 
 /// A frontend dials a new server within a second.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Contact {
-    Awaited,
-    Overdue,
-    /// A frontend has greeted us, or there was none to wait for. This is final, so that an outage
-    /// of the frontends does not take the servers with it.
-    Settled,
-}
-
-pub async fn await_frontend(
-    store: Arc<dyn Store>,
-    mut findings: watch::Receiver<Findings>,
-    mut registered: watch::Receiver<Registered>,
-    contact: watch::Sender<Contact>,
-) {
+/// Ends once a frontend has greeted us, or there is none to wait for. That is final, so that an outage
+/// of the frontends does not take the servers with it.
+pub async fn await_frontend(context: Arc<Context>) {
+    let (mut findings, mut registered) = (context.host.findings(), context.registered.clone());
+    let set_unreached =
+        |to| context.report.send_if_modified(|it| std::mem::replace(&mut it.unreached, to) != to);
     let is_alone = async {
-        let _ = registered.wait_for(|now| now.standing == Standing::Joined).await;
+        let _ = registered.wait_for(|now| now.state == JoinState::Joined).await;
         let overdue_at = Instant::now() + OVERDUE_AFTER;
-        while may_have_frontends(&*store).await {
-            if Instant::now() >= overdue_at && *contact.borrow() == Contact::Awaited {
+        while may_have_frontends(&*context.session.store).await {
+            if Instant::now() >= overdue_at && set_unreached(true) {
                 tracing::warn!("not ready, as no frontend has reached us; see `tailcut status`");
-                contact.send_replace(Contact::Overdue);
             }
             sleep(OVERDUE_AFTER).await;
         }
@@ -47,7 +37,7 @@ pub async fn await_frontend(
         _ = findings.wait_for(|now| !now.awaits_greeting) => {}
         () = is_alone => {}
     }
-    contact.send_replace(Contact::Settled);
+    set_unreached(false);
 }
 
 /// Every server asks this as it starts. If each read the whole list, starting a fleet would cost the

@@ -7,18 +7,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::{join, try_join_all};
-use tailcut_secure::Dialer;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::cleanup::sweep_interval;
-use super::records::Records;
-use crate::layout::{self, CELL_KEYS, Census, Layout};
+use super::context::Context;
+use super::view::View;
 use crate::processes::{Processes, ROUND, parse_or_default, read_round};
+use crate::records::{CELL_KEYS, FleetSize, Kind, Layout, Member, cells, layout};
 use crate::server_link::push;
-use crate::session::Session;
 use crate::store::{Entries, MOST_WRITES, Section, Store};
-use crate::{Kind, Member, cells};
 
 const SHORTEST_REST: Duration = Duration::from_millis(500);
 const LONGEST_REST: Duration = Duration::from_secs(5);
@@ -28,17 +26,16 @@ const WRITES_AT_ONCE: usize = 16 * MOST_WRITES;
 const SHRINK_EVERY: Duration = Duration::from_secs(120);
 
 pub struct Coordinator {
-    pub session: Arc<Session>,
-    pub dialer: Dialer,
+    pub context: Arc<Context>,
     pub split_above: usize,
-    pub records: watch::Receiver<Records>,
 }
 
 impl Coordinator {
-    pub async fn run(self, mut rank: watch::Receiver<Option<usize>>) {
+    pub async fn run(self) {
+        let mut rank = self.context.rank.subscribe();
         while rank.wait_for(|it| *it == Some(0)).await.is_ok() {
             let (has_lost, layout) =
-                (watch::Sender::new(true), watch::Sender::new(self.session.layout()));
+                (watch::Sender::new(true), watch::Sender::new(self.context.session.layout()));
             tokio::select! {
                 _ = join(self.publish(&has_lost, &layout), self.count_rounds(&has_lost, &layout)) => {}
                 _ = rank.wait_for(|it| *it != Some(0)) => {}
@@ -47,9 +44,9 @@ impl Coordinator {
     }
 
     async fn publish(&self, has_lost: &watch::Sender<bool>, published: &watch::Sender<Layout>) {
-        let (store, mut records) = (&*self.session.store, self.records.clone());
-        let _ = records.wait_for(|it| it.asked_at.is_some()).await;
-        let needs = |records: &Records| (records.placements(), records.models.len());
+        let (store, mut view) = (&*self.context.session.store, self.context.view.subscribe());
+        let _ = view.wait_for(|it| it.asked_at.is_some()).await;
+        let needs = |view: &View| (view.placements(), view.models.len());
         let mut watches = [
             (Section::Members, ""),
             (Section::Reports, CELL_KEYS),
@@ -63,7 +60,7 @@ impl Coordinator {
         let (mut staying, mut shrunk_at) = (BTreeSet::<String>::new(), Instant::now());
         loop {
             let began = Instant::now();
-            let (placements, models) = needs(&records.borrow_and_update());
+            let (placements, models) = needs(&view.borrow_and_update());
             let stored = layouts.borrow_and_update().get(layout::KEY).cloned();
             let old: Layout = parse_or_default(stored.as_ref());
             let shrink_every = SHRINK_EVERY + 2 * old.check_interval();
@@ -82,13 +79,13 @@ impl Coordinator {
                 }
                 let present = all.iter().filter(|(.., member)| !member.leaving);
                 staying = present.clone().map(|(key, ..)| (*key).clone()).collect();
-                let census = Census {
+                let size = FleetSize {
                     nodes: staying.len(),
                     frontends: present.clone().filter(|it| it.2.kind == Kind::Frontend).count(),
                     models,
                     has_previous_release: { present }.any(|it| it.2.process.is_none()),
                 };
-                let new = old.next(census, self.split_above, may_shrink);
+                let new = old.next(size, self.split_above, may_shrink);
                 (new, difference(&stored, cells::assign(new, &all, &placements, &stored)))
             };
             published.send_replace(new);
@@ -109,25 +106,26 @@ impl Coordinator {
                 continue;
             }
             let known = (placements, models);
-            let is_news = |now: &Records| needs(now) != known;
+            let is_news = |now: &View| needs(now) != known;
             tokio::select! {
                 Ok(()) = members.changed() => {}
                 Ok(()) = cells.changed() => {}
                 Ok(()) = layouts.changed() => {}
-                true = async { records.wait_for(is_news).await.is_ok() } => {}
+                true = async { view.wait_for(is_news).await.is_ok() } => {}
                 () = sleep(shrink_every) => {}
             }
         }
     }
 
     async fn count_rounds(&self, has_lost: &watch::Sender<bool>, layout: &watch::Sender<Layout>) {
-        let (store, mut due) = (&*self.session.store, Instant::now());
+        let (store, mut due) = (&*self.context.session.store, Instant::now());
         loop {
             let round = read_round(store).await.ok();
             // Every process that is present must have read a round by its end. Some may still go by
             // the last layout, whose interval and lease were at most a third longer.
-            let interval =
-                || layout.borrow().check_interval().max(self.session.layout().check_interval());
+            let interval = || {
+                layout.borrow().check_interval().max(self.context.session.layout().check_interval())
+            };
             let at_first = interval();
             sleep(ROUND).await;
             sleep(at_first.max(interval()) * 2).await;
@@ -135,7 +133,8 @@ impl Coordinator {
                 let is_settled = self.end_round(round).await;
                 let is_settled =
                     is_settled.inspect_err(|it| tracing::debug!("cannot end a round: {it:#}"));
-                let wait = is_settled.unwrap_or(false).then(|| sweep_interval(&self.session));
+                let wait =
+                    is_settled.unwrap_or(false).then(|| sweep_interval(&self.context.session));
                 due = Instant::now() + wait.unwrap_or_default();
             }
         }
@@ -143,10 +142,10 @@ impl Coordinator {
 
     /// Ends the `round` if it is still under way, and says whether more rounds would change nothing.
     async fn end_round(&self, round: Option<u64>) -> Result<bool> {
-        let store = &*self.session.store;
+        let store = &*self.context.session.store;
         let processes = Processes::read(store).await?;
         let servers = processes.absent().filter(|it| it.is_server()).map(|it| &it.record.node);
-        push(store, &self.dialer, &Vec::from_iter(servers)).await?;
+        push(store, &self.context.dialer, &Vec::from_iter(servers)).await?;
         if !processes.is_settled() && round == Some(processes.round) {
             processes.end_round(store).await?;
         }

@@ -8,16 +8,15 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until};
 
-use super::Served;
-use super::finishing::Intakes;
+use super::context::{Applied, Context, publish};
+use super::host::Served;
+use super::in_flight::InFlight;
 use super::loader::Loader;
-use super::records::Records;
+use super::loads::Loads;
 use super::ring::Placements;
-use super::slots::Slots;
 use super::trials::Trials;
-use crate::epoch::Epoch;
-use crate::report::Memory;
-use crate::{Kind, Member, Model, Placement, Report, Version};
+use super::view::View;
+use crate::records::{Kind, Model, ModelSummary, Placement, Report, Version};
 
 /// How long a starting node that can serve one model waits for the others. A rolling restart should
 /// not outrun a model that is merely large, and one that hangs must not keep the node out.
@@ -27,30 +26,18 @@ const SWEEP_AFTER: Duration = Duration::from_secs(1);
 const COUNT_TRIALS_EVERY: Duration = Duration::from_secs(1);
 const LOOK_FOR_LAST_REQUEST_EVERY: Duration = Duration::from_millis(50);
 
-/// What the rest of the node needs to know. It is published only after the host has been told.
-#[derive(Clone, PartialEq)]
-pub struct State {
-    pub report: Report,
-    /// As in [`Records`].
-    pub epoch: Epoch,
-    /// The models that have a rollout.
-    pub rolling_out: BTreeSet<String>,
-    pub placements: Placements,
-}
-
 pub struct Follower {
-    me: Member,
+    context: Arc<Context>,
     /// As in [`Report`].
     life: u32,
     loader: Arc<Loader>,
-    records: Records,
-    slots: Slots,
+    view: View,
+    loads: Loads,
     /// By model.
     served: BTreeMap<String, Served>,
     trials: Trials,
-    intakes: Intakes,
+    in_flight: InFlight,
     joining: Joining,
-    state: watch::Sender<State>,
     /// What the next [`Loader::sweep`] goes by.
     sweeps: watch::Sender<(Vec<Version>, BTreeSet<String>)>,
 }
@@ -64,49 +51,30 @@ enum Joining {
 }
 
 impl Follower {
-    pub fn new(me: Member, loader: Loader) -> (Self, watch::Receiver<State>) {
-        let (report, placements) = (Report::new(me.clone()), Placements::default());
-        let (epoch, rolling_out) = Default::default();
-        let (state, states) = watch::channel(State { report, epoch, rolling_out, placements });
-        let (records, slots, served, trials, intakes, sweeps) = Default::default();
-        let (loader, joining) = (Arc::new(loader), Joining::NothingToServe);
-        let life = rand::random();
-        (
-            Self {
-                me,
-                life,
-                loader,
-                records,
-                slots,
-                served,
-                trials,
-                intakes,
-                joining,
-                state,
-                sweeps,
-            },
-            states,
-        )
+    pub fn new(loader: Loader) -> Self {
+        let (view, loads, served, trials, in_flight, sweeps) = Default::default();
+        let (context, loader) = (loader.context.clone(), Arc::new(loader));
+        let (life, joining) = (rand::random(), Joining::NothingToServe);
+        Self { context, life, loader, view, loads, served, trials, in_flight, joining, sweeps }
     }
 
-    pub async fn run(
-        mut self,
-        mut records: watch::Receiver<Records>,
-        mut has_ring: watch::Receiver<bool>,
-    ) {
+    pub async fn run(mut self) {
         let loader = self.loader.clone();
         let sweep = move |(stored, retired): (Vec<_>, _)| drop(loader.sweep(&stored, &retired));
         tokio::spawn(one_at_a_time(self.sweeps.subscribe(), SWEEP_AFTER, sweep));
-        let _ = has_ring.wait_for(|has| *has).await;
-        let Ok(()) = records.changed().await else { return };
-        records.mark_changed();
+        if self.context.session.me.kind == Kind::Frontend {
+            let _ = self.context.has_ring.subscribe().wait_for(|has| *has).await;
+        }
+        let mut view = self.context.view.subscribe();
+        let _ = view.wait_for(|it| it.asked_at.is_some()).await;
+        view.mark_changed();
         // One timer for all turns, or a busy store would put the review off for ever.
         let mut reviews = tokio::time::interval(COUNT_TRIALS_EVERY);
         reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let is_finishing = !self.state.borrow().report.finishing.is_empty();
+            let is_finishing = !self.context.report.borrow().finishing.is_empty();
             tokio::select! {
-                Ok(()) = records.changed() => self.adopt(records.borrow_and_update().clone()),
+                Ok(()) = view.changed() => self.adopt(view.borrow_and_update().clone()),
                 () = self.loader.tried.notified() => {}
                 Some(()) = self.joining.is_overdue() => {}
                 () = sleep(LOOK_FOR_LAST_REQUEST_EVERY), if is_finishing => {
@@ -125,36 +93,37 @@ impl Follower {
     }
 
     fn models(&self) -> impl Iterator<Item = &Model> {
-        self.records.models.values()
+        self.view.models.values()
     }
 
     /// Whether this node holds the model. A frontend needs every model's manifest.
     fn holds(&self, model: &Model) -> bool {
-        let mut placements = self.records.settings_of(model).placements();
-        self.me.kind == Kind::Frontend || placements.any(|it| it.includes(&self.me))
+        let mut placements = self.view.settings_of(model).placements();
+        let me = &self.context.session.me;
+        me.kind == Kind::Frontend || placements.any(|it| it.includes(me))
     }
 
-    fn adopt(&mut self, records: Records) {
-        let before = std::mem::replace(&mut self.records, records).models;
+    fn adopt(&mut self, view: View) {
+        let before = std::mem::replace(&mut self.view, view).models;
         // A change may be a new try after a repair, which an old failure must not stop.
-        let changed = self.records.models.values().filter(|it| before.get(&it.name) != Some(it));
-        changed.flat_map(Model::live).for_each(|version| self.slots.drop_if_in_vain(version));
-        self.trials.follow(self.records.models.values());
-        self.intakes.follow(self.records.models.values());
+        let changed = self.view.models.values().filter(|it| before.get(&it.name) != Some(it));
+        changed.flat_map(Model::live).for_each(|version| self.loads.drop_if_failed(version));
+        self.trials.follow(self.view.models.values());
+        self.in_flight.follow(self.view.models.values());
         self.load_live_versions();
         self.sweep_cache();
     }
 
     fn load_live_versions(&mut self) {
         let (here, elsewhere): (Vec<_>, Vec<_>) =
-            self.records.models.values().partition(|model| self.holds(model));
+            self.view.models.values().partition(|model| self.holds(model));
         let digest = |version: &Version| version.digest.clone();
-        let standing = |model| self.records.standing(model);
+        let standing = |model| self.view.standing(model);
         let live = here.iter().copied().flat_map(standing);
         let elsewhere = elsewhere.into_iter().flat_map(standing);
         let fallbacks = here.iter().filter_map(|model| model.fallback());
-        self.loader.host.expect_rollbacks(fallbacks.map(digest).collect());
-        self.loader.host.keep(live.map(digest).collect(), elsewhere.map(digest).collect());
+        self.context.host.expect_rollbacks(fallbacks.map(digest).collect());
+        self.context.host.keep(live.map(digest).collect(), elsewhere.map(digest).collect());
 
         // A served model's default version is missing only after the store has jumped. Frontends
         // switch to it at once, so it cannot wait its turn. Nor can a rollback.
@@ -165,22 +134,21 @@ impl Follower {
         };
         let live =
             here.iter().flat_map(|model| standing(model).map(|it| (it, is_urgent(model, it))));
-        self.slots.hold(&self.loader, live);
+        self.loads.hold(&self.loader, live);
     }
 
     fn sweep_cache(&self) {
-        let retired = self.records.settings.values().flat_map(|it| it.retired.values());
+        let retired = self.view.settings.values().flat_map(|it| it.retired.values());
         let stored = Vec::from_iter(self.models().flat_map(|it| it.versions.values()).cloned());
         self.sweeps.send_replace((stored, retired.cloned().collect()));
     }
 
     /// The nearest to the model's state that the loaded versions allow.
     fn choose(&self, model: &Model) -> Option<Served> {
-        let (wanted, defaults) =
-            (model.default_version(), self.records.settings_of(model).defaults);
-        let is_oldest = self.records.is_oldest(model);
-        let other = model.live().find(|it| *it != wanted).and_then(|it| self.slots.bundle(it));
-        let Some(default) = self.slots.bundle(wanted) else {
+        let (wanted, defaults) = (model.default_version(), self.view.settings_of(model).defaults);
+        let is_oldest = self.view.is_oldest(model);
+        let other = model.live().find(|it| *it != wanted).and_then(|it| self.loads.bundle(it));
+        let Some(default) = self.loads.bundle(wanted) else {
             // Until the right version has loaded, stay on the one that was in use, but only for as
             // long as it is the one that a promotion is leaving. A version that is only on trial must
             // not have every query, so otherwise a refusal is the only true answer.
@@ -203,17 +171,17 @@ impl Follower {
     /// Tells the host what to serve, and then the rest of the node.
     fn publish(&mut self) {
         let chosen = |model: &Model| {
-            let served = Served { intake: self.intakes.present(model), ..self.choose(model)? };
+            let served = Served { intake: self.in_flight.present(model), ..self.choose(model)? };
             Some((model.name.clone(), served))
         };
         self.served = self.models().filter(|model| self.holds(model)).filter_map(chosen).collect();
         self.joining = self.next_joining();
         if self.joining == Joining::Done {
-            let missing = self.records.models.keys().filter(|it| !self.served.contains_key(*it));
-            let missing = missing.chain(self.records.damaged.keys());
+            let missing = self.view.models.keys().filter(|it| !self.served.contains_key(*it));
+            let missing = missing.chain(self.view.damaged.keys());
             let served = Vec::from_iter(self.served.values().cloned());
-            self.loader.host.serve(&served, &Vec::from_iter(missing.cloned()));
-            self.loader.host.take_stock(&self.records.settings);
+            self.context.host.serve(&served, &Vec::from_iter(missing.cloned()));
+            self.context.host.take_stock(&self.view.settings);
         }
         self.report();
     }
@@ -221,8 +189,8 @@ impl Follower {
     /// One model's trouble does not keep the node from serving the others, but a node with nothing
     /// to serve never claims to be ready: a rolling restart would then empty the fleet.
     fn next_joining(&self) -> Joining {
-        let has_tried_all = self.slots.attempts().all(|(_, attempt)| attempt.is_some());
-        let has_work = self.slots.attempts().count() > 0 || !self.records.damaged.is_empty();
+        let has_tried_all = self.loads.attempts().all(|(_, attempt)| attempt.is_some());
+        let has_work = self.loads.attempts().count() > 0 || !self.view.damaged.is_empty();
         match self.joining {
             Joining::Done => Joining::Done,
             _ if self.served.is_empty() && has_work => Joining::NothingToServe,
@@ -234,11 +202,11 @@ impl Follower {
     }
 
     fn placements(&self) -> Placements {
-        let mut placements = Placements { all: self.records.placements(), by_bundle: Vec::new() };
+        let mut placements = Placements { all: self.view.placements(), by_bundle: Vec::new() };
         for model in self.models() {
-            let own = Vec::from_iter(self.records.settings_of(model).placements().cloned());
+            let own = Vec::from_iter(self.view.settings_of(model).placements().cloned());
             if !own.iter().any(Placement::is_everywhere) {
-                let bundles = model.live().filter_map(|version| self.slots.bundle(version));
+                let bundles = model.live().filter_map(|version| self.loads.bundle(version));
                 placements.by_bundle.extend(bundles.map(|bundle| (bundle.digest(), own.clone())));
             }
         }
@@ -246,41 +214,48 @@ impl Follower {
     }
 
     fn report(&self) {
-        let Records { models, settings, .. } = &self.records;
-        let elsewhere = self.models().filter(|model| !self.holds(model));
-        let finishing = self.models().filter(|model| self.intakes.is_finishing(model));
-        let memory = |model| Memory::of(model, self.records.settings_of(model));
-        let mut report = Report {
-            life: Some(self.life),
-            epochs: Arc::new(models.iter().map(|(name, it)| (name.clone(), it.epoch)).collect()),
-            settings: Arc::new(
-                settings.iter().map(|(name, it)| (name.clone(), it.epoch)).collect(),
-            ),
-            memories: Arc::new(
-                models.iter().map(|(name, it)| (name.clone(), memory(it))).collect(),
-            ),
-            elsewhere: Arc::new(elsewhere.map(|model| model.name.clone()).collect()),
-            foreign: models.keys().filter(|name| self.records.is_foreign(name)).cloned().collect(),
-            trials: self.trials.counts(),
-            finishing: finishing.map(|model| model.name.clone()).collect(),
-            joining: self.joining != Joining::Done,
-            ..Report::new(self.me.clone())
-        };
-        for (digest, attempt) in self.slots.attempts() {
+        self.context.report.send_if_modified(|report| {
+            let next = self.next_report(report.clone());
+            std::mem::replace(report, next) != *report
+        });
+        let rolling_out = self.names_of(|model| model.rollout.is_some());
+        let (epoch, placements) = (self.view.epoch(), self.placements());
+        publish(&self.context.applied, Applied { epoch, rolling_out, placements });
+    }
+
+    fn names_of(&self, is_chosen: impl Fn(&Model) -> bool) -> BTreeSet<String> {
+        self.models().filter(|model| is_chosen(model)).map(|model| model.name.clone()).collect()
+    }
+
+    /// The node's other tasks write the fields that this leaves as they were.
+    fn next_report(&self, last: Report) -> Report {
+        let (mut loaded, mut loading, mut problems) =
+            <(BTreeSet<_>, BTreeSet<_>, BTreeMap<_, _>)>::default();
+        for (digest, attempt) in self.loads.attempts() {
             match attempt {
-                Some(Ok(_)) => drop(Arc::make_mut(&mut report.loaded).insert(digest.clone())),
-                Some(Err(problem)) => drop(report.problems.insert(digest.clone(), problem)),
-                None => drop(report.loading.insert(digest.clone())),
+                Some(Ok(_)) => drop(loaded.insert(digest.clone())),
+                Some(Err(problem)) => drop(problems.insert(digest.clone(), problem)),
+                None => drop(loading.insert(digest.clone())),
             }
         }
-        let rolling_out = self.models().filter(|model| model.rollout.is_some());
-        let state = State {
-            report,
-            epoch: self.records.epoch(),
-            rolling_out: rolling_out.map(|model| model.name.clone()).collect(),
-            placements: self.placements(),
-        };
-        self.state.send_if_modified(|old| std::mem::replace(old, state.clone()) != state);
+        let memory =
+            |it: &Model| (it.name.clone(), ModelSummary::of(it, self.view.settings_of(it)));
+        let settings = self.view.settings.iter().map(|(name, it)| (name.clone(), it.epoch));
+        Report {
+            life: Some(self.life),
+            epochs: Arc::new(self.models().map(|it| (it.name.clone(), it.epoch)).collect()),
+            settings: Arc::new(settings.collect()),
+            memories: Arc::new(self.models().map(memory).collect()),
+            elsewhere: self.names_of(|model| !self.holds(model)).into(),
+            foreign: self.names_of(|model| self.view.is_foreign(&model.name)),
+            loaded: loaded.into(),
+            loading,
+            problems,
+            trials: self.trials.counts(),
+            finishing: self.names_of(|model| self.in_flight.is_finishing(model)),
+            joining: self.joining != Joining::Done,
+            ..last
+        }
     }
 }
 

@@ -13,14 +13,14 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::Host;
+use super::context::Context;
 use crate::backoff::{Backoff, jittered};
-use crate::bundles::{self, BadBundle, BundleStore};
-use crate::cache::{Cache, Pin};
-use crate::report::Problem;
+use crate::bundles;
+use crate::bundles::{BadBundle, BundleStore, Cache, Pin};
+use crate::records::{Kind, Problem, Version};
 use crate::session::Session;
 use crate::store::{Address, Section};
-use crate::{Kind, Version};
+use crate::validation::check_name;
 
 /// Every node hears of a new version at the same moment. If all loaded it then, they would slow
 /// down together, which is the one kind of fault that parity cannot cover.
@@ -32,10 +32,9 @@ const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
 const LOWEST_PRIORITY: i32 = 19;
 
 pub struct Loader {
+    pub context: Arc<Context>,
     pub address: Address,
-    pub session: Arc<Session>,
     pub cache: Cache,
-    pub host: Arc<dyn Host>,
     /// Some load has a new [`Attempt`].
     pub tried: Notify,
 }
@@ -81,8 +80,8 @@ impl Loader {
 
     /// This node's place among those of its kind, from 0 to 1.
     async fn turn(&self) -> f64 {
-        let Session { store, me, .. } = &*self.session;
-        if !self.session.layout().is_large()
+        let Session { store, me, .. } = &*self.context.session;
+        if !self.context.session.layout().is_large()
             && let Ok(peers) = store.list_some(Section::Members, me.kind.keys(), MOST_RANKED).await
             && peers.len() < MOST_RANKED
         {
@@ -94,7 +93,7 @@ impl Loader {
 
     /// `None` if the cache cannot be written, which is no matter if it has the bundle already.
     async fn pin(&self, Version { digest, .. }: &Version) -> Option<Pin> {
-        crate::check_name(digest).ok()?;
+        check_name(digest).ok()?;
         let (cache, digest) = (self.cache.clone(), digest.clone());
         spawn_blocking(move || cache.pin(&digest).ok()?).await.ok()?
     }
@@ -124,7 +123,7 @@ impl Loader {
         gives_way: bool,
     ) -> Result<Bundle> {
         let Version { digest, stored_in, answers, .. } = version.clone();
-        let answers = answers.filter(|_| self.session.me.kind == Kind::Server);
+        let answers = answers.filter(|_| self.context.session.me.kind == Kind::Server);
         let (dir, store) = (self.cache.dir(&digest), self.address.clone());
         let from = move || BundleStore::open(&bundles::location(stored_in.as_deref(), &store)?);
         let fetch = async move {
@@ -149,13 +148,13 @@ impl Loader {
 
     async fn try_once(&self, version: &Version, turn: Option<f64>) -> Result<Arc<Bundle>> {
         let digest = &version.digest;
-        crate::check_name(digest)?;
-        let host = self.host.clone();
-        let gives_way = spawn_blocking(move || host.wait_for_turn(turn)).await?;
+        check_name(digest)?;
+        let context = self.context.clone();
+        let gives_way = spawn_blocking(move || context.host.wait_for_turn(turn)).await?;
         let (bundle, dir) =
             (Arc::new(self.fetch(version, None, gives_way).await?), self.cache.dir(digest));
-        let (host, loading) = (self.host.clone(), bundle.clone());
-        if let Err(error) = spawn_blocking(move || host.load(&loading, gives_way)).await? {
+        let (context, loading) = (self.context.clone(), bundle.clone());
+        if let Err(error) = spawn_blocking(move || context.host.load(&loading, gives_way)).await? {
             // The cache may be deleted at any time, and another node may have filled it again since.
             let was_lost = matches!(error.downcast_ref(), Some(BundleError::Unreadable { .. }))
                 || bundles::open_cached(digest, &dir).await.is_none();
@@ -196,6 +195,7 @@ async fn fetch_apart(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::node::Host;
 
     struct Failing {
         loses_cache: bool,
@@ -223,10 +223,13 @@ mod tests {
         for loses_cache in [false, true] {
             let address = Address::Folder(folder.path().join("store"));
             let loader = Loader {
-                session: Session::new(address.open().unwrap(), crate::Member::server("s", "", "")),
+                context: Context::of_server(
+                    address.open().unwrap(),
+                    Failing { loses_cache },
+                    Default::default(),
+                ),
                 address,
                 cache: Cache(folder.path().join("cache")),
-                host: Arc::new(Failing { loses_cache }),
                 tried: Notify::new(),
             };
             let error = loader.try_once(&version, None).await.err().unwrap();

@@ -4,21 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tailcut_secure::Dialer;
 use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::cleanup::{self, Peers};
-use super::follower::State;
+use super::cleanup::Peers;
+use super::context::{Context, publish};
 use super::roster::Roster;
-use super::{Host, ring, suspects};
-use crate::Kind;
+use super::{cleanup, ring, suspects};
+use crate::records::Kind;
 use crate::rollout::Driver;
 use crate::server_link::answers;
-use crate::session::{Directory, Session};
-use crate::store::Store;
+use crate::session::Directory;
 use crate::withdrawal::{Ended, confirm};
 
 /// However fast a fleet changes, a frontend rebuilds its ring no more often than this.
@@ -29,30 +27,16 @@ const REST_FACTOR: u32 = 100;
 const CONFIRM_IN_TURN: Duration = Duration::from_secs(3);
 const FORGET_INTERVAL: Duration = Duration::from_secs(5);
 
-pub async fn follow(
-    session: Arc<Session>,
-    dialer: Dialer,
-    host: Arc<dyn Host>,
-    has_ring: watch::Sender<bool>,
-    rank: watch::Sender<Option<usize>>,
-    mut states: watch::Receiver<State>,
-) {
+pub async fn follow(context: Arc<Context>) {
+    let Context { session, host, dialer, .. } = &*context;
     session.wait_for_layout().await;
-    let Session { store, me, .. } = &*session;
+    let (me, mut applied) = (&session.me, context.applied.subscribe());
     let (tell_peers, peers) = watch::channel(Peers::default());
-    tokio::spawn(vital(cleanup::watch_servers(store.clone(), dialer.clone(), me.clone(), peers)));
-    tokio::spawn(vital(drive_rollouts(
-        store.clone(),
-        dialer.clone(),
-        rank.subscribe(),
-        states.clone(),
-    )));
-
     let (tell_fences, mut fences) = watch::channel(None);
-    let (tell_servers, servers) = watch::channel(Default::default());
-    tokio::spawn(vital(suspects::follow(store.clone(), me.key(), host.clone(), tell_fences)));
-    let records = suspects::record_failures(store.clone(), host.clone(), fences.clone(), servers);
-    tokio::spawn(vital(records));
+    tokio::spawn(vital(cleanup::watch_servers(context.clone(), peers.clone())));
+    tokio::spawn(vital(drive_rollouts(context.clone())));
+    tokio::spawn(vital(suspects::follow(context.clone(), tell_fences)));
+    tokio::spawn(vital(suspects::record_failures(context.clone(), fences.clone(), peers)));
 
     // No ring is given out before the fences and the members are known.
     let Ok(()) = fences.changed().await else { return };
@@ -63,13 +47,12 @@ pub async fn follow(
         tokio::select! {
             () = directory.changed() => {}
             Ok(()) = fences.changed() => {}
-            true = async { states.wait_for(|now| now.placements != placements).await.is_ok() } => {}
+            true = async { applied.wait_for(|now| now.placements != placements).await.is_ok() } => {}
             () = sleep(FORGET_INTERVAL), if roster.has_expired_members() => {}
         }
         let began = Instant::now();
-        placements = states.borrow().placements.clone();
-        let next_rank = directory.rank();
-        rank.send_if_modified(|rank| std::mem::replace(rank, next_rank) != next_rank);
+        placements = applied.borrow().placements.clone();
+        publish(&context.rank, directory.rank());
         directory.with_members(|members| {
             if std::mem::replace(&mut cell, directory.cell().into()) != cell {
                 roster = Roster::default();
@@ -90,20 +73,19 @@ pub async fn follow(
                 roster.presume_dead(&member);
             }
         }
-        tell_peers.send_replace(Peers {
-            servers: roster.registered(Kind::Server).cloned().collect(),
-            frontends: roster.registered(Kind::Frontend).count(),
-        });
-
         let others = roster.members(Kind::Frontend).filter(|other| other.name != me.name);
         let frontends = Vec::from_iter(others.chain([me]).cloned());
         let (servers, known) = (roster.servers(), fences.borrow_and_update().clone());
         let fenced = known.map(|it| it.apply(&servers)).unwrap_or_default();
-        tell_servers.send_replace((servers.clone(), roster.registered(Kind::Server).count()));
+        tell_peers.send_replace(Peers {
+            routed: servers.clone(),
+            servers: roster.registered(Kind::Server).cloned().collect(),
+            frontends: roster.registered(Kind::Frontend).count(),
+        });
         let view = (servers, frontends, placements.clone(), fenced);
         if routed.as_ref() != Some(&view) {
             host.route(ring::build(&view.0, &view.1, &view.2).with_fences(view.3.clone()));
-            has_ring.send_replace(true);
+            context.has_ring.send_replace(true);
             routed = Some(view);
         }
         sleep((REST_FACTOR * began.elapsed()).clamp(REBUILD_INTERVAL, LONGEST_REBUILD_INTERVAL))
@@ -112,16 +94,13 @@ pub async fn follow(
 }
 
 /// The first few frontends by name do this, and they alone have a `rank`.
-async fn drive_rollouts(
-    store: Arc<dyn Store>,
-    dialer: Dialer,
-    mut rank: watch::Receiver<Option<usize>>,
-    mut states: watch::Receiver<State>,
-) {
+async fn drive_rollouts(context: Arc<Context>) {
+    let (Context { dialer, .. }, store) = (&*context, &context.session.store);
+    let (mut rank, mut applied) = (context.rank.subscribe(), context.applied.subscribe());
     loop {
         let (mut driver, mut driven) = (Driver::default(), BTreeSet::<String>::new());
         while let Some(rank) = { *rank.borrow_and_update() } {
-            let rolling_out = states.borrow_and_update().rolling_out.clone();
+            let rolling_out = applied.borrow_and_update().rolling_out.clone();
             // No command may be there to see the end through.
             for model in driven.difference(&rolling_out) {
                 let (store, dialer, model) = (store.clone(), dialer.clone(), model.clone());
@@ -134,15 +113,14 @@ async fn drive_rollouts(
             if driven.is_empty() {
                 break;
             }
-            if let Err(error) = driver.step(&*store).await {
+            if let Err(error) = driver.step(&**store).await {
                 tracing::debug!("cannot move the rollout on: {error:#}");
             }
             sleep(driver.rest(10 * (rank as u32 + 1))).await;
         }
         tokio::select! {
             Ok(()) = rank.changed() => {}
-            Ok(()) = states.changed() => {}
-            else => return,
+            Ok(()) = applied.changed() => {}
         }
     }
 }

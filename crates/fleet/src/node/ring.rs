@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tailcut_core::Digest;
 use tailcut_core::frontend::{Ring, ServerInfo};
 
-use crate::{Member, Placement};
+use crate::records::{Member, Placement};
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Placements {

@@ -6,8 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use crate::layout::SHORTEST_LEASE as LEASE;
-use crate::{Kind, Member};
+use crate::records::{Kind, Member, SHORTEST_LEASE};
 
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// When most leases end together, the store or the path to it is the likelier culprit.
@@ -68,12 +67,15 @@ impl Roster {
         let expiries = known.clone().filter_map(|(_, (_, expired))| *expired);
         let Some(first) = expiries.clone().min() else { return 0 };
         let arrivals = known.filter_map(|(key, _)| self.arrivals.get(key));
-        expiries.count().saturating_sub(arrivals.filter(|came| **came + LEASE >= first).count())
+        expiries
+            .count()
+            .saturating_sub(arrivals.filter(|came| **came + SHORTEST_LEASE >= first).count())
     }
 
     /// Names, once, each whose lease ended so soon that it may have been replaced before we started.
     pub fn take_doubtful(&mut self) -> Vec<Member> {
-        let is_early = |expired| self.started.is_some_and(|it| expired < it + LEASE + EXPIRY_LAG);
+        let is_early =
+            |expired| self.started.is_some_and(|it| expired < it + SHORTEST_LEASE + EXPIRY_LAG);
         let early = self.known.iter().filter(|(_, (_, expired))| expired.is_some_and(is_early));
         let new = early.filter(|(key, _)| !self.doubtful.contains_key(*key));
         let new = Vec::from_iter(new.map(|(_, (member, _))| member.clone()));
@@ -174,11 +176,11 @@ mod tests {
     #[test]
     fn so_are_those_that_were_replaced_before_we_started_unless_they_answer() {
         let (mut roster, start) = ten_servers();
-        count(&mut roster, [server(0)], start + LEASE);
+        count(&mut roster, [server(0)], start + SHORTEST_LEASE);
         let doubtful = roster.take_doubtful();
         assert!(doubtful.len() == 9 && roster.take_doubtful().is_empty());
         doubtful[2..].iter().for_each(|it| roster.presume_dead(it));
-        assert_eq!(count(&mut roster, [server(0)], start + LEASE + FORGET_AFTER), 3);
+        assert_eq!(count(&mut roster, [server(0)], start + SHORTEST_LEASE + FORGET_AFTER), 3);
     }
 
     #[test]
@@ -191,8 +193,8 @@ mod tests {
     #[test]
     fn a_new_server_replaces_the_expired_one_at_its_address() {
         let (mut roster, now) = ten_servers();
-        let heir = Member::server("heir", "host:0", "elsewhere");
-        assert_eq!(count(&mut roster, (1..10).map(server).chain([heir]), now), 10);
+        let successor = Member::server("successor", "host:0", "elsewhere");
+        assert_eq!(count(&mut roster, (1..10).map(server).chain([successor]), now), 10);
         assert!(!roster.servers().contains(&server(0)));
     }
 }

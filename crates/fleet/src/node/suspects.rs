@@ -6,29 +6,22 @@ use std::time::Duration;
 use tailcut_core::frontend::Suspect;
 use tokio::sync::watch;
 
-use super::Host;
-use crate::Member;
-use crate::fences::FenceList;
-use crate::store::{Section, Store};
+use super::cleanup::Peers;
+use super::context::Context;
+use crate::records::FenceList;
+use crate::store::Section;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// The servers that a frontend routes to, and how many of them have a lease.
-pub type KnownServers = (Vec<Member>, usize);
-
 /// `known` is `None` until the store has been read.
-pub async fn follow(
-    store: Arc<dyn Store>,
-    own_key: String,
-    host: Arc<dyn Host>,
-    known: watch::Sender<Option<FenceList>>,
-) {
+pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<FenceList>>) {
+    let (store, own_key) = (&context.session.store, context.session.me.key());
     let (mut changes, mut was_damaged) = (store.watch(Section::Suspects, ""), false);
     while changes.changed().await.is_ok() {
         let view = changes.borrow_and_update();
         let others = view.iter().filter(|(key, _)| **key != own_key);
         let lists = others.flat_map(|(_, json)| serde_json::from_str::<Vec<Suspect>>(json));
-        host.set_suspects(lists.flatten().collect());
+        context.host.set_suspects(lists.flatten().collect());
 
         let (stored, last) = (FenceList::parse(&view), known.borrow().clone());
         let has_told = std::mem::replace(&mut was_damaged, stored.is_err());
@@ -44,25 +37,24 @@ pub async fn follow(
 
 /// Writes each failure that the store lacks, so it does once the store is back, or has been wiped.
 pub async fn record_failures(
-    store: Arc<dyn Store>,
-    host: Arc<dyn Host>,
+    context: Arc<Context>,
     mut known: watch::Receiver<Option<FenceList>>,
-    mut servers: watch::Receiver<KnownServers>,
+    mut peers: watch::Receiver<Peers>,
 ) {
-    let (mut failed, mut has_told) = (host.failed_rechecks(), false);
+    let (mut failed, mut has_told) = (context.host.failed_rechecks(), false);
     loop {
         let (failures, mut is_lacking) = (failed.borrow_and_update().clone(), false);
         if !failures.is_empty() {
             let stored = known.borrow_and_update().clone().unwrap_or_default();
-            let (fleet, registered) = servers.borrow_and_update().clone();
+            let Peers { routed, servers, .. } = peers.borrow_and_update().clone();
             let record = |list: &mut FenceList| {
-                failures.iter().for_each(|it| list.record(it, &fleet, registered))
+                failures.iter().for_each(|it| list.record(it, &routed, servers.len()))
             };
             let mut wanted = stored.clone();
             record(&mut wanted);
             is_lacking = wanted != stored;
             if is_lacking
-                && let Err(error) = FenceList::update(&*store, record).await
+                && let Err(error) = FenceList::update(&*context.session.store, record).await
                 && !std::mem::replace(&mut has_told, true)
             {
                 tracing::warn!("cannot store a fence yet, and will keep trying: {error:#}");
@@ -74,7 +66,7 @@ pub async fn record_failures(
             () = tokio::time::sleep(RETRY_AFTER), if is_lacking => {}
             Ok(()) = failed.changed() => {}
             Ok(()) = known.changed() => {}
-            Ok(()) = servers.changed() => {}
+            Ok(()) = peers.changed() => {}
             else => return,
         }
     }

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::Model;
-use crate::rollout::{Counts, Phase, Plan, Rollout, Trial};
+use crate::records::{Counts, Model, Phase, Plan, Rollout, Trial};
 
 /// A trial's counts are reported at each of this many reviews, and then at one in this many. A
 /// canary can be held for days, and each report is a revision that etcd has to keep.
@@ -106,9 +105,7 @@ mod tests {
 
     #[test]
     fn a_new_epoch_is_answered_with_the_latest_counts() {
-        let (digest, stored_in, group_size, tensors, offers, exact_only) = Default::default();
-        let version =
-            Version { digest, stored_in, group_size, tensors, offers, exact_only, answers: None };
+        let version = Version::default();
         let mut model = Model::new("m", "1", version.clone());
         model.versions.insert("2".into(), version);
         model = model.start("2", Plan::DEFAULT, 1).unwrap();

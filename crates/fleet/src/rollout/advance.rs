@@ -6,8 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::orders::ON_REQUEST;
-use super::{Counts, Phase, Plan, Rollout};
-use crate::{Defaults, Kind, Model, Outcome, Report};
+use crate::records::{Counts, Defaults, Kind, Model, Outcome, Phase, Plan, Report, Rollout};
 
 /// How long a step waits for the last few nodes. It is longer than a lease, so the dead have gone
 /// by then, and only nodes that are alive but stuck are left behind. That is safe: frontends send
@@ -144,7 +143,7 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
 
 /// Of a model's servers, as a driver has seen them.
 #[derive(Default)]
-pub(super) struct Lives {
+pub(super) struct Restarts {
     first: BTreeSet<u32>,
     /// Those that had not loaded the rollout's version when it last saw them.
     loading: BTreeSet<u32>,
@@ -154,11 +153,11 @@ pub(super) struct Lives {
 /// stops once the fleet has been lost twice over while it loads, which one power cut does not do.
 /// Nor do a few servers that keep restarting while most live on.
 ///
-/// The caller keeps the [`Lives`] for as long as the model's state lasts.
-pub(super) fn stop_if_deadly(
+/// The caller keeps the [`Restarts`] for as long as the model's state lasts.
+pub(super) fn stop_if_crashing(
     model: &Model,
     fleet: &[Report],
-    Lives { first, loading }: &mut Lives,
+    Restarts { first, loading }: &mut Restarts,
 ) -> Option<Model> {
     let rollout = model.rollout.as_ref().filter(|it| it.phase == Phase::Loading && !it.reverts)?;
     let servers = fleet.iter().filter(|node| node.is_server_of(&model.name));
@@ -211,7 +210,7 @@ pub(super) fn present(model: &Model, fleet: &[Report]) -> impl Iterator<Item = u
     frontends.filter(|node| node.has_seen(&model.name, model.epoch)).filter_map(|node| node.life)
 }
 
-/// Lives are random, so in a large fleet these are a sample.
+/// Restarts are random, so in a large fleet these are a sample.
 fn witnesses(model: &Model, fleet: &[Report]) -> BTreeSet<u32> {
     BTreeSet::from_iter(present(model, fleet)).into_iter().take(MOST_WITNESSES).collect()
 }

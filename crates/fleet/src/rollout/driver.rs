@@ -3,10 +3,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use super::Phase;
-use super::advance::{Lives, PATIENCE, advance, is_barely_tried, present, stop_if_deadly};
+use super::advance::{PATIENCE, Restarts, advance, is_barely_tried, present, stop_if_crashing};
+use crate::records::{Model, Phase, Report};
 use crate::store::{Section, Store};
-use crate::{Model, Report};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -26,7 +25,7 @@ struct Seen {
     /// The most frontends that have acted on it at once.
     frontends: usize,
     since: Instant,
-    lives: Lives,
+    lives: Restarts,
 }
 
 impl Driver {
@@ -55,7 +54,7 @@ impl Driver {
             // they get time to catch up. A long canary keeps the rest of what it has run.
             for seen in self.seen.values_mut() {
                 seen.since = now - (last - seen.since).saturating_sub(PATIENCE);
-                seen.lives = Lives::default();
+                seen.lives = Restarts::default();
             }
         }
         for (name, stored) in &models {
@@ -66,7 +65,7 @@ impl Driver {
                 continue;
             }
             let (epoch, frontends) = (model.epoch, present(&model, &fleet).count());
-            let afresh = || Seen { epoch, frontends, since: now, lives: Lives::default() };
+            let afresh = || Seen { epoch, frontends, since: now, lives: Restarts::default() };
             let seen = self.seen.entry(name.clone()).or_insert_with(afresh);
             // A canary's time does not pass while the frontends that would try it have not heard of it.
             let is_canary = model.rollout.as_ref().is_some_and(|it| it.phase == Phase::Canary);
@@ -75,7 +74,8 @@ impl Driver {
                 *seen = afresh();
             }
             let next = advance(&model, &fleet, now - seen.since);
-            if let Some(mut next) = next.or_else(|| stop_if_deadly(&model, &fleet, &mut seen.lives))
+            if let Some(mut next) =
+                next.or_else(|| stop_if_crashing(&model, &fleet, &mut seen.lives))
             {
                 next.epoch += 1;
                 let json = serde_json::to_string(&next)?;

@@ -20,5 +20,4 @@ pub(crate) use advance::lacks_counts;
 pub use advance::{Count, Progress, advance};
 pub use driver::Driver;
 
-pub use crate::model::{Phase, Plan, Rollout};
-pub use crate::trial::{Counts, Tally, Trial};
+pub use crate::records::{Counts, Phase, Plan, Rollout, Tally, Trial};

@@ -2,8 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 
-use super::{Phase, Plan, Rollout};
-use crate::{Model, Outcome};
+use crate::records::{Model, Outcome, Phase, Plan, Rollout};
 
 pub(super) const ON_REQUEST: &str = "an operator asked for it";
 const REPLACED: &str = "an operator asked for another version";

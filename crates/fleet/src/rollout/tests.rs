@@ -3,25 +3,17 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 
-use super::advance::{Lives, PATIENCE, stop_if_deadly};
-use super::{Counts, Phase, Plan, Tally, advance};
-use crate::report::Problem;
-use crate::{Member, Model, Outcome, Report, Version};
+use super::advance::{PATIENCE, Restarts, advance, stop_if_crashing};
+use crate::records::{
+    Counts, Member, Model, Outcome, Phase, Plan, Problem, Report, Tally, Version,
+};
 
 const NOW: Duration = Duration::ZERO;
 const HOLD: Duration = Duration::from_secs(10);
 const AGES: Duration = Duration::from_secs(1000);
 
 fn deployed() -> Model {
-    let version = |name: &str| Version {
-        answers: None,
-        exact_only: None,
-        offers: None,
-        digest: name.into(),
-        stored_in: None,
-        group_size: 4,
-        tensors: String::new(),
-    };
+    let version = |name: &str| Version { digest: name.into(), group_size: 4, ..Version::default() };
     let mut model = Model::new("m", "1", version("1"));
     model.versions.extend(["2", "3"].map(|name| (name.to_owned(), version(name))));
     model
@@ -409,14 +401,14 @@ fn nor_does_one_that_is_still_rolling_back() {
 
 #[test]
 fn it_stops_once_every_server_has_died_twice_before_loading_it() {
-    let (model, loading) = (started(), &mut Lives::default());
+    let (model, loading) = (started(), &mut Restarts::default());
     let mut stops_after = |restarts: u32, have_loaded: bool| {
         let mut nodes = fleet(&model);
         for node in &mut nodes {
             node.life = node.life.map(|life| life + 100 * restarts);
             Arc::make_mut(&mut node.loaded).retain(|_| have_loaded);
         }
-        stop_if_deadly(&model, &nodes, loading).is_some_and(|it| it.is_rolling_back())
+        stop_if_crashing(&model, &nodes, loading).is_some_and(|it| it.is_rolling_back())
     };
     assert!(!stops_after(0, false));
     assert!((0..5).all(|restarts| !stops_after(restarts, true)), "those died of something else");
@@ -425,21 +417,21 @@ fn it_stops_once_every_server_has_died_twice_before_loading_it() {
 
 #[test]
 fn one_server_that_keeps_restarting_stops_no_rollout() {
-    let (model, lives) = (started(), &mut Lives::default());
+    let (model, lives) = (started(), &mut Restarts::default());
     let server = |life| Report { life: Some(life), ..Report::new(Member::server("s", "s", "r")) };
     for restarted in 9..100 {
         let nodes = Vec::from_iter((0..9).chain([restarted]).map(server));
-        assert!(stop_if_deadly(&model, &nodes, lives).is_none());
+        assert!(stop_if_crashing(&model, &nodes, lives).is_none());
     }
 }
 
 #[test]
 #[should_panic(expected = "it was stopped")]
 fn known_issue_nor_does_one_of_only_two() {
-    let (model, lives) = (started(), &mut Lives::default());
+    let (model, lives) = (started(), &mut Restarts::default());
     let server = |life| Report { life: Some(life), ..Report::new(Member::server("s", "s", "r")) };
     for restarted in 1..100 {
         let nodes = [0, restarted].map(server);
-        assert!(stop_if_deadly(&model, &nodes, lives).is_none(), "it was stopped");
+        assert!(stop_if_crashing(&model, &nodes, lives).is_none(), "it was stopped");
     }
 }

@@ -1,4 +1,4 @@
-//! The members that a frontend follows: all of them, or those of its [cell](crate::cells).
+//! The members that a frontend follows: all of them, or those of its [cell](crate::records::cells).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,10 +6,9 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::link::Session;
+use super::state::Session;
 use crate::backoff::jittered;
-use crate::layout::Layout;
-use crate::member::{Kind, Member};
+use crate::records::{Kind, Layout, Member};
 use crate::store::{Entries, Section};
 
 /// Only this many frontends need to know their rank.
@@ -33,18 +32,9 @@ impl Directory {
     /// Waits until the layout has been read.
     pub async fn open(session: Arc<Session>) -> Self {
         session.wait_for_layout().await;
-        let layouts = session.layout.subscribe();
-        let cell = cell_keys(&session);
-        let members = watch(&session, &cell);
-        Self {
-            session,
-            layouts,
-            cell,
-            members,
-            has_read: false,
-            rank: None,
-            poll_at: Instant::now(),
-        }
+        let (layouts, cell) = (session.layout.subscribe(), cell_keys(&session));
+        let (members, poll_at) = (watch(&session, &cell), Instant::now());
+        Self { session, layouts, cell, members, has_read: false, rank: None, poll_at }
     }
 
     /// Tells one set of members from the next.

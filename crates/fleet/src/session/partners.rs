@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
 
-use crate::epoch::{LeaseState, Number};
+use crate::records::{LeaseState, Number};
+use crate::validation::check_name;
 
 /// A peer without a lease repeats that every few seconds.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
@@ -29,7 +30,7 @@ impl Partners {
         let mut peers = self.cut_off.lock().unwrap();
         if is_held {
             peers.remove(&process);
-        } else if crate::check_name(&process).is_ok() {
+        } else if check_name(&process).is_ok() {
             peers.insert(process, (round, Instant::now()));
         }
     }

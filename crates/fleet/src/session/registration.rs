@@ -10,20 +10,15 @@ use tailcut_core::frontend::Suspect;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::link::Session;
 use super::partners::Partners;
+use super::state::Session;
 use crate::backoff::{Backoff, jittered};
-use crate::epoch::Bundles;
-use crate::layout;
-use crate::member::{Kind, Member};
-use crate::processes::exit::Handles;
-use crate::processes::{ROUND_KEY, Record, Round, parse_or_default, trace};
-use crate::report::Report;
-use crate::shared::Part;
+use crate::processes::{Liveness, ProcessRecord, ROUND_KEY, Round, legacy, parse_or_default};
+use crate::records::{Bundles, Kind, Member, Part, Report, layout};
 use crate::store::{Lease, Put, Section};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum Standing {
+pub enum JoinState {
     #[default]
     Joining,
     Joined,
@@ -33,7 +28,7 @@ pub enum Standing {
 /// What the store is certain to hold of this process.
 #[derive(Clone, Default)]
 pub struct Registered {
-    pub standing: Standing,
+    pub state: JoinState,
     /// Its report is there until then.
     pub until: Option<Instant>,
     /// The last [round](crate::processes) that we read as we found the report there.
@@ -63,7 +58,7 @@ pub struct Inputs {
 
 pub struct Registration {
     session: Arc<Session>,
-    record: Record,
+    record: ProcessRecord,
     registered: watch::Sender<Registered>,
     lease: Option<Lease>,
     ttl: Duration,
@@ -77,10 +72,10 @@ pub struct Registration {
     /// What we take the store to hold. A value is empty while that is in doubt.
     written: BTreeMap<(Section, String), String>,
     /// The same for our record, with whether we had joined and it was compact.
-    written_record: Option<(Record, bool, bool)>,
+    written_record: Option<(ProcessRecord, bool, bool)>,
     /// What the other keys were last made of.
     written_report: Option<(Report, Vec<Suspect>)>,
-    /// The [shared parts](crate::shared) of our record and of our report.
+    /// The [shared parts](crate::records::shared) of our record and of our report.
     parts: [Option<Part>; 2],
     are_parts_stored: bool,
 }
@@ -89,7 +84,7 @@ impl Registration {
     pub fn new(session: Arc<Session>) -> Self {
         let (registered, lease, round, is_listed, written, written_record, parts) =
             Default::default();
-        let (record, now) = (Record::of(session.me.clone()), Instant::now());
+        let (record, now) = (ProcessRecord::of(session.me.clone()), Instant::now());
         Self {
             session,
             record,
@@ -109,7 +104,7 @@ impl Registration {
         }
     }
 
-    pub(crate) fn of_process(mut self, handles: Handles, needs_store: bool) -> Self {
+    pub(crate) fn of_process(mut self, handles: Liveness, needs_store: bool) -> Self {
         (self.record.handles, self.record.needs_store) = (handles, needs_store);
         self
     }
@@ -137,14 +132,13 @@ impl Registration {
             if std::mem::take(&mut is_cut_off) {
                 tracing::info!("the store answers again");
             }
-            let standing = match (report.member.leaving, report.joining) {
-                (true, _) => Standing::Left,
-                (_, true) => Standing::Joining,
-                _ => Standing::Joined,
+            let state = match (report.member.leaving, report.joining) {
+                (true, _) => JoinState::Left,
+                (_, true) => JoinState::Joining,
+                _ => JoinState::Joined,
             };
-            self.registered
-                .send_if_modified(|it| std::mem::replace(&mut it.standing, standing) != standing);
-            if standing == Standing::Left {
+            self.registered.send_if_modified(|it| std::mem::replace(&mut it.state, state) != state);
+            if state == JoinState::Left {
                 // The keys stay until the lease ends, so that even a slow watcher sees them.
                 return;
             }
@@ -267,13 +261,18 @@ impl Registration {
                 .send_modify(|it| it.partners.retain(|id| self.record.partners.contains(id)));
             // A process that says goodbye takes its record with it.
             let lease = if me.leaving { lease } else { Lease::NONE };
-            let record = Record { nonce: rand::random(), ..self.record.clone() };
+            let record = ProcessRecord { nonce: rand::random(), ..self.record.clone() };
             let (value, part) = record.to_stored(compact)?;
             self.parts[0] = part;
-            puts.push(Put { section: Section::Reports, key: Record::key_of(me), value, lease });
+            puts.push(Put {
+                section: Section::Reports,
+                key: ProcessRecord::key_of(me),
+                value,
+                lease,
+            });
             if !compact {
                 puts.extend(
-                    trace::to_put(store, &record, !report.joining && !me.leaving, lease).await?,
+                    legacy::to_put(store, &record, !report.joining && !me.leaving, lease).await?,
                 );
             }
         }
@@ -304,7 +303,7 @@ impl Registration {
             let kind = if me.kind == Kind::Server { Kind::Frontend } else { Kind::Server };
             let new = &self.record.partners - &self.registered.borrow().partners;
             for id in new {
-                if store.get(Section::Reports, &Record::key(kind, &id)).await?.is_some() {
+                if store.get(Section::Reports, &ProcessRecord::key(kind, &id)).await?.is_some() {
                     self.registered.send_modify(|it| _ = it.partners.insert(id));
                 }
             }
@@ -319,7 +318,7 @@ impl Registration {
         if puts.is_empty() && (self.are_parts_stored || parts.is_empty()) {
             return Ok(());
         }
-        let own = puts.iter().filter(|it| !trace::is_key(&it.key));
+        let own = puts.iter().filter(|it| !legacy::is_key(&it.key));
         let own = Vec::from_iter(own.map(|it| ((it.section, it.key.clone()), it.value.clone())));
         // A write that fails may still have happened.
         self.written.extend(own.iter().map(|(key, _)| (key.clone(), String::new())));

@@ -3,8 +3,7 @@
 use anyhow::Result;
 use serde::Serialize;
 
-use crate::Report;
-use crate::fences::FenceList;
+use crate::records::{FenceList, Report};
 use crate::store::Entries;
 
 #[derive(Debug, Serialize)]

@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Absent, ModelStatus};
-use crate::contents::Contents;
-use crate::{Member, Model, Report};
+use super::model::ModelStatus;
+use crate::records::{Contents, Member, Model, Report};
 
 /// How many nodes a warning names.
 const EXAMPLES: usize = 3;
@@ -52,8 +51,7 @@ pub fn failed_loads(model: &Model, nodes: &[Report]) -> impl Iterator<Item = Str
 
 /// Live versions whose reconstructions were found too poor to serve, in training or since.
 pub fn below_floor(model: &Model, nodes: &[Report]) -> impl Iterator<Item = String> {
-    let live = model.versions.iter().filter(|(_, version)| model.live().any(|it| it == *version));
-    live.filter(|(_, version)| version.group_size > 1).filter_map(move |(name, version)| {
+    model.live_by_name().filter(|(_, it)| it.group_size > 1).filter_map(move |(name, version)| {
         let key = format!("{}/{name}", model.name);
         let why = version.exact_only.clone().or_else(|| {
             let names = names(nodes.iter().filter(|node| node.findings.withheld.contains(&key)))?;
@@ -117,8 +115,8 @@ pub fn foreign(model: &Model, nodes: &[Report]) -> Option<String> {
     ))
 }
 
-pub fn absent(nodes: &[Absent]) -> Option<String> {
-    let names = names_of(nodes.iter().map(|it| &it.node))?;
+pub fn absent<'a>(nodes: impl Iterator<Item = &'a Member>) -> Option<String> {
+    let names = names_of(nodes)?;
     Some(format!(
         "gone from the store without a goodbye, and may still be serving: {names}; stop them or let \
          them reach it, or if they are down for good, pass `--forget-absent` with your next order"

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 
+use super::api::Store;
+use super::credentials::Credentials;
 use super::etcd::Etcd;
 use super::folder::Folder;
-use super::{Credentials, Store};
 
 const DEFAULT_CLUSTER: &str = "tailcut";
 

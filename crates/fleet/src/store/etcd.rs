@@ -18,8 +18,9 @@ use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::api::{Entries, Entry, Lease, Put, Section, Snapshot, Store};
+use super::credentials::Credentials;
 use super::etcd_connection::{Connection, LARGEST_REPLY};
-use super::{Credentials, Entries, Entry, Lease, Put, Section, Snapshot, Store};
 use crate::backoff::Backoff;
 
 /// How many keys are read at once, so that each reply comes in time however large the fleet is.
@@ -123,8 +124,8 @@ impl Etcd {
             return Ok(None);
         }
         let mut has_changed = false;
-        let Snapshot { models, settings, lasting, .. } = snapshot;
-        for (old, new) in [models, settings, lasting].into_iter().zip(read) {
+        let Snapshot { models, settings, metadata, .. } = snapshot;
+        for (old, new) in [models, settings, metadata].into_iter().zip(read) {
             has_changed |= if since.is_some() { !new.is_empty() } else { *old != new };
             old.retain(|_, _| since.is_some());
             old.extend(new);
@@ -222,10 +223,6 @@ impl Store for Etcd {
         let gets = keys.iter().map(|&(section, key)| TxnOp::get(self.key(section, key), None));
         let (replies, _) = self.get_each(gets.collect()).await?;
         Ok(replies.iter().map(|got| Some(entry("", got.kvs().first()?).1)).collect())
-    }
-
-    async fn get(&self, section: Section, key: &str) -> Result<Option<String>> {
-        Ok(self.get_all(&[(section, key)]).await?.remove(0))
     }
 
     async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {

@@ -18,7 +18,8 @@ use tokio::time::timeout;
 use tonic::Code;
 
 use super::credentials::Credentials;
-use super::etcd_release::{self, Needs};
+use super::etcd_release;
+use super::etcd_release::Needs;
 
 /// The etcd user whose password is the admin token. Without the token, the user is the common name
 /// of the certificate.

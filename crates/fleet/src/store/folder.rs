@@ -19,8 +19,9 @@ use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::{Entries, Entry, Lease, Section, Store};
+use super::api::{Entries, Entry, Lease, Section, Store};
 use crate::files::{create_dir_durably, replace_file};
+use crate::validation::check_name;
 
 /// Watches poll, because Linux allows a user only 128 inotify instances by default.
 const POLL: Duration = Duration::from_millis(100);
@@ -38,16 +39,16 @@ const FIRST_SECTIONS: [&str; 5] = ["models", "settings", "members", "reports", "
 #[derive(Clone)]
 pub struct Folder {
     dir: PathBuf,
-    leases: Arc<Mutex<BTreeMap<Lease, Held>>>,
+    leases: Arc<Mutex<BTreeMap<Lease, LeasedFiles>>>,
 }
 
-struct Held {
+struct LeasedFiles {
     ttl: Duration,
     files: BTreeSet<PathBuf>,
 }
 
 /// One key's file.
-struct Record {
+struct KeyFile {
     value: String,
     term: Option<Term>,
 }
@@ -68,7 +69,7 @@ impl Term {
     }
 }
 
-impl Record {
+impl KeyFile {
     fn read(path: &Path) -> io::Result<Option<Self>> {
         let mut file = match File::open(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -119,7 +120,7 @@ fn foreign_file(dir: &Path) -> Option<PathBuf> {
             return (![LOCK_FILE, "bundles", "lost+found"].contains(&&*name)).then_some(path);
         }
         let mut files = names_in(&path).ok()?.into_iter().map(|key| path.join(key));
-        files.find(|file| !Record::read(file).is_ok_and(|it| it.is_none_or(|it| it.is_ours())))
+        files.find(|file| !KeyFile::read(file).is_ok_and(|it| it.is_none_or(|it| it.is_ours())))
     })
 }
 
@@ -151,12 +152,12 @@ impl Folder {
     }
 
     fn path(&self, section: Section, key: &str) -> Result<PathBuf> {
-        crate::check_name(key)?;
+        check_name(key)?;
         Ok(self.dir.join(section.name()).join(key))
     }
 
     /// The records whose keys begin with `start`.
-    fn records(&self, section: Section, start: &str) -> Result<Vec<(String, Record)>> {
+    fn records(&self, section: Section, start: &str) -> Result<Vec<(String, KeyFile)>> {
         let dir = self.dir.join(section.name());
         let keys = match names_in(&dir) {
             // A backup may leave out empty folders.
@@ -166,7 +167,7 @@ impl Folder {
         let mut records = Vec::new();
         for key in keys.into_iter().filter(|key| key.starts_with(start) && !dir.join(key).is_dir())
         {
-            records.extend(Record::read(&dir.join(&key))?.map(|record| (key, record)));
+            records.extend(KeyFile::read(&dir.join(&key))?.map(|record| (key, record)));
         }
         Ok(records)
     }
@@ -235,15 +236,18 @@ impl Store for Folder {
         Ok(self.scan(section, start)?.0.into_iter().take(most).collect())
     }
 
-    async fn get(&self, section: Section, key: &str) -> Result<Option<String>> {
-        let record = Record::read(&self.path(section, key)?)?;
-        Ok(record.filter(Record::is_live).map(|record| record.value))
+    async fn get_all(&self, keys: &[(Section, &str)]) -> Result<Vec<Option<String>>> {
+        let get = |&(section, key)| {
+            let record = KeyFile::read(&self.path(section, key)?)?;
+            Ok(record.filter(KeyFile::is_live).map(|record| record.value))
+        };
+        keys.iter().map(get).collect()
     }
 
     async fn write_if(&self, read: &[Entry<'_>], writes: &[Entry<'_>]) -> Result<bool> {
         let _lock = self.lock().await?;
         for &(section, key, old) in read {
-            if Record::read(&self.path(section, key)?)?.map(|it| it.value).as_deref() != old {
+            if KeyFile::read(&self.path(section, key)?)?.map(|it| it.value).as_deref() != old {
                 return Ok(false);
             }
         }
@@ -266,7 +270,7 @@ impl Store for Folder {
     async fn grant(&self, ttl: Duration) -> Result<Lease> {
         self.sweep();
         let (lease, files) = (Lease(rand::random()), BTreeSet::new());
-        self.leases.lock().unwrap().insert(lease, Held { ttl, files });
+        self.leases.lock().unwrap().insert(lease, LeasedFiles { ttl, files });
         Ok(lease)
     }
 
@@ -289,7 +293,7 @@ impl Store for Folder {
             return Ok(false);
         };
         for path in &held.files {
-            match Record::read(path)?.and_then(|it| it.term).filter(|it| it.left().is_some()) {
+            match KeyFile::read(path)?.and_then(|it| it.term).filter(|it| it.left().is_some()) {
                 // As in etcd, a key that another lease has written since is no longer ours.
                 Some(term) if term.lease != lease => {}
                 Some(_) => File::open(path)?.set_modified(SystemTime::now())?,

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use etcd_client::Client;
 use tokio::time::timeout;
 
-use super::Address;
+use super::address::Address;
 
 /// How to run each member. The caller owns the processes.
 pub struct LocalEtcd {

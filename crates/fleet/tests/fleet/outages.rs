@@ -176,7 +176,7 @@ async fn a_watch_leaves_a_member_that_answers_pings_and_has_no_news() {
         let session = Session::new(address.open().unwrap(), Member::server("s", "s:1", "s"));
         let (tell, told) = tokio::sync::watch::channel(Entries::new());
         tokio::spawn(async move {
-            let mut mirror = session::Mirror::open(session).await;
+            let mut mirror = session::Replica::open(session).await;
             loop {
                 mirror.read().await;
                 tell.send_replace(mirror.snapshot.models.clone());

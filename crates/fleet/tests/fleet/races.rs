@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use clap::Parser;
 use tailcut_bundle::Bundle;
 use tailcut_fleet::commands::{configure, deploy, rollout, undeploy};
-use tailcut_fleet::store::Section::{self, Lasting, Models};
+use tailcut_fleet::store::Section::{self, Metadata, Models};
 use tailcut_fleet::store::{Entries, Entry, Lease, Store};
 use tailcut_fleet::{Model, Settings};
 use tokio::sync::{Notify, watch};
@@ -32,7 +32,7 @@ const COMMANDS: [&str; 10] = [
     "rollout start 2 --model=fashion --manual --detach",
     "rollout start 1 --model=fashion --detach",
 ];
-const DURABLE: [Section; 3] = [Models, Section::Settings, Lasting];
+const DURABLE: [Section; 3] = [Models, Section::Settings, Metadata];
 
 #[derive(Parser)]
 enum Command {

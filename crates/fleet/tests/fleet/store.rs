@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tailcut_fleet::store::Entries;
-use tailcut_fleet::store::Section::{Lasting, Members, Models};
+use tailcut_fleet::store::Section::{Members, Metadata, Models};
 use tokio::sync::watch::Receiver;
 
 use crate::harness::{Harness, PATIENCE, until};
@@ -61,14 +61,14 @@ async fn racing_swaps_lose_no_write(fleet: &Harness) {
 async fn a_write_holds_only_if_every_key_that_it_read_is_unchanged(fleet: &Harness) {
     let store = &fleet.store;
     assert!(store.swap(Models, "m", None, "1").await.unwrap());
-    let writes = [(Lasting, "l", Some("2")), (Models, "m", None)];
-    let stale = [(Lasting, "l", None), (Models, "m", None)];
+    let writes = [(Metadata, "l", Some("2")), (Models, "m", None)];
+    let stale = [(Metadata, "l", None), (Models, "m", None)];
     assert!(!store.write_if(&stale, &writes).await.unwrap());
-    assert!(store.list(Lasting).await.unwrap().is_empty());
+    assert!(store.list(Metadata).await.unwrap().is_empty());
 
-    let read = [(Lasting, "l", None), (Models, "m", Some("1"))];
+    let read = [(Metadata, "l", None), (Models, "m", Some("1"))];
     assert!(store.write_if(&read, &writes).await.unwrap());
-    assert_eq!(store.list(Lasting).await.unwrap()["l"], "2");
+    assert_eq!(store.list(Metadata).await.unwrap()["l"], "2");
     assert!(store.list(Models).await.unwrap().is_empty());
 }
 

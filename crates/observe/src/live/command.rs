@@ -8,7 +8,7 @@ use tailcut_fleet::store::StoreArgs;
 use tailcut_secure::Exposure;
 use tokio::net::TcpListener;
 
-use super::{Page, refuse_foreign_host};
+use super::page::{Page, refuse_foreign_host};
 use crate::web;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tailcut_core::frontend::{Health, Stats};
 
-use super::{Histogram, Snapshot, Text};
+use super::histogram::Histogram;
+use super::snapshot::Snapshot;
+use super::text::Text;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]

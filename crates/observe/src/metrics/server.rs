@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Histogram, Snapshot, Text};
+use super::histogram::Histogram;
+use super::snapshot::Snapshot;
+use super::text::Text;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]

@@ -2,7 +2,8 @@
 
 use tailcut_core::frontend::Cause;
 
-use super::{Traffic, VersionTiming, names, percent};
+use super::timings::VersionTiming;
+use super::traffic::{Traffic, names, percent};
 
 /// For a deadline that is promised at the 99.9th percentile.
 const MOST_MISSED: f64 = 0.001;
@@ -152,9 +153,12 @@ impl Traffic {
 
 #[cfg(test)]
 mod tests {
+    use tailcut_core::frontend::Health;
+
     use super::*;
     use crate::metrics::{FrontendSnapshot, Minute, Minutes, ServerHealth};
-    use crate::status::{Health, Load, Rates};
+    use crate::status::rates::Rates;
+    use crate::status::traffic::Load;
 
     /// Of 1,000 queries a second.
     fn traffic(missed_by: &[(&str, f64)], rebuilt_for_room: f64) -> Traffic {

@@ -7,8 +7,9 @@ use anyhow::{Result, bail};
 use tailcut_fleet::store::StoreArgs;
 use tailcut_fleet::{Kind, Member, Report, Status};
 
+use super::timings::VersionTiming;
+use super::traffic::Traffic;
 use super::zones::Zones;
-use super::{Traffic, VersionTiming};
 use crate::metrics::ask;
 use crate::web;
 

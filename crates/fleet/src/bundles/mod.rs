@@ -1,0 +1,8 @@
+//! Bundles' files: in the bundle store, and in a node's cache.
+
+mod aws;
+mod cache;
+mod storage;
+
+pub use cache::{Cache, Pin};
+pub use storage::{BadBundle, BundleStore, is_stored, location, open_cached, with_cached_answers};

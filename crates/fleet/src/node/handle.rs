@@ -1,0 +1,150 @@
+//! Starting and stopping a node's tasks.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tailcut_secure::Dialer;
+use tailcut_wire::vital;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::task::JoinHandle;
+
+use super::context::Context;
+use super::coordinator::Coordinator;
+use super::follower::Follower;
+use super::host::Host;
+use super::loader::Loader;
+use super::{cleanup, contact, membership, sync};
+use crate::bundles::Cache;
+use crate::processes::{Liveness, LivenessGuard, ProcessRecord};
+use crate::records::{Announcement, Kind, Member};
+use crate::session::{Inputs, JoinState, Registration, Session};
+use crate::store::StoreArgs;
+use crate::validation::check_name;
+
+/// How long a node that is leaving tries to say so. Peers also find out from its connections.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeArgs {
+    #[command(flatten)]
+    pub store: StoreArgs,
+    /// Where fetched bundles are kept. It is checked at every start, so it can be shared or lost.
+    /// It holds those in use, and the last two that were
+    /// [default: tailcut/bundles in the user's cache folder]
+    #[arg(long, env = "TAILCUT_CACHE", value_name = "DIR")]
+    pub cache: Option<PathBuf>,
+    /// The availability zone that it runs in, such as us-east-1a. Traffic stays within a zone while
+    /// that has room
+    #[arg(long, env = "TAILCUT_ZONE", value_name = "NAME")]
+    pub zone: Option<String>,
+    /// For frontends: a fleet of more nodes than this is split into cells, and each frontend then
+    /// knows only the servers of its own
+    #[arg(long, env = "TAILCUT_SPLIT_ABOVE", value_name = "NODES", default_value_t = Self::SPLIT_ABOVE)]
+    pub split_above: NonZeroUsize,
+}
+
+impl NodeArgs {
+    const SPLIT_ABOVE: NonZeroUsize = NonZeroUsize::new(1500).unwrap();
+
+    pub fn new(store: StoreArgs, cache: PathBuf) -> Self {
+        Self { store, cache: Some(cache), zone: None, split_above: Self::SPLIT_ABOVE }
+    }
+
+    fn cache(&self) -> PathBuf {
+        let home = || Some(std::env::home_dir()?.join(".cache"));
+        let base = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or_else(home);
+        let default = base.unwrap_or_else(std::env::temp_dir).join("tailcut/bundles");
+        self.cache.clone().unwrap_or(default)
+    }
+}
+
+/// Dropping it stops the thread without a word to the store, as a crash would.
+pub struct Node {
+    context: Arc<Context>,
+    /// It ends once no frontend is awaited.
+    contact: JoinHandle<()>,
+    _stop: oneshot::Sender<()>,
+    _held: LivenessGuard,
+}
+
+impl Node {
+    pub fn start(args: &NodeArgs, mut me: Member, host: impl Host) -> Result<Self> {
+        check_name(&me.name)?;
+        let process = format!("{:016x}", rand::random::<u64>());
+        (me.zone, me.process) = (args.zone.clone().unwrap_or_default(), Some(process.clone()));
+        let (address, needs_store) =
+            (args.store.address().confirming_nothing(), host.needs_store());
+        let session = Session::new(address.open()?, me.clone());
+        let (handles, held) = Liveness::take(&args.cache(), &ProcessRecord::key_of(&me));
+        let registration =
+            Registration::new(session.clone()).of_process(handles.clone(), needs_store);
+        let announced = Announcement { process, needs_store, ..Announcement::default() };
+        host.announce(announced.clone());
+        let dialer = Dialer::new(args.store.credentials.cluster_tls.as_deref())?;
+        let context = Context::new(session.clone(), host, dialer, registration.registered());
+        let (declare, bundles) = watch::channel(Arc::default());
+        let (suspects, partners) = (context.host.suspects(), context.host.partners());
+        let report = context.report.subscribe();
+        let inputs = Inputs { report, bundles, suspects, partners: partners.clone() };
+        let (cache, tried) = (Cache(args.cache()), Notify::new());
+        let loader = Loader { context: context.clone(), address, cache, tried };
+
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.spawn(vital(report_findings(context.clone())));
+        runtime.spawn(vital(registration.keep(inputs)));
+        runtime.spawn(cleanup::retire_predecessors(session.store.clone(), handles));
+        let contact = runtime.spawn(vital(contact::await_frontend(context.clone())));
+        runtime.spawn(vital(sync::announce(context.clone(), announced)));
+        runtime.spawn(vital(sync::follow_store(context.clone(), declare)));
+        runtime.spawn(vital(Follower::new(loader).run()));
+        if session.me.kind == Kind::Frontend {
+            runtime.spawn(vital(sync::follow_servers(context.clone(), partners)));
+            runtime.spawn(vital(membership::follow(context.clone())));
+            let split_above = args.split_above.get();
+            runtime.spawn(vital(Coordinator { context: context.clone(), split_above }.run()));
+        } else {
+            let pushes = context.host.pushes();
+            runtime
+                .spawn(vital(cleanup::report_ends(session.store.clone(), pushes.ends.subscribe())));
+            runtime.spawn(vital(sync::follow_pushes(context.clone(), pushes)));
+            runtime.spawn(vital(cleanup::sweep_servers(session)));
+        }
+        let (stop, stopped) = oneshot::channel();
+        std::thread::Builder::new()
+            .name("fleet".into())
+            .spawn(move || runtime.block_on(stopped))?;
+        Ok(Self { context, contact, _stop: stop, _held: held })
+    }
+
+    /// Waits until the node has caught up with the store and is registered there.
+    pub async fn joined(&self) {
+        self.reach(JoinState::Joined).await;
+    }
+
+    /// Whether it has joined, and a frontend has got through to it, or there was none to wait for.
+    pub fn is_ready(&self) -> bool {
+        self.context.registered.borrow().state == JoinState::Joined && self.contact.is_finished()
+    }
+
+    /// Tells frontends to forget this node now, instead of when they tire of its silence.
+    pub async fn leave(&self) {
+        self.context.report.send_modify(|report| report.member.leaving = true);
+        let _ = tokio::time::timeout(LEAVE_TIMEOUT, self.reach(JoinState::Left)).await;
+    }
+
+    async fn reach(&self, state: JoinState) {
+        let mut changes = self.context.registered.clone();
+        changes.wait_for(|now| now.state == state).await.expect("the fleet thread has died");
+    }
+}
+
+async fn report_findings(context: Arc<Context>) {
+    let mut findings = context.host.findings();
+    findings.mark_changed();
+    while findings.changed().await.is_ok() {
+        context.report.send_modify(|report| report.findings = findings.borrow_and_update().clone());
+    }
+}

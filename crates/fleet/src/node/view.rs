@@ -1,0 +1,170 @@
+//! A node's copy of the models and their settings.
+//!
+//! It follows the store wherever that goes, even back in time, with two exceptions. A record that has
+//! become unreadable, or has vanished without `undeploy`, stays in force. So does one for which a
+//! store with another identity, as after a wipe, has something else that no order has asked for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
+
+use tokio::time::Instant;
+
+use crate::records::{
+    Confirmed, Contents, Epoch, Model, Number, Placement, Settings, StoreId, StoreKey, Terms,
+    Version,
+};
+
+#[derive(Clone, Default)]
+pub struct View {
+    pub models: BTreeMap<String, Model>,
+    /// By model.
+    pub settings: BTreeMap<String, Settings>,
+    /// The models that cannot be served, since we have never had both their record and their settings
+    /// in a form that can be read. Each has its [`Model::rank`].
+    pub damaged: BTreeMap<String, u64>,
+    /// When we asked for the reading that these are from.
+    pub asked_at: Option<Instant>,
+    /// Of that reading's epoch.
+    pub number: Number,
+    /// By model, as they were when the store last had them.
+    terms: BTreeMap<String, Terms>,
+    /// The models that are wholly as that reading had them.
+    current: BTreeSet<String>,
+    pub pushed: Pushed,
+    /// The last that the store had.
+    pub key: Option<StoreKey>,
+    store: Option<StoreId>,
+    /// The store that each of the models came from.
+    origins: BTreeMap<String, Option<StoreId>>,
+    /// The model for requests that name none.
+    oldest: Option<String>,
+}
+
+/// What a server was [told on its own port](super::Pushes). It overrides the records until the store has been read again.
+#[derive(Clone, Default, PartialEq)]
+pub struct Pushed {
+    pub epoch: Option<Epoch>,
+    pub recalled: BTreeSet<String>,
+    pub heard_at: Option<Instant>,
+}
+
+impl Pushed {
+    pub fn has_ended(&self, model: &str, digest: &str) -> bool {
+        self.recalled.contains(digest)
+            || self.epoch.as_ref().is_some_and(|it| it.has_ended(model, digest))
+    }
+}
+
+impl View {
+    pub fn settings_of(&self, model: &Model) -> &Settings {
+        static NONE: LazyLock<Settings> = LazyLock::new(Settings::default);
+        self.settings.get(&model.name).unwrap_or(&NONE)
+    }
+
+    /// Of all the models.
+    pub fn placements(&self) -> BTreeSet<Placement> {
+        self.models.values().flat_map(|it| self.settings_of(it).placements()).cloned().collect()
+    }
+
+    /// Whether it is the one for requests that name no model.
+    pub fn is_oldest(&self, model: &Model) -> bool {
+        self.oldest.as_ref() == Some(&model.name)
+    }
+
+    /// Whether we have it from another store than the one that is there now.
+    pub fn is_foreign(&self, model: &str) -> bool {
+        self.origins.get(model).is_some_and(|origin| *origin != self.store)
+    }
+
+    /// Its live versions, but for those that a push has ended.
+    pub fn standing<'a>(&'a self, model: &'a Model) -> impl Iterator<Item = &'a Version> {
+        model.live().filter(|version| !self.pushed.has_ended(&model.name, &version.digest))
+    }
+
+    /// The one that this node goes by.
+    pub fn epoch(&self) -> Epoch {
+        let own = || Epoch { number: self.number, ..Epoch::default() };
+        let mut epoch = self.pushed.epoch.clone().unwrap_or_else(own);
+        for (name, terms) in &self.terms {
+            epoch.models.entry(name.clone()).or_insert_with(|| terms.clone());
+        }
+        epoch
+    }
+
+    pub fn confirmed(&self) -> Confirmed {
+        Confirmed { models: self.current.clone(), at: self.asked_at.map(Instant::into_std) }
+    }
+
+    /// What we read later gets a later number, even from a store that has gone back.
+    fn renumber(&mut self, fresh: &Contents) {
+        let is_current =
+            |name: &&String| !fresh.damage.contains_key(*name) && !self.is_foreign(name);
+        self.current = fresh.models.keys().filter(is_current).cloned().collect();
+        let before = std::mem::take(&mut self.terms);
+        for (name, model) in &self.models {
+            let number = if self.current.contains(name) { self.number } else { Number::default() };
+            let mut terms = Terms::of(model, self.settings_of(model).defaults, number);
+            if let Some(old) = before.get(name) {
+                let steps = old.number.steps.saturating_add(u64::from(!old.are_like(&terms)));
+                terms.number = number.max(Number { steps, ..old.number });
+            }
+            self.terms.insert(name.clone(), terms);
+        }
+    }
+
+    pub fn adopt(&mut self, fresh: &Contents) {
+        fresh.damage.values().for_each(|why| tracing::warn!("{why}"));
+        self.store = fresh.key.as_ref().map(StoreKey::id);
+        self.key = fresh.key.clone().or(self.key.take());
+        self.number = fresh.epoch().number;
+
+        self.models.retain(|name, _| !fresh.was_undeployed(name));
+        self.origins.retain(|name, _| self.models.contains_key(name));
+        for (name, model) in &fresh.models {
+            let is_whole = self.models.contains_key(name) || !fresh.damage.contains_key(name);
+            if is_whole && (!self.is_foreign(name) || self.is_continued_by(model, fresh)) {
+                let ours = self.models.get(name).filter(|_| fresh.unranked.contains(name));
+                let rank = ours.unwrap_or(model).rank;
+                self.models.insert(name.clone(), Model { rank, ..model.clone() });
+                self.origins.insert(name.clone(), self.store);
+            }
+        }
+        let mut kept = std::mem::replace(&mut self.settings, fresh.settings.clone());
+        kept.retain(|name, _| {
+            let is_lost = !fresh.models.contains_key(name) || fresh.damage.contains_key(name);
+            self.models.contains_key(name)
+                && (self.is_foreign(name) && fresh.has_record(name)
+                    || is_lost && fresh.settings.get(name).is_none_or(|it| it.epoch == 0))
+        });
+        self.settings.extend(kept);
+        self.renumber(fresh);
+
+        // Any other file among the records is a stray, and no model.
+        let damaged = fresh.damage.keys().filter(|name| !self.models.contains_key(*name));
+        self.damaged = damaged
+            .filter_map(|name| Some((name.clone(), fresh.metadata.rank_of(name)?)))
+            .collect();
+        if !self.oldest.as_ref().is_some_and(|name| self.is_foreign(name)) {
+            let is_first = |model: &&Model| self.damaged.values().all(|rank| *rank > model.rank);
+            let oldest = Model::oldest(self.models.values()).filter(is_first);
+            self.oldest = oldest.map(|model| model.name.clone());
+        }
+    }
+
+    /// Whether to follow another store's record of a model changes only what an order has asked for.
+    fn is_continued_by(&self, model: &Model, fresh: &Contents) -> bool {
+        let (name, ours) = (&model.name, &self.models[&model.name]);
+        let served = [&model.current].into_iter().chain(model.predecessors());
+        let served =
+            served.filter_map(|it| model.versions.get(it)).chain([model.default_version()]);
+        let keeps_version = { served }.any(|it| it.digest == ours.default_version().digest);
+        let keeps_settings = self.settings_of(ours).summary().is_none()
+            || fresh.settings.get(name).is_some_and(|it| it.epoch > 0);
+        let keeps_rank =
+            !self.is_oldest(ours) || Model::oldest(fresh.models.values()) == Some(model);
+        keeps_version && keeps_settings && keeps_rank || fresh.metadata.is_imposed(name)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,221 @@
+//! The rule that withdraws a version: whichever end of a link has the later epoch decides.
+//!
+//! An epoch says which bundles may answer, and on what terms. A server offers only those that its
+//! own lists, and announces it on every link. A frontend with an earlier one uses that server only
+//! where the two agree. So one end that has heard of an order is enough to enforce it.
+//!
+//! A store may be wiped or restored, so what is later is what was read later. A node's number for a
+//! model never falls, and a frontend need not defer to terms that the store has since contradicted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use tailcut_core::Digest;
+
+use super::model::{Model, Phase};
+use super::settings::Defaults;
+
+/// How long a server takes to enforce a new epoch. It is time for the frontends to hear of it from
+/// the store, and for the queries that they have sent to arrive.
+pub const GRACE: Duration = Duration::from_secs(2);
+const ALL_TRAFFIC: u32 = 1_000_000;
+
+/// The digests of each model's live bundles.
+pub type Bundles = BTreeMap<String, BTreeSet<String>>;
+
+/// It follows from the store's contents, and is not stored itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Epoch {
+    pub number: Number,
+    /// A model that was undeployed has no shares. Of one that is not listed, this says nothing.
+    pub models: BTreeMap<String, Terms>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Number {
+    /// Of the latest command that wrote to the store.
+    pub order: u64,
+    /// Grows as frontends carry a rollout on between two orders.
+    pub steps: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    /// That of the epoch in which they were last read, or more if the store has gone back.
+    pub number: Number,
+    pub defaults: Defaults,
+    /// By digest, the most of the model's traffic that each live bundle may have, in millionths.
+    pub shares: BTreeMap<String, u32>,
+}
+
+impl Terms {
+    pub fn of(model: &Model, defaults: Defaults, number: Number) -> Self {
+        let digest = |version: &String| model.versions[version].digest.clone();
+        let next = model.rollout.as_ref().map(|rollout| {
+            let share = match rollout.phase {
+                Phase::Loading | Phase::RollingBack { .. } => 0,
+                Phase::Canary => (rollout.plan.canary_share * f64::from(ALL_TRAFFIC)).ceil() as u32,
+                Phase::Promoting => ALL_TRAFFIC,
+            };
+            (digest(&rollout.to), share)
+        });
+        let shares = next.into_iter().chain([(digest(&model.current), ALL_TRAFFIC)]).collect();
+        Self { number, defaults, shares }
+    }
+
+    pub fn are_like(&self, other: &Self) -> bool {
+        (self.defaults, &self.shares) == (other.defaults, &other.shares)
+    }
+
+    /// Whether a frontend that goes by the `earlier` terms keeps to these with this bundle.
+    fn allow(&self, earlier: &Self, digest: &str) -> bool {
+        self.defaults == earlier.defaults && self.shares.get(digest) >= earlier.shares.get(digest)
+    }
+}
+
+impl Epoch {
+    pub fn bundles(&self) -> Bundles {
+        let live = self.models.iter().filter(|(_, terms)| !terms.shares.is_empty());
+        live.map(|(name, terms)| (name.clone(), terms.shares.keys().cloned().collect())).collect()
+    }
+
+    pub fn has_ended(&self, model: &str, digest: &str) -> bool {
+        self.models.get(model).is_some_and(|terms| !terms.shares.contains_key(digest))
+    }
+
+    /// Whether a server that announces this one has taken in all of the `other`.
+    pub fn acknowledges(&self, other: &Self) -> bool {
+        let agrees = |(name, terms): (&String, &Terms)| {
+            self.models.get(name).is_none_or(|own| own.are_like(terms))
+        };
+        self.number >= other.number && other.models.iter().all(agrees)
+    }
+}
+
+/// The models whose terms a frontend's last reading of the store had, and when it asked for that.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Confirmed {
+    pub models: BTreeSet<String>,
+    pub at: Option<Instant>,
+}
+
+/// How far a process has followed the store. Servers send theirs on every link.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Announcement {
+    pub(crate) process: String,
+    pub(crate) epoch: Epoch,
+    pub(crate) has_lease: bool,
+    /// The last [round](crate::processes) that it heard of while it had a lease.
+    pub(crate) round: u64,
+    /// As in its [record](crate::processes::ProcessRecord::partners).
+    pub(crate) partners: BTreeSet<String>,
+    #[serde(skip)]
+    pub(crate) confirmed: Confirmed,
+    /// Where the server sees the link come from.
+    pub(crate) peer: Option<SocketAddr>,
+    /// As in [`Host::needs_store`](crate::Host::needs_store).
+    #[serde(skip)]
+    pub(crate) needs_store: bool,
+}
+
+impl Announcement {
+    pub fn has_lease(&self) -> bool {
+        self.has_lease
+    }
+
+    pub fn encode_for(&self, peer: Option<SocketAddr>) -> Arc<[u8]> {
+        serde_json::to_vec(&Self { peer, ..self.clone() }).expect("its keys are strings").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        serde_json::from_slice(bytes).ok()
+    }
+
+    pub fn has_epoch_of(&self, other: &Self) -> bool {
+        self.epoch == other.epoch
+    }
+
+    pub fn lease(&self) -> LeaseState {
+        let (process, number) = (self.process.clone(), self.epoch.number);
+        LeaseState { process, is_held: self.has_lease, round: self.round, number }
+    }
+
+    /// Whether this frontend may send queries for a bundle to a `server`, whose epoch it has known
+    /// `since` then.
+    pub fn may_use(&self, server: &Self, since: Instant, bundle: Digest) -> bool {
+        // Two without leases serve together only if the store knows that they might. That is what
+        // lets a command succeed though frontends and servers have died.
+        let are_known_pair = self.round.abs_diff(server.round) <= 1
+            || self.partners.contains(&server.process)
+            || server.partners.contains(&self.process);
+        let digest = bundle.to_string();
+        let is_allowed = |(name, ours): (&String, &Terms)| {
+            !ours.shares.contains_key(&digest)
+                || self.confirmed.at > Some(since) && self.confirmed.models.contains(name)
+                || match server.epoch.models.get(name) {
+                    Some(theirs) => ours.number >= theirs.number || theirs.allow(ours, &digest),
+                    None => self.epoch.number >= server.epoch.number,
+                }
+        };
+        (self.has_lease || server.has_lease || are_known_pair && !self.needs_store)
+            && self.epoch.models.iter().all(is_allowed)
+    }
+}
+
+/// The part of an [`Announcement`] that both ends of a link tell each other.
+#[derive(Serialize, Deserialize)]
+pub struct LeaseState {
+    pub(crate) process: String,
+    pub is_held: bool,
+    pub(crate) round: u64,
+    /// Of a server's epoch.
+    #[serde(skip)]
+    pub(crate) number: Number,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUNDLE: Digest = Digest([1; 32]);
+
+    fn at(order: u64, share: Option<u32>, min_confidence: f32) -> Announcement {
+        let shares = share.map(|share| (BUNDLE.to_string(), share)).into_iter().collect();
+        let number = Number { order, steps: 0 };
+        let terms =
+            Terms { number, defaults: Defaults { min_confidence, ..Defaults::default() }, shares };
+        let epoch = Epoch { number, models: [("m".into(), terms)].into() };
+        Announcement { epoch, has_lease: true, ..Announcement::default() }
+    }
+
+    #[test]
+    fn a_frontend_that_is_behind_uses_a_server_only_on_the_servers_terms() {
+        let frontend = at(5, Some(100), 0.0);
+        for (share, min_confidence, is_allowed) in [
+            (Some(100), 0.0, true),
+            (Some(99), 0.0, false),
+            (None, 0.0, false),
+            (Some(100), 0.9, false),
+        ] {
+            assert_eq!(
+                frontend.may_use(&at(6, share, min_confidence), Instant::now(), BUNDLE),
+                is_allowed
+            );
+            assert!(frontend.may_use(&at(4, share, min_confidence), Instant::now(), BUNDLE));
+        }
+    }
+
+    #[test]
+    fn two_without_leases_serve_together_only_if_they_lost_them_together() {
+        let node = |round, has_lease| Announcement { round, has_lease, ..at(1, Some(1), 0.0) };
+        for (ours, theirs) in [(3, 5), (5, 3)] {
+            assert!(!node(ours, false).may_use(&node(theirs, false), Instant::now(), BUNDLE));
+            assert!(node(ours, true).may_use(&node(theirs, false), Instant::now(), BUNDLE));
+            assert!(node(ours, false).may_use(&node(theirs, true), Instant::now(), BUNDLE));
+            assert!(node(ours, false).may_use(&node(4, false), Instant::now(), BUNDLE));
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! What only commands write of each model, such as its rank. It has a single key, so that two models
+//! which are deployed at once still get an order.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::model::Model;
+use super::report::Report;
+use super::settings::Settings;
+use crate::store::Entries;
+
+/// By model.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Metadata(BTreeMap<String, ModelMetadata>);
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct ModelMetadata {
+    /// [`Model::rank`], for as long as the model is deployed.
+    rank: Option<u64>,
+    /// [`Settings::undeployed`]. The previous release drops the rank unless the two agree.
+    undeployed: bool,
+    /// An operator wants this store's record followed, whatever nodes have from another store.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    imposed: bool,
+    /// The version and the key of the last `rollout start --once`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_order: Option<String>,
+    /// By digest, each [`Version::answers`](crate::Version::answers).
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    answers: BTreeMap<String, String>,
+    /// Another release's fields.
+    #[serde(flatten)]
+    unknown: serde_json::Map<String, serde_json::Value>,
+}
+
+impl Metadata {
+    pub const KEY: &str = "models";
+
+    /// If it cannot be read, the records' own copies are all that there is.
+    pub fn parse(section: &Entries) -> Self {
+        section.get(Self::KEY).and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
+    }
+
+    /// Gives the records their ranks. One that has none here comes after all that have.
+    pub fn rank_all(&mut self, models: &mut BTreeMap<String, Model>) {
+        let next = self.next_rank();
+        for (name, model) in models {
+            let kept = self.0.entry(name.clone()).or_default();
+            model.rank = *kept.rank.get_or_insert(next.saturating_add(model.rank));
+        }
+    }
+
+    /// The rank of a model that is being written. One that is new comes last.
+    pub fn rank(&mut self, model: &str, settings: &Settings) -> u64 {
+        let next = self.next_rank();
+        let kept = self.0.entry(model.to_owned()).or_default();
+        kept.undeployed = settings.undeployed;
+        *kept.rank.get_or_insert(next)
+    }
+
+    /// For a model that has no record. One that `was_lost` gets its rank back from the nodes, and any
+    /// other comes after all that they know of, which the store may have lost too.
+    pub fn rank_among(&mut self, model: &str, was_lost: bool, fleet: &[Report]) {
+        let memories = || fleet.iter().flat_map(|node| &*node.memories);
+        let is_free = |rank: &u64| self.0.values().all(|kept| kept.rank != Some(*rank));
+        let own = memories().filter(|(name, _)| was_lost && *name == model);
+        let own = own.map(|(_, it)| it.rank).filter(is_free).min();
+        let last =
+            memories().map(|(_, it)| it.rank.saturating_add(1)).fold(self.next_rank(), u64::max);
+        self.0.entry(model.to_owned()).or_default().rank.get_or_insert(own.unwrap_or(last));
+    }
+
+    pub fn keep_settings(&mut self, model: &str, settings: &Settings) {
+        if let Some(kept) = self.0.get_mut(model) {
+            kept.undeployed = settings.undeployed;
+        }
+    }
+
+    pub fn keep_answers(&mut self, model: &Model) {
+        let all = model.versions.values();
+        self.0.entry(model.name.clone()).or_default().answers =
+            all.filter_map(|it| Some((it.digest.clone(), it.answers.clone()?))).collect();
+    }
+
+    /// The previous release drops them from any record that it rewrites.
+    pub fn restore_answers(&self, model: &mut Model) {
+        let Some(kept) = self.0.get(&model.name) else { return };
+        for version in model.versions.values_mut().filter(|it| it.answers.is_none()) {
+            version.answers = kept.answers.get(&version.digest).cloned();
+        }
+    }
+
+    /// Has the nodes follow this store's record, even if they have another store's.
+    pub fn impose(&mut self, model: &str) {
+        self.0.entry(model.to_owned()).or_default().imposed = true;
+    }
+
+    pub fn is_imposed(&self, model: &str) -> bool {
+        self.0.get(model).is_some_and(|kept| kept.imposed)
+    }
+
+    pub fn remember_order(&mut self, model: &str, order: &str) {
+        self.0.entry(model.to_owned()).or_default().last_order = Some(order.to_owned());
+    }
+
+    pub fn last_order(&self, model: &str) -> Option<&str> {
+        self.0.get(model)?.last_order.as_deref()
+    }
+
+    pub fn rank_of(&self, model: &str) -> Option<u64> {
+        self.0.get(model)?.rank
+    }
+
+    /// For a model that has been undeployed. What was set for its next deployment stays.
+    pub fn forget_deployment(&mut self, model: &str) {
+        self.0.retain(|name, kept| name != model || kept.rank.is_none());
+    }
+
+    fn next_rank(&self) -> u64 {
+        self.0.values().filter_map(|kept| Some(kept.rank?.saturating_add(1))).max().unwrap_or(0)
+    }
+}

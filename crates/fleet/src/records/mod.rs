@@ -1,0 +1,31 @@
+//! What the store's keys hold, and what follows from that alone.
+
+pub mod cells;
+mod contents;
+mod epoch;
+mod fences;
+pub mod layout;
+mod member;
+pub mod metadata;
+mod model;
+mod report;
+mod settings;
+pub mod shared;
+mod store_key;
+mod transaction;
+mod trial;
+
+pub(crate) use contents::Contents;
+pub use epoch::{Announcement, Bundles, GRACE, LeaseState};
+pub(crate) use epoch::{Confirmed, Epoch, Number, Terms};
+pub use fences::FenceList;
+pub(crate) use layout::{CELL_KEYS, FleetSize};
+pub use layout::{Layout, SHORTEST_LEASE};
+pub use member::{Kind, Member};
+pub use model::{Model, Outcome, Phase, Plan, Rollout, Version};
+pub use report::{Findings, ModelSummary, Problem, Report, Withdrawn};
+pub use settings::{Defaults, Placement, Settings};
+pub(crate) use shared::{Part, Parts};
+pub use store_key::{StoreId, StoreKey};
+pub(crate) use transaction::Transaction;
+pub use trial::{Counts, Tally, Trial};

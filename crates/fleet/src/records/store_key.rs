@@ -1,0 +1,150 @@
+//! A store's identity, and the key which shows a server that an epoch comes from somebody who may
+//! change that store.
+//!
+//! Every member can read the store, so the key that signs is made from the admin token too. Where
+//! there is no such token, whoever can read the store can also write it.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use aws_lc_rs::pbkdf2;
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use serde::{Deserialize, Serialize};
+use tailcut_core::Digest;
+use tailcut_core::protocol::Recall;
+
+use super::epoch::Epoch;
+
+/// A member could try guesses at the token against the public key, so each is made slow.
+const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
+/// A shorter token might be guessed all the same, and that would give away far more than this key.
+const SHORTEST_TOKEN: usize = 24;
+const SIGNATURE_BYTES: usize = 64;
+
+/// Drawn at random by the first command that writes to a store. A backup has it, and a wiped store not.
+pub type StoreId = [u8; 16];
+
+/// It lies in the section `lasting`, and every command writes it along with its order.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct StoreKey {
+    salt: StoreId,
+    public: Vec<u8>,
+    /// Grows with every order, since one may bring back what was withdrawn. It keeps up with the
+    /// clock, so that it also grows past those that a restored store has forgotten.
+    pub order: u64,
+}
+
+impl StoreKey {
+    pub const KEY: &str = "recalls";
+
+    pub fn parse(json: Option<&String>) -> Option<Self> {
+        serde_json::from_str(json?).ok()
+    }
+
+    pub fn for_next_order(last: Option<Self>, admin_token: Option<&str>) -> Result<Self> {
+        let (salt, last) = last.map_or_else(|| (rand::random(), 0), |it| (it.salt, it.order));
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let public = pair(&salt, admin_token)?.public_key().as_ref().to_vec();
+        Ok(Self { salt, public, order: now_ms.max(last.saturating_add(1)) })
+    }
+
+    pub fn id(&self) -> StoreId {
+        self.salt
+    }
+
+    /// Without the token that the key was made from, no server will heed what it signs.
+    pub fn signer(&self, admin_token: Option<&str>) -> Result<Signer> {
+        let mut keys = pair(&self.salt, admin_token)?;
+        if keys.public_key().as_ref() != self.public {
+            keys = pair(&self.salt, None)?;
+        }
+        Ok(Signer { keys, order: self.order })
+    }
+
+    pub(crate) fn verify(&self, signed: &[u8]) -> Option<Epoch> {
+        let (signature, json) = signed.split_at_checked(SIGNATURE_BYTES)?;
+        self.has_signed(json, signature).then(|| serde_json::from_slice(json).ok())?
+    }
+
+    pub fn verify_recall(&self, Recall { bundle, order, signature }: &Recall) -> bool {
+        *order >= self.order && self.has_signed(&text(*bundle, *order), signature)
+    }
+
+    fn has_signed(&self, text: &[u8], signature: &[u8]) -> bool {
+        UnparsedPublicKey::new(&ED25519, &self.public).verify(text, signature).is_ok()
+    }
+}
+
+pub struct Signer {
+    keys: Ed25519KeyPair,
+    order: u64,
+}
+
+impl Signer {
+    pub(crate) fn sign(&self, epoch: &Epoch) -> Result<Arc<[u8]>> {
+        let json = serde_json::to_vec(epoch)?;
+        Ok([self.keys.sign(&json).as_ref(), &json].concat().into())
+    }
+
+    /// How the previous release is told that one bundle has ended.
+    pub fn recall(&self, bundle: Digest) -> Recall {
+        let mut signature = [0; SIGNATURE_BYTES];
+        signature.copy_from_slice(self.keys.sign(&text(bundle, self.order)).as_ref());
+        Recall { bundle, order: self.order, signature }
+    }
+}
+
+fn pair(salt: &[u8], admin_token: Option<&str>) -> Result<Ed25519KeyPair> {
+    let admin_token = admin_token.filter(|token| token.len() >= SHORTEST_TOKEN);
+    let (rounds, token) = admin_token.map_or((NonZeroU32::MIN, "none"), |token| (ROUNDS, token));
+    let mut seed = [0; 32];
+    pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, salt, token.as_bytes(), &mut seed);
+    Ok(Ed25519KeyPair::from_seed_unchecked(&seed)?)
+}
+
+fn text(bundle: Digest, order: u64) -> Vec<u8> {
+    [&bundle.0[..], &order.to_le_bytes()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ADMIN: Option<&str> = Some("an admin token that is long enough");
+
+    fn recall(key: &StoreKey, token: Option<&str>) -> Recall {
+        key.signer(token).unwrap().recall(Digest([1; 32]))
+    }
+
+    #[test]
+    fn a_member_that_has_read_the_store_cannot_recall_without_the_admin_token() {
+        let key = StoreKey::for_next_order(None, ADMIN).unwrap();
+        assert!(key.verify_recall(&recall(&key, ADMIN)));
+        assert!(!key.verify_recall(&recall(&key, None)));
+        assert!(!key.verify_recall(&recall(&key, Some("a guess that is just as long as that"))));
+        let epoch = |token| key.signer(token).unwrap().sign(&Epoch::default()).unwrap();
+        assert!(key.verify(&epoch(ADMIN)).is_some() && key.verify(&epoch(None)).is_none());
+    }
+
+    #[test]
+    fn the_key_gives_no_way_to_test_guesses_at_a_short_token() {
+        let key = StoreKey::for_next_order(None, Some("hunter2")).unwrap();
+        for guess in ["hunter1", "hunter2"] {
+            assert_eq!(pair(&key.salt, Some(guess)).unwrap().public_key().as_ref(), key.public);
+        }
+        assert!(key.verify_recall(&recall(&key, Some("hunter2"))));
+    }
+
+    #[test]
+    fn a_recall_is_good_for_no_other_bundle_and_after_no_later_order() {
+        let key = StoreKey::for_next_order(None, None).unwrap();
+        let later = StoreKey::for_next_order(Some(key.clone()), None).unwrap();
+        let heard = recall(&key, None);
+        assert!(key.verify_recall(&heard) && key.verify_recall(&recall(&later, None)));
+        assert!(!key.verify_recall(&Recall { bundle: Digest([2; 32]), ..heard }));
+        assert!(!later.verify_recall(&heard));
+        assert!(!later.verify_recall(&Recall { order: later.order, ..heard }));
+    }
+}

@@ -1,0 +1,53 @@
+//! What both kinds of node do with their counts.
+
+use std::collections::BTreeMap;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::text::{Text, render};
+
+/// All that a node has counted since it started.
+pub trait Snapshot: Serialize + DeserializeOwned + Clone + Default + Send + Sync + 'static {
+    fn write(&self, text: &mut Text);
+
+    /// What `/ready` says. Frontends have none here: theirs is on the port that clients use.
+    fn is_ready(&self) -> Option<bool> {
+        None
+    }
+
+    /// The body of `/metrics`.
+    fn into_text(self) -> String {
+        render(move |text| {
+            self.write(text);
+            write_process(text);
+        })
+    }
+}
+
+/// What `/snapshot` gives.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Minute<S> {
+    #[serde(flatten)]
+    pub now: S,
+    /// A minute ago, or else at the node's start.
+    #[serde(default)]
+    pub before: S,
+}
+
+/// The nodes that answered, by name.
+pub type Minutes<S> = BTreeMap<String, Minute<S>>;
+
+/// Under the names that every Prometheus client library uses.
+fn write_process(text: &mut Text) {
+    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    text.counter("process_cpu_seconds_total", "User and system CPU time.")
+        .value(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
+    if let Some(kib) = resident.and_then(|kib| kib.trim().parse::<u64>().ok()) {
+        text.gauge("process_resident_memory_bytes", "Resident memory.").value(kib << 10);
+    }
+    text.gauge("tailcut_build_info", "Always 1, with the release as a label.")
+        .with(&[("release", env!("CARGO_PKG_VERSION"))], 1);
+}
