@@ -149,6 +149,18 @@ fail_and_try_again() {
     [ "$(k get jobs -o name)" != "$failed" ]
 }
 
+fail_to_roll_back_and_try_again() {
+    mv "$WORK"/volumes/secure-models/{1,hidden}
+    if TIMEOUT=10s waiting rollback tailcut 1; then return 1; fi
+    local job; job=$(k get jobs --field-selector status.successful=0 -o name)
+    # This stands for the hour in which it would use up its retries.
+    k patch "$job" --patch '{"spec": {"activeDeadlineSeconds": 1}}'
+    k wait --for=condition=Failed "$job" --timeout 60s
+    mv "$WORK"/volumes/secure-models/{hidden,1}
+    serves 2
+    roll_back
+}
+
 keep_what_was_rolled_back() { order rollout rollback; upgrade --set env.TZ=UTC; serves 1; }
 
 # The worst moment for a proxy is just after DNS has begun to cache the frontends' addresses.
@@ -201,6 +213,8 @@ step "a restart of the frontends" restart_frontends
 step "scaling up" scale 8 3
 step "scaling down" scale 5 2
 step "another attempt at the version" move_to 2 --set bundle.attempt=2
+step "a helm rollback that fails, and the same again" fail_to_roll_back_and_try_again
+step "a third attempt at the version" move_to 2 --set bundle.attempt=3
 step "a server that is killed" lose KILL server
 # A client with no proxy loses what it has sent to a frontend that dies.
 CLIENTS=proxy step "a frontend that is killed" lose KILL frontend

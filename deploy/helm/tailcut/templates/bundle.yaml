@@ -83,7 +83,8 @@ volumes:
 {{- $hash := printf "%.5s" (sha256sum (print $pod $annotations)) }}
 {{- $suffix := printf "bundle-%s" $hash }}
 {{- $prefix := printf "%s-" (include "tailcut.name" .) }}
-{{- range (lookup "batch/v1" "Job" .Release.Namespace "").items }}
+{{- $jobs := lookup "batch/v1" "Job" .Release.Namespace "" }}
+{{- range $jobs.items }}
 {{- if regexMatch (printf "^%s(bundle|r[0-9]+)-%s$" $prefix $hash) .metadata.name }}
 {{- $hasFailed := and (.status).failed (not .status.succeeded) }}
 {{- $suffix = ternary (printf "r%d-%s" $.Release.Revision $hash) (trimPrefix $prefix .metadata.name) (not (empty $hasFailed)) }}
@@ -115,4 +116,21 @@ spec:
       annotations: {{ $annotations }}
     spec:
       {{- $pod | nindent 6 }}
+{{- if $jobs }}
+---
+# `helm rollback` applies this manifest as it is, and would meet the Job of an earlier try. Helm deletes
+# whatever has a hook's name, so this one clears the way and runs no pod. `helm template` leaves it out.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  {{- include "tailcut.metadata" (merge (dict "suffix" $suffix) $job) | nindent 2 }}
+  annotations:
+    helm.sh/hook: pre-rollback
+    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
+spec:
+  completions: 0
+  template:
+    spec:
+      {{- $pod | nindent 6 }}
+{{- end }}
 {{- end }}
