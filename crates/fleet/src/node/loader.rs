@@ -29,7 +29,8 @@ const SPREAD: Duration = Duration::from_secs(2);
 const MOST_RANKED: usize = 64;
 /// A bad bundle stays bad until someone deploys it again.
 const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
-const LOWEST_PRIORITY: i32 = 19;
+/// A fetch that gives way still gets a tenth of a full core. At the lowest priority it could starve.
+const LOW_PRIORITY: i32 = 10;
 
 pub struct Loader {
     pub context: Arc<Context>,
@@ -176,7 +177,7 @@ async fn fetch_apart(
     std::thread::Builder::new().name("fetch".into()).spawn(move || {
         if gives_way {
             // On Linux this is the calling thread's, and that of those it starts to hash the files.
-            let _ = rustix::process::setpriority_process(None, LOWEST_PRIORITY);
+            let _ = rustix::process::setpriority_process(None, LOW_PRIORITY);
         }
         let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
             Ok(runtime) => runtime,
