@@ -4,6 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use serde_json::Value;
 use tailcut_fleet::store::StoreArgs;
 use tailcut_fleet::{Kind, Member, Report, Status};
 
@@ -38,14 +39,16 @@ pub struct Args {
     check: bool,
 }
 
+/// The nodes are kept apart, as a large fleet's would take seconds to pass through a `Value`.
 #[derive(serde::Serialize)]
 struct Output {
     #[serde(flatten)]
-    status: Status,
+    status: Value,
     #[serde(flatten)]
     zones: Zones,
     traffic: Traffic,
     advice: String,
+    nodes: Vec<Report>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -55,7 +58,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn show(args: Args) -> Result<()> {
-    let status = Status::read(&*args.store.address().open_existing()?).await?;
+    let mut status = Status::read(&*args.store.address().open_existing()?).await?;
     if args.nodes {
         for Report { member, release, .. } in &status.nodes {
             let Member { kind, name, address, rack, zone, .. } = member;
@@ -78,8 +81,11 @@ async fn show(args: Args) -> Result<()> {
     let zones = Zones::new(&status.nodes, &models, [traffic.servers.busy, traffic.frontends.busy]);
     let fault = args.check.then(|| fault(&status, &traffic)).flatten();
     if args.json {
+        let nodes = std::mem::take(&mut status.nodes);
+        let mut status = serde_json::to_value(&status)?;
+        status.as_object_mut().and_then(|fields| fields.remove("nodes"));
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-        serde_json::to_writer(&mut out, &Output { status, zones, traffic, advice })?;
+        serde_json::to_writer(&mut out, &Output { status, zones, traffic, advice, nodes })?;
         writeln!(out).and_then(|()| out.flush())?;
     } else {
         println!("{status}{zones}{traffic}\n{advice}");
