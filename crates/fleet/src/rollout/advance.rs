@@ -141,50 +141,6 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     }
 }
 
-/// Of a model's servers, as a driver has seen them.
-#[derive(Default)]
-pub(super) struct Restarts {
-    first: BTreeSet<u32>,
-    /// Those that had not loaded the rollout's version when it last saw them.
-    loading: BTreeSet<u32>,
-}
-
-/// A server that dies of a load cannot report it, and dies again whenever it is started. So a rollout
-/// stops once the fleet has been lost twice over while it loads, which one power cut does not do.
-/// Nor do a few servers that keep restarting while most live on.
-///
-/// The caller keeps the [`Restarts`] for as long as the model's state lasts.
-pub(super) fn stop_if_crashing(
-    model: &Model,
-    fleet: &[Report],
-    Restarts { first, loading }: &mut Restarts,
-) -> Option<Model> {
-    let rollout = model.rollout.as_ref().filter(|it| it.phase == Phase::Loading && !it.reverts)?;
-    let servers = fleet.iter().filter(|node| node.is_server_of(&model.name));
-    let mut living = BTreeSet::new();
-    for (server, life) in servers.filter_map(|server| Some((server, server.life?))) {
-        living.insert(life);
-        if server.loaded.contains(&model.versions[&rollout.to].digest) {
-            loading.remove(&life);
-        } else {
-            loading.insert(life);
-        }
-    }
-    let lost = loading.difference(&living).count();
-    if first.is_empty() {
-        first.clone_from(&living);
-    }
-    let most_live_on = 2 * first.intersection(&living).count() > first.len();
-    (!most_live_on && lost >= 2 * rollout.servers.max(living.len()).max(1)).then(|| {
-        let reason = format!(
-            "servers stopped {lost} times before they had loaded it, so it may crash them or not fit \
-             in their memory"
-        );
-        let rollout = Rollout { phase: Phase::RollingBack { reason }, ..rollout.clone() };
-        Model { rollout: Some(rollout), ..model.clone() }
-    })
-}
-
 fn failure(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String> {
     let digest = &model.versions[&rollout.to].digest;
     let nodes = fleet.iter().filter(|node| node.has_seen(&model.name, rollout.began));
@@ -210,7 +166,7 @@ pub(super) fn present(model: &Model, fleet: &[Report]) -> impl Iterator<Item = u
     frontends.filter(|node| node.has_seen(&model.name, model.epoch)).filter_map(|node| node.life)
 }
 
-/// Restarts are random, so in a large fleet these are a sample.
+/// Lives are random, so in a large fleet these are a sample.
 fn witnesses(model: &Model, fleet: &[Report]) -> BTreeSet<u32> {
     BTreeSet::from_iter(present(model, fleet)).into_iter().take(MOST_WITNESSES).collect()
 }

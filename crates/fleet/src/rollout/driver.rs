@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use super::advance::{PATIENCE, Restarts, advance, is_barely_tried, present, stop_if_crashing};
+use super::advance::{PATIENCE, advance, is_barely_tried, present};
 use crate::records::{Model, Phase, Report};
 use crate::store::{Section, Store};
 
@@ -25,7 +25,6 @@ struct Seen {
     /// The most frontends that have acted on it at once.
     frontends: usize,
     since: Instant,
-    lives: Restarts,
 }
 
 impl Driver {
@@ -54,7 +53,6 @@ impl Driver {
             // they get time to catch up. A long canary keeps the rest of what it has run.
             for seen in self.seen.values_mut() {
                 seen.since = now - (last - seen.since).saturating_sub(PATIENCE);
-                seen.lives = Restarts::default();
             }
         }
         for (name, stored) in &models {
@@ -65,7 +63,7 @@ impl Driver {
                 continue;
             }
             let (epoch, frontends) = (model.epoch, present(&model, &fleet).count());
-            let afresh = || Seen { epoch, frontends, since: now, lives: Restarts::default() };
+            let afresh = || Seen { epoch, frontends, since: now };
             let seen = self.seen.entry(name.clone()).or_insert_with(afresh);
             // A canary's time does not pass while the frontends that would try it have not heard of it.
             let is_canary = model.rollout.as_ref().is_some_and(|it| it.phase == Phase::Canary);
@@ -73,10 +71,7 @@ impl Driver {
             if seen.epoch != epoch || has_more && is_barely_tried(&model, &fleet) {
                 *seen = afresh();
             }
-            let next = advance(&model, &fleet, now - seen.since);
-            if let Some(mut next) =
-                next.or_else(|| stop_if_crashing(&model, &fleet, &mut seen.lives))
-            {
+            if let Some(mut next) = advance(&model, &fleet, now - seen.since) {
                 next.epoch += 1;
                 let json = serde_json::to_string(&next)?;
                 store.swap(Section::Models, name, Some(stored), &json).await?;

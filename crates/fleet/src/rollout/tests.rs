@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 
-use super::advance::{PATIENCE, Restarts, advance, stop_if_crashing};
+use super::advance::{PATIENCE, advance};
 use crate::records::{
     Counts, Member, Model, Outcome, Phase, Plan, Problem, Report, Tally, Version,
 };
@@ -397,41 +397,4 @@ fn nor_does_one_that_is_still_rolling_back() {
     let stopping = stored(on_2.start("3", at_once, 10).unwrap().roll_back(10).unwrap());
     assert_eq!(stopping.clone().vacate("2", 0).current, "1");
     assert_eq!((stopping.successor("2"), stopping.successor("3")), (Some("1"), Some("2")));
-}
-
-#[test]
-fn it_stops_once_every_server_has_died_twice_before_loading_it() {
-    let (model, loading) = (started(), &mut Restarts::default());
-    let mut stops_after = |restarts: u32, have_loaded: bool| {
-        let mut nodes = fleet(&model);
-        for node in &mut nodes {
-            node.life = node.life.map(|life| life + 100 * restarts);
-            Arc::make_mut(&mut node.loaded).retain(|_| have_loaded);
-        }
-        stop_if_crashing(&model, &nodes, loading).is_some_and(|it| it.is_rolling_back())
-    };
-    assert!(!stops_after(0, false));
-    assert!((0..5).all(|restarts| !stops_after(restarts, true)), "those died of something else");
-    assert_eq!([5, 6, 7].map(|restarts| stops_after(restarts, false)), [false, false, true]);
-}
-
-#[test]
-fn one_server_that_keeps_restarting_stops_no_rollout() {
-    let (model, lives) = (started(), &mut Restarts::default());
-    let server = |life| Report { life: Some(life), ..Report::new(Member::server("s", "s", "r")) };
-    for restarted in 9..100 {
-        let nodes = Vec::from_iter((0..9).chain([restarted]).map(server));
-        assert!(stop_if_crashing(&model, &nodes, lives).is_none());
-    }
-}
-
-#[test]
-#[should_panic(expected = "it was stopped")]
-fn known_issue_nor_does_one_of_only_two() {
-    let (model, lives) = (started(), &mut Restarts::default());
-    let server = |life| Report { life: Some(life), ..Report::new(Member::server("s", "s", "r")) };
-    for restarted in 1..100 {
-        let nodes = [0, restarted].map(server);
-        assert!(stop_if_crashing(&model, &nodes, lives).is_none(), "it was stopped");
-    }
 }
