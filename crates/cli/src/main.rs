@@ -1,6 +1,7 @@
 //! The `tailcut` command. Each subcommand lives in the crate that does its work.
 
 mod allocator;
+mod deploy;
 #[cfg_attr(not(feature = "lab"), path = "no_lab.rs")]
 mod lab;
 mod log;
@@ -26,7 +27,7 @@ enum Command {
     /// Tags a folder of photos in the background, and carries on if it is run again.
     Tag(tailcut_tag::Args),
     /// Stores a bundle or a bare ONNX model durably, as a version that the fleet can serve.
-    Deploy(commands::deploy::Args),
+    Deploy(deploy::Args),
     /// Moves a model's traffic to another version, or back.
     Rollout(commands::rollout::Args),
     /// Shows the fleet, what it missed in the last minute and why, and what to do.
@@ -67,7 +68,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Lab(command) => lab::run(command),
         Command::Train(args) => train::run(args),
         Command::Eval(args) => tailcut_runtime::eval::run(args),
-        Command::Deploy(args) => commands::deploy::run(args),
+        Command::Deploy(args) => deploy::run(args),
         Command::RecordAnswers(args) => tailcut_runtime::recorder::run_recorder(args),
         Command::LoadModel => tailcut_server::run_loader(allocator::keep_freed_memory),
         Command::DecodeHeif(args) => tailcut_photo::run_decoder(args),

@@ -5,7 +5,6 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tailcut_bundle::{Bundle, Manifest, PARITY_FILE};
 use tailcut_core::frontend::Config;
-use tailcut_runtime::{bare, recorder};
 
 use super::common::{block_on, wait_for_nodes};
 use super::{interface, lost};
@@ -25,7 +24,7 @@ pub struct Args {
     /// A folder written by `tailcut train`, whose manifest names the model and the version. Or an
     /// ONNX file, `hf://OWNER/NAME` or a model's folder, which is served with no parity
     #[arg(value_name = "BUNDLE|MODEL.onnx")]
-    bundle: PathBuf,
+    pub bundle: PathBuf,
     #[command(flatten)]
     store: StoreArgs,
     /// Where nodes fetch the bundle from: `s3://BUCKET/PREFIX` (set up by the usual AWS_*
@@ -39,17 +38,10 @@ pub struct Args {
     // measured (journal 520).
     #[arg(long)]
     refill: bool,
-    #[command(flatten)]
-    answers: recorder::Args,
-    #[command(flatten)]
-    bare: bare::Args,
 }
 
-pub fn run(args: Args) -> Result<()> {
-    let scratch = tempfile::tempdir()?;
-    let (bundle, mut notes) = bare::open(&args.bundle, &args.bare, scratch.path())?;
-    let (bundle, took) = args.answers.record(bundle, &mut notes)?;
-    notes.iter().for_each(|note| eprintln!("note: {note}"));
+/// Stores the `bundle` that was made of what the arguments name. One inference `took` that long here.
+pub fn run(args: Args, bundle: Bundle, took: Option<Duration>) -> Result<()> {
     let (address, place) = (args.store.address(), args.bundle_store.as_deref());
     let model = block_on(async {
         deploy_to(&*address.open()?, &address, &bundle, place, args.refill).await

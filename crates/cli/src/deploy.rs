@@ -1,0 +1,23 @@
+//! `tailcut deploy`. Its first half runs the model, and is here so that the fleet's crate needs no runtime.
+
+use tailcut_fleet::commands::deploy;
+use tailcut_runtime::{bare, recorder};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(flatten)]
+    deploy: deploy::Args,
+    #[command(flatten)]
+    answers: recorder::Args,
+    #[command(flatten)]
+    bare: bare::Args,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let (bundle, mut notes) = bare::open(&args.deploy.bundle, &args.bare, scratch.path())?;
+    let (bundle, took) = args.answers.record(bundle, &mut notes)?;
+    notes.iter().for_each(|note| eprintln!("note: {note}"));
+    deploy::run(args.deploy, bundle, took)
+}
