@@ -20,6 +20,7 @@ import numpy as np
 import onnxruntime
 
 from nodes import ANY_PORT, Nodes
+from processes import cpu_s, named
 
 TURN_S = 0.02
 MODEL, SECONDS, *PROGRAMS = sys.argv[1:]
@@ -61,11 +62,12 @@ class Served:
             with suppress(OSError):
                 if (thread / "comm").read_text().startswith(("worker", "serving", "seal")):
                     nanoseconds += int((thread / "schedstat").read_text().split()[0])
-        return nanoseconds / 1e9
+        workers = [it for it in named("worker", self.pid) if not os.sched_getscheduler(it)]
+        return nanoseconds / 1e9 + sum(map(cpu_s, workers))
 
     def other_cpu_s(self) -> float:
         """That is mostly self-checks, which go by the clock and not by the jobs."""
-        return time.clock_gettime(~self.pid << 3 | 2) - self.job_cpu_s()
+        return cpu_s(self.pid) - self.job_cpu_s()
 
     def run(self) -> None:
         tensor = {"name": self.spec["name"], "shape": self.row.shape, "datatype": "FP32"}

@@ -12,11 +12,13 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Thread
 
 import numpy as np
 import onnxruntime
 
 from nodes import ANY_PORT, Nodes
+from processes import cpu_s, memory_mb
 
 MODEL, PHOTO, PROGRAM = sys.argv[1:]
 LANES, JOBS = 6, 24
@@ -36,8 +38,13 @@ def report(when: str) -> None:
     list(pool.map(ask, range(JOBS)))
     time.sleep(5)
     pid = server.process.pid
-    cpu_s = time.clock_gettime(~pid << 3 | 2)
-    print(f"{when}: {megabytes(pid, 'VmRSS')} MB, at most {megabytes(pid, 'VmHWM')}; {cpu_s=:.1f}")
+    print(f"{when}: {memory_mb(pid):.0f} MB, at most {max(samples):.0f}; {cpu_s(pid)=:.1f}")
+
+
+def sample() -> None:
+    while server.process.poll() is None:
+        samples.append(memory_mb(server.process.pid))
+        time.sleep(0.01)
 
 
 with (
@@ -48,6 +55,8 @@ with (
     nodes.run("deploy", MODEL, "--name=m", "--version=1", program=PROGRAM)
     [path] = nodes.folder.glob("store/bundles/*/model.onnx")
     server = nodes.start("server", f"--listen={ANY_PORT}", f"--lanes={LANES}", program=PROGRAM)
+    samples: list[float] = []
+    Thread(target=sample, daemon=True).start()
     server.ready()
     flags = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--deadline-ms=20000"]
     http = nodes.start("frontend", *flags, program=PROGRAM).ready()["http"]

@@ -107,24 +107,21 @@ def doomed_server(nodes):
 
 
 @ONLY_X86_TRAPS
-def test_a_rollout_stops_if_its_version_keeps_killing_the_servers(nodes, images):
+def test_a_rollout_stops_if_its_version_kills_its_loader(nodes, images):
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.run("deploy", deadly(nodes.folder / "deadly"), "--no-known-answers")
     (server := doomed_server(nodes)).ready()
     fleet, rollout = nodes.frontend(), nodes.start("rollout", "start", "2")
 
-    def is_back():
-        nonlocal server
-        if server.process.poll() is not None:
-            server = doomed_server(nodes)
-        return rollout.process.poll() is not None and answer(fleet, images[:1]) == "1"
+    def has_stopped():
+        assert server.process.poll() is None and answer(fleet, images[:1]) == "1"
+        return rollout.process.poll() is not None
 
-    wait_until(is_back, "the old version to answer again")
-    assert rollout.process.returncode and "it may crash them" in rollout.log.read_text()
+    wait_until(has_stopped, "the rollout to stop")
+    assert rollout.process.returncode and "ended with signal: 8" in rollout.log.read_text()
 
 
 @ONLY_X86_TRAPS
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it loads in the server's process")
 def test_a_new_model_that_kills_its_loader_costs_no_other_model(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     (server := doomed_server(nodes)).ready()

@@ -8,7 +8,8 @@ import pytest
 from backends.stand_in import StandIn
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
-from test_self_checks import A_FEW_CHECKS_S, cpu_s, deploy, start_behind, status
+from processes import named, read
+from test_self_checks import A_FEW_CHECKS_S, deploy, start_behind, status
 from test_wrong_backends import OffOnQueries, count_wrong, other_version, scores_for
 from variants import PAST_A_SLOW_PROBATION, SLOW, UNIT_VECTOR, constant, node, run, widened
 
@@ -147,14 +148,21 @@ def test_one_clients_near_ties_do_not_keep_a_backend_at_the_cpus_speed(nodes, im
     )
     fleet = nodes.frontend()
 
-    def cost_of(queries: int) -> float:
-        before = cpu_s(server.process.pid)
+    def comparisons_in(queries: int) -> int:
+        """The CPU's worker sleeps after each."""
+        before = sleeps()
         for image in images[:queries]:
             scores_for(fleet, image)
-        return cpu_s(server.process.pid) - before
+        return sleeps() - before
+
+    def sleeps() -> int:
+        [worker] = named("worker", server.process.pid)
+        return int(read(worker, "status").split("\nvoluntary_ctxt_switches:")[1].split()[0])
 
     costs = []
     for tie in odd:
         scores_for(fleet, tie)
-        costs.append(cost_of(20))
+        costs.append(comparisons_in(5))
+        # On a crowded machine, the probation may end during these.
+        comparisons_in(15)
     assert np.mean(costs[-10:]) < min(costs[:3]) / 3
