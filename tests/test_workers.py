@@ -9,6 +9,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from hashlib import sha256
 from threading import Event
 
 import numpy as np
@@ -17,7 +18,7 @@ import pytest
 import containers
 from bit_flips import flip, flip_in
 from clients import INFER, json_request, request
-from fleets import ROOT, TAILCUT, Oracle, frozen, wait_until
+from fleets import DEMO_BUNDLE, ROOT, TAILCUT, Oracle, copy_of, frozen, wait_until
 from monitoring import metric
 from nodes import ANY_PORT
 from processes import cpu_s, is_alive, named, signal_all, with_descendants
@@ -137,7 +138,18 @@ def test_nor_does_a_bundle_or_an_input_that_needs_too_much_memory_end_a_containe
     assert scores(fleet, BLACK) is None
     server.wait_for_log("the model failed: it needs more memory")
     nodes.run("deploy", ending_in(folder / "vast.onnx", greedy(below=1.5), ["scores"]))
-    assert_refused(nodes, fleet, images, "is left of this server's limit of 500 MiB")
+    assert_refused(nodes, fleet, images, "is left of this node's limit of 500 MiB")
+
+    # The serving process itself reads a bundle's files, and this one is larger than the container.
+    nodes.run("undeploy", "vast", "--force")
+    wait_until(lambda: "500 MiB" not in nodes.run("status", "--json").stdout, "that reason to go")
+    heavy = copy_of(DEMO_BUNDLE, folder / "heavy")
+    (heavy / "ballast").write_bytes(ballast := bytes(520 << 20))
+    manifest = json.loads((heavy / "manifest.json").read_text()) | {"model": "heavy"}
+    manifest["files"]["ballast"] = sha256(ballast).hexdigest()
+    (heavy / "manifest.json").write_text(json.dumps(manifest))
+    nodes.run("deploy", heavy)
+    assert_refused(nodes, fleet, images, "is left of this node's limit of 500 MiB")
 
 
 def test_workers_die_with_their_server_though_they_hang_or_are_frozen(nodes):

@@ -16,10 +16,13 @@ use crate::answers::KnownAnswers;
 use crate::code::Query;
 use crate::form::{self, Meaning};
 use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE, SizeSpec};
+use crate::memory::{self, NoMemory};
 use crate::{Graph, onnx, weights};
 
 /// The ONNX metadata key under which a parity model names the model it learned from.
 const TRAINED_FOR: &str = "tailcut.trained_for";
+/// A smaller one is read however short memory is.
+const LARGE_FILE: u64 = 32 << 20;
 
 /// Files by name. One that is open outlives its deletion.
 type Held = BTreeMap<String, Arc<File>>;
@@ -65,6 +68,8 @@ pub enum BundleError {
          original ONNX file to `tailcut deploy` or `tailcut train` again, which take its weights in"
     )]
     NotWhole { path: PathBuf, problem: String },
+    #[error(transparent)]
+    NoMemory(#[from] NoMemory),
 }
 
 impl Bundle {
@@ -96,6 +101,10 @@ impl Bundle {
             manifest,
         };
         for file in bundle.manifest.files.clone().keys() {
+            let bytes = bundle.dir.join(file).metadata().map_or(0, |it| it.len());
+            if bytes > LARGE_FILE {
+                memory::room_after(bytes)?;
+            }
             let content = Bytes::from(bundle.read_verified(file)?);
             if [MODEL_FILE, PARITY_FILE].contains(&file.as_str()) {
                 let model =

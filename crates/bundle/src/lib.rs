@@ -14,6 +14,7 @@ mod graph;
 mod input;
 mod likeness;
 pub mod manifest;
+pub mod memory;
 pub mod onnx;
 pub mod others;
 pub mod protobuf;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tailcut_bundle::Endless;
+use tailcut_bundle::memory::NoMemory;
 use tailcut_core::Output;
 use tailcut_core::protocol::DropReason;
 
@@ -17,11 +18,8 @@ pub enum Failure {
     Crashed,
     #[error("it was stopped at `--inference-timeout-ms`")]
     Endless(Duration),
-    #[error(
-        "it needs more memory than is left of this server's limit of {0} MiB\n\
-         hint: raise the container's memory limit, or place fewer models on it"
-    )]
-    NoMemory(u64),
+    #[error(transparent)]
+    NoMemory(#[from] NoMemory),
     /// It is frozen or blocked, which no input is known to cause.
     #[error("its process has stood still for too long")]
     Stalled,

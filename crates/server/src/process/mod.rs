@@ -8,7 +8,6 @@ mod channel;
 mod child;
 mod failure;
 mod loader;
-mod memory;
 mod messages;
 mod pool;
 mod runner;

@@ -5,17 +5,21 @@
 use std::time::Duration;
 
 use rustix::process::Pid;
+use tailcut_bundle::memory;
 use tailcut_core::Time;
 use tailcut_runtime::{Device, Provider};
 use tailcut_wire::now;
 
 use super::channel::Channel;
 use super::failure::Failure;
-use super::memory;
 use super::system::cpu_time;
 use crate::priority::Priority;
 
-const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// Each look may take a core from a job, so they are as far apart as they can be, within these.
+const SHORTEST_WAIT: Duration = Duration::from_millis(5);
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
+/// No process takes memory faster than this.
+const BYTES_PER_NANOSECOND: u64 = 10;
 /// However short the timeout, an inference has this many times what it took at first.
 const LEAST_TIMEOUT_IN_RUNS: u32 = 20;
 /// A crowded machine does not make an inference this much slower.
@@ -35,7 +39,7 @@ impl Limits {
     }
 
     pub fn for_runs_of(cost: Duration, timeout: Duration) -> Self {
-        let usual = cost * OVERRUN_IN_RUNS + 2 * LOOK_EVERY;
+        let usual = cost * OVERRUN_IN_RUNS + 2 * SHORTEST_WAIT;
         Self { usual, most: timeout.max(cost * LEAST_TIMEOUT_IN_RUNS) }
     }
 }
@@ -46,6 +50,8 @@ pub struct Timer {
     device: Device,
     limits: Limits,
     pub next_look: Time,
+    /// From the last look until then.
+    wait: Duration,
     cpu_at_last_look: Duration,
     worked: Duration,
     /// Counted in looks, so that a freeze of the whole server is no stall.
@@ -54,14 +60,15 @@ pub struct Timer {
 
 impl Timer {
     pub fn start(process: Pid, device: Device, limits: Limits) -> Self {
-        let is_on_cpu = device.execution_provider == Provider::Cpu;
+        let wait = limits.usual + SHORTEST_WAIT;
         Self {
             process,
             device,
             limits,
-            next_look: now() + limits.usual + LOOK_EVERY,
+            next_look: now() + wait,
+            wait,
             cpu_at_last_look: cpu_time(process),
-            worked: if is_on_cpu { Duration::ZERO } else { limits.usual },
+            worked: Duration::ZERO,
             stalled: Duration::ZERO,
         }
     }
@@ -78,32 +85,34 @@ impl Timer {
 
     /// Call it at [`next_look`](Self::next_look). It returns how long the child has worked since the last.
     pub fn look(&mut self) -> Result<Duration, Failure> {
-        self.next_look = now() + LOOK_EVERY;
         let before = std::mem::replace(&mut self.cpu_at_last_look, cpu_time(self.process));
         let threads = self.device.inference_threads.get() as u32;
         let progress = match self.device.execution_provider {
             Provider::Cpu => self.cpu_at_last_look.saturating_sub(before) / threads,
-            _ => LOOK_EVERY,
+            _ => self.wait,
         };
         self.worked += progress;
-        self.stalled = if progress.is_zero() { self.stalled + LOOK_EVERY } else { Duration::ZERO };
+        self.stalled = if progress.is_zero() { self.stalled + self.wait } else { Duration::ZERO };
         if self.worked > self.limits.most {
-            Err(Failure::Endless(self.limits.most))
+            return Err(Failure::Endless(self.limits.most));
         } else if self.stalled > self.limits.most {
-            Err(Failure::Stalled)
-        } else if let Some(limit) = self.has_overrun().then(memory::nearly_reached_limit).flatten()
-        {
-            Err(Failure::NoMemory(limit))
-        } else {
-            Ok(progress)
+            return Err(Failure::Stalled);
         }
+        let until_news = match self.has_overrun() {
+            true => Duration::from_nanos(memory::room_after(0)? / BYTES_PER_NANOSECOND),
+            false => self.limits.usual - self.worked,
+        };
+        self.wait =
+            until_news.min(self.limits.most - self.worked).clamp(SHORTEST_WAIT, LONGEST_WAIT);
+        self.next_look = now() + self.wait;
+        Ok(progress)
     }
 
     /// Until the child has something to say. It runs in idle time if the `priority` is low.
     pub fn wait_for(&mut self, child: &Channel, priority: &mut Priority) -> Result<(), Failure> {
         while !child.is_ready_within(self.next_look - now()) {
             match self.look() {
-                Err(Failure::Stalled) if priority.is_low() => {}
+                Err(Failure::Stalled) if priority.is_low() => self.stalled = Duration::ZERO,
                 progress => priority.count(progress?),
             }
             if priority.raise_if_due() {

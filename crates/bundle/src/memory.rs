@@ -1,12 +1,12 @@
-//! The memory limit of the server's cgroup. At that limit, Kubernetes has the kernel end every process
-//! of the container, so we end the one that is growing a little before.
+//! The memory that this process's cgroup has left for models. At its limit, Kubernetes has the kernel end
+//! every process of the container, so a load must stop a little before.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 const ROOT: &str = "/sys/fs/cgroup";
-/// More than a process can take between two looks, or this part of a smaller limit.
+/// This much is kept free, or this part of a smaller limit.
 const MARGIN_BYTES: u64 = 96 << 20;
 const MARGIN_PART: u64 = 8;
 
@@ -50,18 +50,28 @@ static LIMITED: LazyLock<Vec<(PathBuf, &Names)>> = LazyLock::new(|| {
     limited
 });
 
-/// The limit in MiB, if it is nearly reached.
-pub fn nearly_reached_limit() -> Option<u64> {
-    LIMITED.iter().find_map(|(dir, names)| {
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it needs more memory than is left of this node's limit of {limit_mib} MiB\n\
+     hint: raise the container's memory limit, or place fewer models on it"
+)]
+pub struct NoMemory {
+    limit_mib: u64,
+}
+
+/// Fails unless there is room for so many more bytes. It returns about how many more would fit after those.
+pub fn room_after(bytes: u64) -> Result<u64, NoMemory> {
+    let mut rooms = LIMITED.iter().filter_map(|(dir, names)| {
         let limit = number(dir, names.limit)?;
-        let most = limit - MARGIN_BYTES.min(limit / MARGIN_PART);
-        let excess = number(dir, names.usage)?.checked_sub(most)?;
         let statistics = fs::read_to_string(dir.join("memory.stat")).ok()?;
         let caches = statistics.lines().filter_map(|line| {
             line.split_once(' ').filter(|it| names.caches.contains(&it.0))?.1.parse::<u64>().ok()
         });
-        (excess > caches.sum()).then_some(limit >> 20)
-    })
+        let needed = number(dir, names.usage)? + bytes + MARGIN_BYTES.min(limit / MARGIN_PART);
+        let room = (limit + caches.sum::<u64>()).checked_sub(needed);
+        Some(room.ok_or(NoMemory { limit_mib: limit >> 20 }))
+    });
+    rooms.try_fold(u64::MAX, |least, room| Ok(least.min(room?)))
 }
 
 fn number(dir: &Path, file: &str) -> Option<u64> {
