@@ -24,7 +24,7 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// No one answer has more weight than this.
 const MOST_WEIGHT: f32 = 0.125;
 /// A server that lags too little to be gray gets no probes. While it gets no jobs either, each upkeep
-/// forgets this share of its lag.
+/// forgets this share of its lag, and so does each that an idle frontend sleeps through.
 const FADING: f32 = 0.03;
 
 /// By what share one server's jobs take longer than usual.
@@ -86,7 +86,7 @@ impl Servers {
     }
 
     /// A rack shares a machine, a switch or a neighbour, so its servers' answers count for each other.
-    pub(super) fn compare_lags(&mut self, now: Time) {
+    pub(super) fn compare_lags(&mut self, upkeeps_missed: usize, now: Time) {
         let timed = || self.links.iter().filter(|link| link.is_up() && link.lag.answers > 0.0);
         let mut means = Vec::from_iter(timed().map(|link| link.lag.mean));
         let Some(middle) = means.len().checked_sub(1).map(|last| last / 2) else { return };
@@ -96,9 +96,10 @@ impl Servers {
             let (sum, count) = &mut racks[link.rack as usize];
             (*sum, *count) = (*sum + link.lag.mean, *count + 1.0);
         }
+        let faded = 1.0 - (1.0 - FADING).powf(1.0 + upkeeps_missed as f32);
         for link in &mut self.links {
             if !link.lag.is_gray() && now - link.lag.last_answer > MEMORY {
-                link.lag.mean += (median - link.lag.mean) * FADING;
+                link.lag.mean += (median - link.lag.mean) * faded;
             }
             let (sum, count) = racks[link.rack as usize];
             let rack = if count > 0.0 { sum / count } else { median };

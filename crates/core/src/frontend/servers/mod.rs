@@ -128,11 +128,11 @@ impl Servers {
 
     /// Follows the ring and the load, and says which links to open, retry and close to match.
     pub fn upkeep(&mut self, now: Time) -> Vec<Chore> {
+        self.compare_lags(self.upkeeps_missed(now), now);
         self.next_upkeep = now + UPKEEP_EVERY;
         if !self.ring.homes.is_empty() {
             self.prefer_homes();
         }
-        self.compare_lags(now);
         self.review_spill(now);
         self.choose_servers(now);
         let pings = self.due_a_ping(now).into_iter().map(Chore::Ping);
