@@ -90,7 +90,7 @@ impl Schedule {
 
     /// What is kept from the frontend's time. It takes the quickest way there for no time at all.
     fn way_back(&self, round_trip: RoundTrip) -> Duration {
-        round_trip.mean().min(self.timeout / 8) * 3 / 4
+        round_trip.mean().min(self.timeout / 8) * 3 / 5
     }
 }
 

@@ -13,11 +13,14 @@ use crate::frontend::groups::Group;
 use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::Flight;
+use crate::frontend::versions::Version;
 use crate::protocol::{JobId, Priority};
 use crate::{Code, Role, Time};
 
 /// A query that is refused a re-send asks again this often, for as long as it has time.
 const RETRY_EVERY: Duration = Duration::from_millis(100);
+/// See [`Tasks::release_by`].
+const MOST_USED_EARLY: f32 = 0.9;
 
 impl<C: Code, T> Tasks<C, T> {
     /// The task has the output that it was for.
@@ -35,9 +38,13 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Answers the query with a reconstruction, if there is one and it is time.
     pub(super) fn release(&mut self, id: JobId, now: Time) {
-        let is_time = self.table.contains_key(&id) && now >= self.hold_until(id);
-        if is_time
-            && let Some(answer) = self.reconstruction(id)
+        if !self.group_of(id).is_some_and(Group::can_rebuild) {
+            return;
+        }
+        let hold_until = self.hold_until(id);
+        if now < hold_until {
+            self.timers.set(hold_until, Timer::Release(id));
+        } else if let Some(answer) = self.reconstruction(id)
             && self.pay_for_reconstruction(id, now)
         {
             self.finish(id, Ok(answer), now);
@@ -88,7 +95,18 @@ impl<C: Code, T> Tasks<C, T> {
             |it: &Flight| !it.written_off && it.sent_at + schedule.timing.median < schedule.expires;
         let holds =
             exact.map(|(_, it)| if is_likely(it) { schedule.expires } else { schedule.overdue_at });
-        holds.max().unwrap_or(schedule.began)
+        holds.max().unwrap_or(schedule.began).min(self.release_by(id))
+    }
+
+    /// An answer that leaves for a proxy at the last moment often comes too late. So a reconstruction
+    /// leaves sooner, unless that could use up those that are allowed.
+    fn release_by(&self, id: JobId) -> Time {
+        let task @ Task { schedule: Schedule { timing, began, expires, .. }, .. } =
+            &self.table[&id];
+        let has_spare = |it: &Version<C>| it.rebuilt_used(task.owner) < MOST_USED_EARLY;
+        let is_early = task.is_from_a_proxy()
+            && self.cx.versions.get(task.code.digest()).is_some_and(has_spare);
+        *expires - (timing.round_trip * 2 / 3).min((*expires - *began) / 8) * is_early.into()
     }
 
     /// For a task that has lost a job or its cover. It gets another job, unless something that we
@@ -141,9 +159,6 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn give_up_if_hopeless(&mut self, id: JobId, refusal: Refusal, now: Time) {
         self.release(id, now);
         let Some(task) = self.table.get(&id) else { return };
-        if task.waiting.is_some() && self.hold_until(id) > now {
-            self.timers.set(self.hold_until(id), Timer::Release(id));
-        }
         if task.awaits_a_lane.is_some() || self.flights_of(id).next().is_some() {
             return;
         }

@@ -135,6 +135,10 @@ impl<C: Code, T> Task<C, T> {
         if let Cover::Group(group) = self.cover { Some(group) } else { None }
     }
 
+    pub fn is_from_a_proxy(&self) -> bool {
+        self.waiting.as_ref().is_some_and(|it| it.tag.is_some())
+    }
+
     pub fn suffer(&mut self, setback: Setback) {
         self.setback = self.setback.max(setback);
     }
