@@ -21,7 +21,7 @@ impl World<'_> {
         input: u64,
         outcome: Result<Answer<SymbolCode>, Miss>,
     ) {
-        let Some(Accepted { request, version, proxy_call }) =
+        let Some(Accepted { request, version, proxy_call, was_read_late }) =
             self.frontends[frontend].accepted.remove(&input)
         else {
             return self.violation(frontend, "answered a query twice");
@@ -36,6 +36,7 @@ impl World<'_> {
         }
         let refusal = outcome.as_ref().err().map(|miss| miss.refusal);
         let cause = match &outcome {
+            Err(miss) if !cut && was_read_late && miss.cause == Cause::SlowModel => Cause::Socket,
             Err(miss) if !cut => miss.cause,
             _ => Cause::OwnPause,
         };

@@ -78,7 +78,9 @@ impl World<'_> {
             min_confidence: 0.0,
             most_rebuilt: self.settings.most_rebuilt,
         };
-        node.accepted.insert(request.input, Accepted { request, version, proxy_call });
+        let was_read_late = self.now - (START + request.due) > self.workload.deadline() / 4;
+        node.accepted
+            .insert(request.input, Accepted { request, version, proxy_call, was_read_late });
         self.tell_frontend(index, Event::Query(query))
     }
 

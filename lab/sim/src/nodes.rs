@@ -67,6 +67,7 @@ pub struct FrontendNode {
 }
 
 pub struct Accepted {
+    pub was_read_late: bool,
     pub request: Request,
     pub version: usize,
     pub proxy_call: Option<ProxyCall>,
