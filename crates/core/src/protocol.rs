@@ -325,6 +325,8 @@ pub struct Load {
     pub cores: Option<Cores>,
     /// Version 4 servers do not.
     pub takes_reservations: bool,
+    /// Whether it has a job of this frontend's. Version 4 servers do not say.
+    pub holds_ours: bool,
 }
 
 /// What a server adds if it computes on its machine's own cores. Their idle time is not free, since

@@ -429,8 +429,13 @@ fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
     out.put_u8(load.extra_percent);
     if version >= Version::V5 {
         let Cores { reports_changes, would_stop } = load.cores.unwrap_or_default();
-        let flags =
-            [load.takes_reservations, load.cores.is_some(), reports_changes, would_stop.is_some()];
+        let flags = [
+            load.takes_reservations,
+            load.cores.is_some(),
+            reports_changes,
+            would_stop.is_some(),
+            load.holds_ours,
+        ];
         out.put_u8(flags.iter().rfold(0, |bits, &flag| bits << 1 | u8::from(flag)));
         would_stop.into_iter().for_each(|age| put_duration(out, age));
     } else {
@@ -449,9 +454,9 @@ fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
     let others = rest.try_get_u16_le()?;
     let (busy_percent, extra_percent) = (rest.try_get_u8()?, rest.try_get_u8()?);
     let bits = get_unless_unused(rest, version)?;
-    let [takes_reservations, is_on_cores, reports_changes, stops] =
-        [1, 2, 4, 8].map(|bit| bits & bit != 0);
-    if bits >= if is_on_cores { 16 } else { 2 } {
+    let [takes_reservations, is_on_cores, reports_changes, stops, holds_ours] =
+        [1, 2, 4, 8, 16].map(|bit| bits & bit != 0);
+    if bits >= 32 || !is_on_cores && (reports_changes || stops) {
         return Err(LinkError::Malformed);
     }
     let would_stop = stops.then(|| get_duration(rest)).transpose()?;
@@ -470,6 +475,7 @@ fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
         opening,
         cores,
         takes_reservations,
+        holds_ours,
     })
 }
 

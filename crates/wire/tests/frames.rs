@@ -151,6 +151,7 @@ fn reply() -> impl Strategy<Value = Reply> {
                 opening,
                 cores,
                 takes_reservations: others % 2 == 0,
+                holds_ours: others % 3 == 0,
             }
         });
     (load, update).prop_map(|(load, update)| ToFrontend { load, update })

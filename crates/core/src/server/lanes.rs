@@ -298,8 +298,8 @@ impl Lanes {
             extra_percent: percent(&self.extra),
             crowding_percent: (100.0 * self.times.crowding()).round() as i8,
             opening: Some(self.opening(None, queue, stops, now)),
-            cores: None,
             takes_reservations: true,
+            ..Load::default()
         }
     }
 }

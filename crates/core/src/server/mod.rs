@@ -544,7 +544,8 @@ impl<I, O: Clone> Server<I, O> {
         let queue = self.queue.iter().map(Queued::kind);
         let load = self.lanes.load(others.count(), queue, self.is_on_cores, now);
         let cores = Cores { reports_changes, would_stop: self.lanes.would_stop(now) };
-        let load = Load { cores: self.is_on_cores.then_some(cores), ..load };
+        let holds_ours = held().any(|job| job.peer == to);
+        let load = Load { cores: self.is_on_cores.then_some(cores), holds_ours, ..load };
         self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, update } });
     }
 

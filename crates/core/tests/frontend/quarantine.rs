@@ -103,6 +103,16 @@ fn a_report_or_an_answer_counts_though_it_comes_after_the_deadline() {
 }
 
 #[test]
+fn a_hang_is_heard_of_however_long_its_server_takes_to_end_it() {
+    let h = &mut Harness::new(Policy::Plain, 10, 5);
+    (0..2).for_each(|client| h.query_with(client, |query| query.input = POISON));
+    h.load.holds_ours = true;
+    h.run_until(10_000, &[]);
+    std::mem::take(&mut h.sent).iter().for_each(|sent| crash(h, sent));
+    assert_eq!((send(h, POISON, crash), last_outcome(h)), (0, &QUARANTINED));
+}
+
+#[test]
 fn servers_that_stall_or_die_get_no_input_blamed_or_even_hashed() {
     for policy in Policy::ALL {
         let h = &mut Harness::new(policy, 10, 5);

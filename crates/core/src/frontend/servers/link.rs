@@ -23,7 +23,7 @@ const REPORT_LIFE: Duration = Duration::from_secs(1);
 /// A link is reopened when a job is this far past its deadline. After a partition heals, that
 /// is quicker than waiting for TCP's backed-off retransmission.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
-/// The same, if its server still speaks, and has jobs that should not be lost with it.
+/// The same, if its server still speaks, and may yet report a hang or answer other jobs.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// One slow or failed inference is bad luck.
 const LAPSES_TO_SUSPECT: u32 = 2;
@@ -37,6 +37,8 @@ const BATCH_TOLL: f32 = 1.5;
 const UNSEEN_WAIT: f32 = 0.4;
 /// Our own jobs would count this many times more if reports were a whole turn old.
 const OWN_WEIGHT: f32 = 32.0;
+/// It grows faster on a slow network, where they are also the first sign of a stall (journal 1641).
+const OWN_WEIGHT_DOUBLES_AT: f32 = 5.0;
 /// A server that we have not heard from for a turn is ranked as this much fuller. It may have frozen.
 const UNHEARD: f32 = 0.25;
 /// One whose next output will do for a new job's heartbeat is ranked as this much emptier.
@@ -231,7 +233,8 @@ impl Link {
 
     pub fn is_stuck(&self, now: Time) -> bool {
         let is_quiet = now - self.last_heard > STUCK_AFTER / 2;
-        let is_in_use = self.flights.iter().any(|it| now < it.expires + STUCK_AFTER);
+        let is_in_use =
+            self.load.holds_ours || self.flights.iter().any(|it| now < it.expires + STUCK_AFTER);
         let limit = if is_quiet || !is_in_use { STUCK_AFTER } else { FORGOTTEN_AFTER };
         self.flights.iter().any(|job| now >= job.expires + limit)
     }
@@ -450,6 +453,7 @@ impl Link {
     /// server, but what each knows of its own jobs is never old.
     pub fn handicap(&self, turn: Duration, now: Time) -> f32 {
         let weight = OWN_WEIGHT * self.pace.round_trip.div_duration_f32(turn);
+        let weight = weight * (1.0 + weight / OWN_WEIGHT_DOUBLES_AT);
         let (lanes, spare) = (f32::from(self.lanes), SPARE_JOBS * f32::from(self.is_spare));
         let unheard = (now - self.last_heard).div_duration_f32(turn).min(1.0);
         weight * self.own_jobs() as f32 / lanes
