@@ -199,3 +199,17 @@ def test_bulk_clients_keep_their_connections(patient_door, images, connections, 
             assert {call: len(client.messages(call)) for call in counts} == counts
             assert {client.ending(call)["grpc-status"] for call in counts} == {"0"}
     assert memory_kb(door_pid) < 512 << 10
+
+
+def test_a_pause_widens_no_quiet_connections_window(patient_door):
+    """A wide one's stream is refused once memory is short. Only the first 32 start wide."""
+    address, door_pid, _ = patient_door
+    with ExitStack() as stack:
+        clients = [stack.enter_context(BareGrpc(address)) for _ in range(64)]
+        for pause in (0, 0.3, 0):
+            with frozen(door_pid):
+                calls = [client.call(f"{INFERENCE}/ServerLive") for client in clients]
+                time.sleep(pause)
+            for client, call in zip(clients, calls, strict=True):
+                client.ending(call)
+        assert sum(it.h2.outbound_flow_control_window > 65_535 for it in clients) == 32

@@ -222,9 +222,9 @@ impl<S: ClientIo> AsyncRead for &Stream<S> {
         if buffer.is_empty() {
             return Pin::new(socket).poll_read(cx, buf);
         }
-        // Newer bytes must not share a turn with these.
-        ahead.as_deref().inspect(|&&arrival| connection.reads.note(arrival, usize::MAX));
-        buf.put_slice(&buffer.split_to(buffer.len().min(buf.remaining())));
+        let length = buffer.len().min(buf.remaining());
+        ahead.as_deref().inspect(|&&arrival| connection.reads.note(arrival, length, true));
+        buf.put_slice(&buffer.split_to(length));
         Poll::Ready(Ok(()))
     }
 }

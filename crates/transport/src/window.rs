@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use h2::{FlowControl, RecvStream};
 use hyper::body::{Body, Frame};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::memory::budget::{Charge, WindowBytes};
 
@@ -44,8 +44,11 @@ pub(crate) struct Window {
 }
 
 impl Window {
-    /// A `wide_start` saves a large first call a round trip.
-    pub fn new(wide_start: Option<OwnedSemaphorePermit>) -> Self {
+    /// A wide start saves a large first call a round trip. But with no room to reserve it, it would get
+    /// the connection's first stream refused.
+    pub fn new(wide_starts: &Arc<Semaphore>, charge: &Charge) -> Self {
+        let wide_start = wide_starts.clone().try_acquire_owned().ok();
+        let wide_start = wide_start.filter(|_| charge.room_for_windows() > 0);
         let wanted = if wide_start.is_some() { WIDE_BYTES } else { NARROW_BYTES };
         Self { bytes: wanted, wanted, wide_start, recent: (Instant::now(), 0), streams: Vec::new() }
     }
@@ -153,5 +156,24 @@ impl Body for CallBody {
 impl Drop for CallBody {
     fn drop(&mut self) {
         self.release();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Protocol;
+    use crate::memory::Memory;
+    use crate::memory::budget::Budget;
+
+    #[test]
+    fn a_connection_starts_wide_only_while_its_stream_could_reserve_that() {
+        let budget = Budget::new(256 << 20, Memory::new(80 << 20));
+        let open = || budget.open(Protocol::Grpc, Some(1)).unwrap();
+        let is_wide = || Window::new(&Semaphore::new(1).into(), &open()).is_wide_and_unreserved();
+        assert!(is_wide());
+        let others = open();
+        others.set_window(WindowBytes { filled: 0, open: 230 << 20 });
+        assert!(!is_wide());
     }
 }

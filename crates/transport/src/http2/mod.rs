@@ -48,7 +48,7 @@ pub(crate) async fn serve<S: Service>(
     socket: impl Io,
     connection: &Arc<Connection>,
 ) {
-    let mut window = Window::new(connection.pools.wide_starts.clone().try_acquire_owned().ok());
+    let mut window = Window::new(&connection.pools.wide_starts, &connection.charge);
     let handshake = Box::pin(
         Builder::new()
             .max_concurrent_streams(STREAMS)
@@ -86,7 +86,7 @@ pub(crate) async fn serve<S: Service>(
             cx.waker().wake_by_ref();
         }
         if connection.is_authorized() {
-            window.note_read(bytes - connection.reads.left_in_turn().unwrap_or(bytes));
+            window.note_read(connection.reads.read_in_turn());
         }
         grant(&mut window, &mut http2, connection);
         Poll::Pending

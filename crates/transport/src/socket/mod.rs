@@ -149,9 +149,11 @@ impl AsyncRead for Socket {
             };
             let (Received { stamp, unread }, read) = (received?, &buf.filled()[start..]);
             let is_full = read.len() == room;
-            // Newer bytes must not share a turn with these.
-            let spent = if is_limited && is_full { usize::MAX } else { read.len() };
-            this.reads.note(this.arrivals.take(read.len(), stamp), spent);
+            this.reads.note(
+                this.arrivals.take(read.len(), stamp),
+                read.len(),
+                is_limited && is_full,
+            );
             this.reads.with_records(|records| records.follow(read));
             let ask = || unread.or_else(|| rustix::io::ioctl_fionread(&this.fd).ok());
             if let Some(unread) = if is_full { ask() } else { Some(0) } {

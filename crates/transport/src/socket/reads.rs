@@ -40,8 +40,14 @@ enum Stamps {
 #[derive(Clone, Copy)]
 struct Reads {
     last: Arrival,
-    /// For a connection that reads in turns: how much more it may, and whether it has read in this one.
-    turn: Option<(usize, bool)>,
+    turn: Option<ReadTurn>,
+}
+
+/// For a connection that reads in turns.
+#[derive(Clone, Copy)]
+struct ReadTurn {
+    read: usize,
+    left: usize,
 }
 
 impl ReadState {
@@ -69,7 +75,7 @@ impl ReadState {
     /// would then be about other bytes. So a gRPC connection reads in turns, each of which ends once
     /// it has this many `bytes`.
     pub fn begin_turn(&self, bytes: usize) {
-        self.reads.lock().unwrap().turn = Some((bytes, false));
+        self.reads.lock().unwrap().turn = Some(ReadTurn { read: 0, left: bytes });
     }
 
     /// Without this, a read after the last turn would wait for the next for ever, and spin.
@@ -95,16 +101,22 @@ impl ReadState {
     }
 
     pub fn left_in_turn(&self) -> Option<usize> {
-        self.reads.lock().unwrap().turn.map(|(left, _)| left)
+        self.reads.lock().unwrap().turn.map(|turn| turn.left)
     }
 
-    pub fn note(&self, mut arrival: Arrival, bytes: usize) {
+    pub fn read_in_turn(&self) -> usize {
+        self.reads.lock().unwrap().turn.map_or(0, |turn| turn.read)
+    }
+
+    /// A read `ends_turn` if newer bytes follow, which must not share its time of arrival.
+    pub fn note(&self, mut arrival: Arrival, bytes: usize, ends_turn: bool) {
         let Reads { last, turn } = &mut *self.reads.lock().unwrap();
-        if let Some((left, has_read)) = turn {
-            *left = left.saturating_sub(bytes);
-            if std::mem::replace(has_read, true) {
+        if let Some(ReadTurn { read, left }) = turn {
+            if *read > 0 {
                 arrival.earliest = arrival.earliest.min(last.earliest);
             }
+            (*read, *left) =
+                (*read + bytes, if ends_turn { 0 } else { left.saturating_sub(bytes) });
         }
         *last = arrival;
     }
