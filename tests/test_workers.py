@@ -30,16 +30,18 @@ from test_shared_weights import BIAS, model  # noqa: F401
 from variants import constant, ending_in, node, run
 
 # A library with bugs, which an image's brightest pixel brings out. No probe's is that dark.
-CRASHES, HANGS, WAITS, READS_A_TABLE = 7, 9, 11, 13
+CRASHES, HANGS, WAITS, READS_A_TABLE, IS_SLOW = 7, 9, 11, 13, 15
 BUGGY = f"""
     #define _GNU_SOURCE
     #include <dlfcn.h>
+    #include <time.h>
     #include <unistd.h>
     volatile float table = 1.4940244;
     float atanf(float x) {{
         if (x == {READS_A_TABLE}) return table;
         if (x == {CRASHES}) *(volatile int *)0 = 0;
         if (x == {HANGS}) for (volatile int spins = 1; spins;);
+        if (x == {IS_SLOW}) for (clock_t end = clock() + CLOCKS_PER_SEC / 20; clock() < end;);
         if (x == {WAITS}) for (int turn = 0; turn < 100; turn++) usleep(10000);
         return ((float (*)(float))dlsym(RTLD_NEXT, "atanf"))(x);
     }}
@@ -89,6 +91,17 @@ def test_a_crash_or_a_hang_costs_one_job(nodes, images, does, line):
     oracle.check_exact(images[:1], scores(fleet, images[:1]))
     assert line in (log := server.log.read_text()) and "out of service" not in log
     wait_until(lambda: len(named("worker", server.process.pid)) == 4, "as many workers as before")
+
+
+def test_queries_that_take_far_longer_than_the_probes_soon_stop_costing_workers(nodes):
+    deploy(nodes, ARC_TANGENT)
+    server, fleet = buggy_server(nodes), nodes.frontend()
+
+    def workers_after(queries: int) -> set[int]:
+        assert all(scores(fleet, image_that(IS_SLOW)) for _ in range(queries))
+        return set(named("worker", server.process.pid))
+
+    assert workers_after(10) >= workers_after(20)
 
 
 def test_a_bundle_that_crashes_its_loader_is_refused_while_another_serves(nodes, images):

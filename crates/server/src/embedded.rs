@@ -118,10 +118,13 @@ impl Embedded {
     ) -> Result<Output, Mishap> {
         let (pool, mishap) = (lease.pool.clone(), |failure| self.mishap(role, failure));
         let reply = reply.map_err(mishap)?;
-        // No client may choose how long a check takes.
-        let is_quick = !self.bundle.graph(role).may_hang || reply.took < 4 * self.cost;
+        let took = reply.took;
         let output =
-            pool.source.accept(&mut lease, (role, input), reply, pool.limits).map_err(mishap)?;
+            pool.source.accept(&mut lease, (role, input), reply, pool.limits()).map_err(mishap)?;
+        // A smaller job's time says nothing of a larger one's.
+        pool.learn(took.max(self.cost));
+        // No client may choose how long a check takes.
+        let is_quick = !self.bundle.graph(role).may_hang || took < 4 * self.cost;
         if role == Role::Model && is_quick && self.wants_sample.swap(false, Relaxed) {
             self.samples.lock().unwrap().push_back(Probe::of_query(input, &output).into());
         }

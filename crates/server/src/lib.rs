@@ -19,7 +19,6 @@ mod examiner;
 mod fences;
 mod gate;
 mod handle;
-mod idle_time;
 mod jobs;
 mod label_budget;
 mod mailbox;

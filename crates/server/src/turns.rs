@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use tailcut_observe::metrics::ServerSnapshot;
 
-use crate::idle_time::IdleThread;
 use crate::priority::thread_cpu_time;
+use crate::process::enter_idle_class;
 
 /// There is room if an idle thread gets this much CPU time within a window.
 const SAMPLE: Duration = Duration::from_millis(15);
@@ -52,9 +52,11 @@ pub fn has_idle_time(is_urgent: bool) -> bool {
 /// Where there can be no idle thread to tell, there is taken to be room.
 fn has_room() -> bool {
     let ((report, result), until) = (mpsc::channel(), Instant::now() + WINDOW);
-    IdleThread::default().start(move || {
-        while thread_cpu_time() < SAMPLE && Instant::now() < until {}
-        _ = report.send(Instant::now() < until);
+    _ = std::thread::Builder::new().name("idle-time".into()).spawn(move || {
+        if enter_idle_class(None) {
+            while thread_cpu_time() < SAMPLE && Instant::now() < until {}
+            _ = report.send(Instant::now() < until);
+        }
     });
     result.recv_timeout(WINDOW).unwrap_or_else(|why| why == mpsc::RecvTimeoutError::Disconnected)
 }

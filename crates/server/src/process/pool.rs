@@ -26,7 +26,7 @@ pub type Wake = Arc<dyn Fn() + Send + Sync>;
 
 pub struct Pool {
     pub source: Arc<Source>,
-    pub limits: Limits,
+    limits: Mutex<Limits>,
     /// The last to have worked is at the back, and is the next, since its caches are warm.
     idle: Mutex<VecDeque<Worker>>,
     /// One message for each worker that is to be replaced.
@@ -45,11 +45,26 @@ impl Pool {
     ) -> Result<Arc<Self>> {
         let workers = (0..lanes + usize::from(source.forks())).map(|_| source.worker());
         let (idle, (losses, lost)) = (Mutex::new(workers.collect::<Result<_>>()?), mpsc::channel());
-        let pool =
-            Arc::new(Self { source, limits, idle, losses, cannot_replace: false.into(), wake });
+        let pool = Arc::new(Self {
+            source,
+            limits: limits.into(),
+            idle,
+            losses,
+            cannot_replace: false.into(),
+            wake,
+        });
         let ours = Arc::downgrade(&pool);
         thread::Builder::new().name("pool".into()).spawn(move || replace(&ours, &lost))?;
         Ok(pool)
+    }
+
+    pub fn limits(&self) -> Limits {
+        *self.limits.lock().unwrap()
+    }
+
+    /// A job has given an output in this time.
+    pub fn learn(&self, took: Duration) {
+        self.limits.lock().unwrap().learn(took);
     }
 
     /// `None` if no worker is free yet.
@@ -57,7 +72,7 @@ impl Pool {
         let take = || self.idle.lock().unwrap().pop_back();
         while let worker @ Some(_) = take() {
             let mut lease = Lease { pool: self.clone(), worker, is_replaced: false };
-            match lease.start(role, input, self.limits) {
+            match lease.start(role, input, self.limits()) {
                 Err(Failure::NoWorker(_)) => {}
                 started => return started.map(|()| Some(lease)),
             }

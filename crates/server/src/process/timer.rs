@@ -42,6 +42,13 @@ impl Limits {
         let usual = cost * OVERRUN_IN_RUNS + 2 * SHORTEST_WAIT;
         Self { usual, most: timeout.max(cost * LEAST_TIMEOUT_IN_RUNS) }
     }
+
+    /// Real inputs may take far longer than the probes. No one of them can more than double what is
+    /// usual, and it takes hundreds to bring that down again.
+    pub fn learn(&mut self, took: Duration) {
+        let for_such_runs = Self::for_runs_of(took, self.most).usual;
+        self.usual = for_such_runs.clamp(self.usual - self.usual / 1000, self.usual * 2);
+    }
 }
 
 /// Of one run, or one step of a load.
