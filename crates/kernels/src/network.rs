@@ -165,7 +165,8 @@ impl Run<'_> {
         (!self.stop.load(Relaxed)).then_some(())
     }
 
-    /// For the next products. `places` gives each one's input and output, by its row and column.
+    /// For the next products. `places` gives each one's input and output, by its row and column. In a row they
+    /// are evenly spaced.
     pub fn choose_pixels(
         &mut self,
         rows: Range<usize>,
@@ -174,8 +175,10 @@ impl Run<'_> {
     ) {
         self.space.places.clear();
         for y in rows {
-            let row = (0..width).map(|x| places(y, x));
-            self.space.places.extend(row.map(|(from, to)| (from as u32, to as u32)));
+            let [(from, to), next] =
+                [0, 1].map(|x| places(y, x)).map(|it| (it.0 as u32, it.1 as u32));
+            let place = |x: u32| (from + x * (next.0 - from), to + x * (next.1 - to));
+            self.space.places.extend((0..width as u32).map(place));
         }
     }
 
