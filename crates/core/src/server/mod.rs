@@ -344,7 +344,8 @@ impl<I, O: Clone> Server<I, O> {
         let start_by = last_start.min(start_by + overrun);
         let Job { bundle, role, input, .. } = job;
         self.queue.insert(place, Queued { job: held, bundle, role, input, start_by });
-        self.note_change(from);
+        // Its own frontend too must learn that a query would now stop a job.
+        self.note_change((!priority.yields()).then_some(from));
         if stops {
             self.stop_for_queries();
         }

@@ -102,6 +102,23 @@ fn a_query_that_can_wait_gets_a_background_jobs_lane_when_that_ends() {
 }
 
 #[test]
+fn a_frontend_hears_that_a_query_would_stop_its_own_background_job() {
+    let server = &mut shared(1, true);
+    send(server, 1, Priority::LIVE, 0);
+    server.handle(finished(), at(20));
+    drain(server, 20);
+    let Event::Message { peer, message: ToServer::Run(job) } = run(2, 21, 1000) else {
+        unreachable!()
+    };
+    let job = Job { priority: Priority::BACKGROUND, ..job };
+    server.handle(Event::Message { peer, message: ToServer::Run(job) }, at(21));
+    assert!(std::iter::from_fn(|| server.poll_action(at(21))).any(|action| {
+        matches!(action, Action::Send { peer: PEER, message }
+            if message.load.cores.unwrap().would_stop.is_some())
+    }));
+}
+
+#[test]
 fn background_work_leaves_a_quarter_of_the_lanes_where_it_cannot_be_stopped() {
     for (is_on_cores, lanes) in [(true, 8), (false, 6)] {
         let server = &mut shared(8, is_on_cores);
