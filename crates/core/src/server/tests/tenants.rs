@@ -7,8 +7,7 @@ fn send(server: &mut Server<u64, ()>, tenant: u64, id: u64, ms: u64) -> Vec<Stri
     let Event::Message { peer, message: ToServer::Run(job) } = run(id, ms, ms + 5000) else {
         unreachable!()
     };
-    server.handle(Event::Message { peer, message: ToServer::Run(Job { tenant, ..job }) }, at(ms));
-    drain(server, ms)
+    tell(server, Event::Message { peer, message: ToServer::Run(Job { tenant, ..job }) }, ms)
 }
 
 fn tell(server: &mut Server<u64, ()>, event: Event<u64, ()>, ms: u64) -> Vec<String> {
