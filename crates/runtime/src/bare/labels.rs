@@ -7,6 +7,8 @@ use serde_json::Value;
 
 use super::config::Config;
 
+const COLUMN_SEPARATORS: [char; 3] = [',', ';', '\t'];
+
 /// A name, and the number that it was given.
 type Numbered = (usize, String);
 
@@ -51,7 +53,7 @@ fn from_text(text: &str, classes: usize) -> Result<Vec<String>> {
     let mut lines = Vec::from_iter(text.lines().flat_map(|it| it.split('\r')).map(str::trim));
     // A blank line holds a class's place only if the count needs it to.
     if lines.len() != classes {
-        lines.retain(|line| !line.is_empty());
+        lines.retain(|line| !line.trim_matches(COLUMN_SEPARATORS).is_empty());
     }
     let yaml_items = lines.iter().map(|line| line.strip_prefix("- ")).collect::<Option<_>>();
     let lines = yaml_items.unwrap_or(lines);
@@ -87,11 +89,13 @@ fn numbered(lines: &[&str], classes: usize) -> Result<Option<Vec<Numbered>>> {
             return Ok(None);
         }
         // One line too many is the heading of a table.
-        match lines
-            .iter()
-            .skip((lines.len() == classes + 1).into())
-            .find(|line| split(line).is_none())
-        {
+        let has_heading = lines.len() == classes + 1;
+        let columns = lines[0].trim_end_matches(COLUMN_SEPARATORS).split(COLUMN_SEPARATORS).count();
+        ensure!(
+            !has_heading || columns <= 2,
+            "it has another column beside the classes' numbers and names"
+        );
+        match lines.iter().skip(has_heading.into()).find(|line| split(line).is_none()) {
             Some(line) => bail!("most lines have a number, and the line {line:?} has none"),
             None => Ok(Some(entries)),
         }
