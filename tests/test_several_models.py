@@ -174,3 +174,5 @@ def test_python_gets_a_result_for_each_model(served):
             client.classify(PHOTO, models=["hasty"])
         with pytest.raises(BadRequest, match="NAME/VERSION"):
             client.classify(PHOTO, models=["fashion"], version="1")
+    with Client(fleet.http, "fashion", deadline=20) as client:
+        assert client.classify(red, models=["hasty"])["hasty"].classes[0] == 0

@@ -26,6 +26,7 @@ class AsyncClient:
     `frontends` are `[https://]HOST:PORT`, and every address of a name counts as a frontend.
     `input` is the name of the model's input tensor. `patience` is the share of `deadline` for which
     a frontend may leave a ping unanswered before its queries move; None sends no pings.
+    `deadline` is 0.06 seconds by default.
     `tls` is for a private authority, and `token` for frontends with `--tokens`.
     """
 
@@ -35,13 +36,15 @@ class AsyncClient:
         model: str,
         *,
         input: str = "image",
-        deadline: float = 0.06,
+        deadline: float | None = None,
         patience: float | None = 1 / 15,
         token: str | None = None,
         tls: ssl.SSLContext | None = None,
     ):
         if patience is not None and not 0 < patience < 1:
             raise ValueError(f"patience is {patience}; pass a share of the deadline, or None")
+        self._has_deadline = deadline is not None
+        deadline = 0.06 if deadline is None else deadline
         self.model, self.input, self.deadline = model, input, check_deadline(deadline)
         self._token = token.strip() if token else None
         names = [frontends] if isinstance(frontends, str) else list(frontends)
@@ -112,7 +115,8 @@ class AsyncClient:
         deadline counts from when the file has been read or the image encoded.
 
         With `models`, each as `NAME` or `NAME/VERSION`, one upload serves them all. Each has its
-        own deadline in the fleet, unless `deadline` is given. It raises only if none answers.
+        own deadline in the fleet, unless the call or the client was given one. It raises only if
+        none answers.
         """
         return await self._upload("classify", photo, **options)
 
@@ -146,8 +150,9 @@ class AsyncClient:
             upload = Upload(path, self._token, parameters, file, has_deadline=True)
             return await self._call(upload, one_answer, self._begin(deadline, since, parameters))
         parameters["models"] = models if isinstance(models, str) else ",".join(models)
-        upload = Upload(f"/{route}", self._token, parameters, file, deadline is not None)
-        deadline = LONGEST_DEADLINE_S if deadline is None else deadline
+        has_deadline = deadline is not None or self._has_deadline
+        upload = Upload(f"/{route}", self._token, parameters, file, has_deadline)
+        deadline = deadline if has_deadline else LONGEST_DEADLINE_S
         return await self._call(upload, results, self._begin(deadline, since, parameters))
 
     def _begin(
