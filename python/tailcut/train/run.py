@@ -79,13 +79,13 @@ def train(
     used raises `Unusable` before training starts. After an interruption, call it again to resume.
     """
     started, out, version = time.monotonic(), Path(out), str(version)
+    # Our own export has just the normalisation that its configuration states.
+    is_scale_known = str(model).startswith("hf://") and mean is None and std is None
     model, own_name = executable.find_model(model)
     name = name or own_name or re.sub(r"[^A-Za-z0-9_-]+", "-", model.stem)
     threads = len(os.sched_getaffinity(0)) if threads is None else threads
-    if minutes is None:
-        minutes = MINUTES_WITHOUT_PARITY if weights == "none" else MINUTES
     _check_settings(code, k, weights, serve, seed=seed, steps=steps)
-    _check_positive(minutes=minutes, threads=threads, parity_cost=parity_cost)
+    _check_positive(threads=threads, parity_cost=parity_cost)
     bundle.check_name("--name", name)
     bundle.check_name("--version", version)
     if name == "stats":
@@ -108,6 +108,9 @@ def train(
         channels=channels,
         no_model_config=no_model_config,
     )
+    if minutes is None:
+        minutes = MINUTES_WITHOUT_PARITY if weights == "none" or model.form is None else MINUTES
+    _check_positive(minutes=minutes)
     for note in model.notes:
         say(f"note: {note}")
     if model.form is None:
@@ -185,7 +188,8 @@ def train(
         started=started,
         minutes=minutes,
     )
-    doubts += [doubt] if (doubt := normalisation.check(job)) else []
+    if not is_scale_known and (doubt := normalisation.check(job)):
+        doubts.append(doubt)
     served = None
     if serve == "int8":
         served = in_int8(model, images, held_out, training, threads, seed, minutes)

@@ -1,14 +1,17 @@
 """Static int8. Every scale is fixed here, so no member's pixels can affect another's scores."""
 
 import logging
+import os
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from itertools import takewhile
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import onnx
+import onnxruntime
 from onnx import helper
 from onnxruntime.quantization import CalibrationDataReader, QuantType, quantize_static
 
@@ -99,7 +102,7 @@ def quantised(
     first = products[skipped] if products else 0
 
     is_7_bit = saturates()
-    with tempfile.TemporaryDirectory() as folder, _quiet():
+    with tempfile.TemporaryDirectory() as folder, _quiet(), _on_few_threads():
         path = Path(folder, "network.onnx")
         onnx.save(network, path)
         quantize_static(
@@ -214,3 +217,14 @@ def _quiet() -> Iterator[None]:
         yield
     finally:
         logging.disable(logging.NOTSET)
+
+
+@contextmanager
+def _on_few_threads() -> Iterator[None]:
+    """The quantiser takes no options for its session, which would spin on every core of the
+    machine, even those that this process may not use."""
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = min(4, len(os.sched_getaffinity(0)))
+    options.add_session_config_entry("session.intra_op.allow_spinning", "0")
+    with mock.patch.object(onnxruntime, "SessionOptions", lambda: options):
+        yield
