@@ -128,7 +128,7 @@ fn real_job(bundle: &Bundle) -> Result<String> {
     let servers = (std::thread::available_parallelism()?.get() * 5 / 8).clamp(2, 20);
     let milliseconds = inference_time(bundle, servers)?.as_secs_f64() * 1e3;
     let qps = (BUSY * servers as f64 * 1e3 / milliseconds).min(MOST_PHOTOS_A_SECOND).ceil();
-    let deadline_ms = (2.5 * milliseconds + 6.0).ceil();
+    let (deadline_ms, racks) = ((2.5 * milliseconds + 6.0).ceil(), servers.min(5));
     eprintln!(
         "{} takes {milliseconds:.0} ms here, so {servers} servers of one core get {qps} photos a second.",
         bundle.manifest().model
@@ -138,7 +138,7 @@ fn real_job(bundle: &Bundle) -> Result<String> {
          duration_s = 20
          warmup_s = 3
          deadline_ms = {deadline_ms}
-         fleet = {{ servers = {servers}, spare = 0, frontends = 1, racks = 5 }}
+         fleet = {{ servers = {servers}, spare = 0, frontends = 1, racks = {racks} }}
          service = {{ lanes = 1, median_ms = 0, sigma = 0 }}
          traffic = {{ qps = [[0, {qps}]], image_zipf = 0 }}
          faults = [{{ kind = 'stalls', share = 0.01, median_ms = 100, sigma = 0.8 }}]"
