@@ -1,15 +1,17 @@
 """The CPU time that frontends spend on a JPEG, this release's beside another's, taking turns.
 
-The model is trivial, and has timm's ResNet-18's recipe. A release without recipes gets `--resize
-crop`. docs/photos.md has the results.
+The model is trivial. Both releases serve it with `--resize crop`, and this one also with timm's
+ResNet-18's recipe, which is bicubic and keeps more of the photo.
+docs/photos.md has the results.
 
     PYTHONPATH=harness .venv/bin/python benchmarks/decoding.py PHOTOS .venv/bin/tailcut-previous
 """
 
 import argparse
+import http.client
 import random
+import statistics
 import tempfile
-import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -49,9 +51,10 @@ def cpu_ms(pid: int) -> float:
 
 
 def each_photo_ms(pid: int, address: str, photos: list[Path]) -> float:
-    before = cpu_ms(pid)
+    before, connection = cpu_ms(pid), http.client.HTTPConnection(address)
     for photo in photos:
-        urllib.request.urlopen(f"http://{address}/classify", photo.read_bytes()).close()
+        connection.request("POST", "/classify", photo.read_bytes())
+        assert b'"exact"' in (said := connection.getresponse().read()), said
     return (cpu_ms(pid) - before) / len(photos)
 
 
@@ -59,19 +62,25 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("photos", type=Path, help="a folder of JPEGs")
     parser.add_argument("other", help="the other release's executable")
-    parser.add_argument("--count", type=int, default=40, help="new photos in each of three rounds")
+    parser.add_argument("--count", type=int, default=600, help="new photos in each of three rounds")
     args = parser.parse_args()
 
     photos = sorted(x for x in args.photos.rglob("*") if x.suffix.lower() in (".jpg", ".jpeg"))
     photos = random.Random(0).sample(photos, 3 * args.count)
     with ExitStack() as stack:
         frontends = []
-        for program, flags in [(args.other, RECIPE[:1]), (TAILCUT, RECIPE)]:
+        for program, flags in [(args.other, RECIPE[:1]), (TAILCUT, RECIPE[:1]), (TAILCUT, RECIPE)]:
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
             frontends.append(start(stack.enter_context(Nodes(folder)), program, flags))
         for turn in range(3):
-            other, ours = (each_photo_ms(*frontend, photos[turn::3]) for frontend in frontends)
-            print(f"{other:.2f} ms before, {ours:.2f} ms now: {ours / other:.2f}", flush=True)
+            # Short turns, so that a change in the machine's speed falls on all alike.
+            parts = [photos[turn::3][part::5] for part in range(5)]
+            times = [[each_photo_ms(*frontend, part) for frontend in frontends] for part in parts]
+            other, alike, ours = map(statistics.mean, zip(*times, strict=True))
+            print(
+                f"{other:.2f} ms before, {alike:.2f} now ({alike / other:.2f}),",
+                f"and {ours:.2f} with the recipe ({ours / other:.2f})",
+            )
 
 
 if __name__ == "__main__":

@@ -13,9 +13,10 @@ import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import tritonclient.grpc
@@ -52,6 +53,7 @@ def kinds(jpeg: Path, folder: Path) -> dict[str, bytes]:
         "motion photo": jpeg.read_bytes() + np.random.default_rng(0).bytes(8 << 20),
         "progressive": saved("JPEG", quality=88, progressive=True),
         "WebP": saved("WEBP", method=0),
+        "GIF": saved("GIF"),
         "HEIC": (folder / "photo.heic").read_bytes(),
         "AVIF": saved("AVIF", quality=60, speed=9),
     }
@@ -63,10 +65,15 @@ def post(connection: http.client.HTTPConnection, path: str, file: bytes) -> bool
     return b'"error"' not in response.read()
 
 
-def call(client: tritonclient.grpc.InferenceServerClient, file: bytes) -> object:
-    tensor = tritonclient.grpc.InferInput("image", [1], "BYTES")
-    tensor.set_data_from_numpy(np.array([file], object))
-    return client.infer("a", [tensor])
+def call(stub: Any, file: bytes, models: Sequence[str] = MODELS[:1], **parameters: str) -> object:
+    """With the protocol's own stub, as Triton's client takes only a number for a priority."""
+    request = tritonclient.grpc.service_pb2.ModelInferRequest(
+        model_name=",".join(models),
+        parameters={name: {"string_param": value} for name, value in parameters.items()},
+        inputs=[{"name": "image", "datatype": "BYTES", "shape": [1]}],
+        raw_input_contents=[len(file).to_bytes(4, "little") + file],
+    )
+    return stub.ModelInfer(request)
 
 
 def medians(ways: list[Callable[[], object] | None]) -> str:
@@ -78,7 +85,8 @@ def medians(ways: list[Callable[[], object] | None]) -> str:
             start = time.monotonic()
             try:
                 if way:
-                    assert way()
+                    if not way():
+                        return "refused"
                     took.append(1e3 * (time.monotonic() - start))
             except BadRequest as refusal:
                 return str(refusal)
@@ -98,7 +106,8 @@ def main() -> None:
         proxy = nodes.enter_context(running_proxy([fleet.http]))
         python = nodes.enter_context(Client(fleet.http, "a", deadline=20))
         direct, proxied = (http.client.HTTPConnection(door.http) for door in (fleet, proxy))
-        grpc = tritonclient.grpc.InferenceServerClient(fleet.grpc)
+        channel = tritonclient.grpc.grpc.insecure_channel(fleet.grpc)
+        grpc = tritonclient.grpc.service_pb2_grpc.GRPCInferenceServiceStub(channel)
         several = "/classify?models=" + ",".join(MODELS)
         wait_until(lambda: post(direct, several, jpegs[0].read_bytes()), "the models")
 
@@ -113,14 +122,14 @@ def main() -> None:
                     partial(post, proxied, "/classify", file),
                     partial(python.classify, file),
                 ]
-            options: dict[str, tuple[str, dict[str, object]]] = {
+            options: dict[str, tuple[str, dict[str, Any]]] = {
                 "JPEG, three models": (several, {"models": MODELS}),
                 "JPEG, background": ("/classify?priority=background", {"priority": "background"}),
             }
             for kind, (path, given) in options.items():
                 rows[kind] = [
                     partial(post, direct, path, files["JPEG"]),
-                    None,
+                    partial(call, grpc, files["JPEG"], **given),
                     partial(post, proxied, path, files["JPEG"]),
                     partial(python.classify, files["JPEG"], **given),
                 ]
