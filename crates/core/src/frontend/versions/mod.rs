@@ -338,6 +338,10 @@ impl<C: Code> Versions<C> {
         for version in &mut self.list {
             version.budget.review(usage(version.code.digest()));
             version.tenants.review(missed);
+            // Only there is a backup charged nearly in full, however small it is expected to be.
+            if version.budget.is_on_cores() && version.budget.takes_reservations() {
+                version.latency.retry_slow_sizes();
+            }
         }
     }
 }

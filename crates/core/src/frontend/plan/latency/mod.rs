@@ -13,12 +13,14 @@ use std::time::Duration;
 pub use schedule::{Schedule, Timing};
 use shape::{EXPECTED, Shape};
 
-use crate::{ParitySize, Role};
+use crate::{ParitySize, Role, SMALLER};
 
 /// The samples that a median is taken from.
 const WINDOW: usize = 64;
 /// Fewer samples than this say too little to refuse a query on, or to call a job overdue.
 const ENOUGH: u64 = 16;
+/// A size that seemed to save no time gets another try after so many queries.
+const RETRY_AFTER: u64 = 256;
 /// How many samples the expected shape is worth.
 const EXPECTED_WEIGHT: f32 = 2.0;
 /// A deadline says little about the model, and no query should be refused on so weak a guess. Until
@@ -100,6 +102,8 @@ struct Size {
     /// What its bundle expects.
     expected: f32,
     service: Gauge,
+    /// How many queries had been timed when it last was.
+    timed_at: u64,
 }
 
 pub struct Latency {
@@ -153,7 +157,7 @@ impl Latency {
             quickest_trip: None,
             sizes: sizes
                 .iter()
-                .map(|size| Size { expected: size.time, service: Gauge::default() })
+                .map(|size| Size { expected: size.time, service: Gauge::default(), timed_at: 0 })
                 .collect(),
         }
     }
@@ -163,6 +167,7 @@ impl Latency {
             if self.timing.is_some() {
                 let time = sample.service().as_secs_f32() / self.service.median;
                 self.sizes[size.index()].service.record(time);
+                self.sizes[size.index()].timed_at = self.service.samples;
             }
             return;
         }
@@ -172,6 +177,16 @@ impl Latency {
             let timing = self.fit();
             self.best_median = self.best_median.into_iter().chain([timing.median]).min();
             self.timing = Some(timing);
+        }
+    }
+
+    /// Such a size is never chosen, so one job on cold caches would rule it out for good.
+    pub fn retry_slow_sizes(&mut self) {
+        for size in &mut self.sizes {
+            let is_ruled_out = (size.expected..=size.service.median).contains(&SMALLER);
+            if is_ruled_out && self.service.samples >= size.timed_at + RETRY_AFTER {
+                size.service = Gauge::default();
+            }
         }
     }
 
@@ -351,6 +366,18 @@ mod tests {
         assert_eq!(median_ms(&latency, SMALL), 6);
         record(&mut latency, SMALL, [30.0]);
         assert_eq!(median_ms(&latency, Role::Parity(SizeId(1))), 30);
+    }
+
+    #[test]
+    fn one_slow_job_does_not_rule_a_size_out_for_good() {
+        let mut latency = latency();
+        record(&mut latency, Role::Model, [20.0; 100]);
+        record(&mut latency, SMALL, [30.0]);
+        for expected_ms in [30, 6] {
+            record(&mut latency, Role::Model, [20.0; 200]);
+            latency.retry_slow_sizes();
+            assert_eq!(median_ms(&latency, SMALL), expected_ms);
+        }
     }
 
     #[test]
