@@ -3,6 +3,8 @@
 set -euo pipefail
 . "$HERE/common.sh"
 CHART=$REPO/deploy/helm/tailcut LOAD=$WORK/log/queries TOOLS=local.test/tools:$CGROUP
+# Helm would keep ten revisions, and the rollbacks need the first.
+export HELM_MAX_HISTORY=0
 
 k() { kubectl --namespace "$HELM_NAMESPACE" "$@"; }
 pods() { k get pods -l "app.kubernetes.io/component=$1" --no-headers | awk '$3 == "Running" { print $1 }'; }
