@@ -260,6 +260,9 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1570](1570-late-binding-and-kestrel-on-real-machines.md) Late binding and Kestrel on real machines, and a power cut
 - [1571](1571-kestrel-at-release-0.3.md) Kestrel at full size, as published with release 0.3
 - [1590](1590-the-real-job-after-late-binding.md) The real job after late binding
+- [1700](1700-make-test-in-two-stages.md) `make test` in two stages
+- [1701](1701-quantising-alone.md) Quantising alone
+- [1702](1702-a-photo-teams-day-checked.md) A photo team's day, from the wheel
 
 ## Bugs: lost data
 - [201](201-train-destroyed-files.md) `train` destroyed files in `--out`
