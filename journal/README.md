@@ -678,3 +678,5 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1113](1113-the-changed-checks-read-again.md) The changed checks, read again
 - [1150](1150-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
 - [1151](1151-what-the-last-mends-cost.md) What the last mends cost
+- [1640](1640-quarantine-on-reports.md) Quarantine on reports, and never on silence
+- [1641](1641-the-floor-of-noisy.md) The floor of `noisy`, and what is above it
