@@ -14,7 +14,7 @@ With models in worker processes a server says which job crashed, so the guessing
 A task that ends before its jobs is kept until they do, so that a late report can still be hashed.
 
 ## What is worse
-- **Hangs cost more jobs,** since nothing is known until the timeout. Sent each second, an input that hangs workers cost 4 at first and 8 more in five minutes, where the limit was 4 and 4. A backend's hang took 10 s to be reported in the drill.
+- **Hangs cost more jobs,** since nothing is known until the timeout. Sent each second, an input that hangs workers cost 4 at first and 8 more in five minutes, where the limit was 4 and 4. One that hangs backends, whose timeout is 5 s, cost 22 and 26.
 - **Nothing keeps a burst of crashing inputs from every backend.** Copies no longer wait for each other, and no server is kept from a tenant.
 - A canary's retrial may take a hanging input to the old version.
 

@@ -20,8 +20,8 @@ SENT_FOR_S = 300
 AT_FIRST_S = 10
 # The most jobs that it may cost at first, and after that. A hang takes a second to be reported.
 CRASHES, HANGS = (4, 4), (12, 8)
-# A backend's takes 10 s, in which eleven queries leave. Later they get one job each.
-HANGS_BACKEND = (4 * 11, 4 * 11)
+# A backend's takes 5 s. Six queries leave before the first report, and later ones get one job each.
+HANGS_BACKEND = (6 * 4 + 4, 2 + 4 * 7)
 FAULT_S = 150
 FORGIVEN_S = 60
 
