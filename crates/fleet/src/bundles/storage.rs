@@ -161,6 +161,7 @@ impl BundleStore {
         match spawn_blocking(|| Bundle::open(dir)).await? {
             Ok(bundle) if bundle.digest_hex() == digest => Ok(bundle),
             Ok(bundle) => Err(self.damaged(digest, format!("its digest is {}", bundle.digest()))),
+            Err(BundleError::NoMemory(error)) => Err(BadBundle(error.to_string()).into()),
             Err(error @ BundleError::Unreadable { .. }) => Err(error.into()),
             Err(error) => Err(self.damaged(digest, error)),
         }
