@@ -10,4 +10,4 @@ On five shared cores the fleet joined in 99 s once, and not within 300 s in the 
 `--once` then took the second order for a repeat and reported success, so a way back that is stopped now forgets its order. `make test-kubernetes` passed with 19,351 queries, on its third run.
 The first two failed in the new step's script, which expected one Job, and on Helm's limit of ten revisions.
 
-**The crate** now has layers and no circles, and is only about 200 lines shorter. We found little else that could go without losing a check, until 0.3.0's records and recalls can.
+**The crate** now has layers and no circles, and is only about 100 lines shorter. We found little else that could go without losing a check, until 0.3.0's records and recalls can.
