@@ -14,6 +14,7 @@ import pytest
 
 from fleets import TAILCUT, wait_until
 from linear_bundle import Linear
+from processes import is_alive, with_descendants
 from secured import CERTIFICATES
 
 OUTCOMES = ["exact", "reconstructed", "refused", "late", "broken"]
@@ -193,7 +194,8 @@ def test_no_process_outlives_up(tmp_path, ending):
     with watched(tmp_path, "up", "--state", tmp_path) as (runner, states):
         wait_until(ready.exists, "the fleet to start")
         fleet = json.loads(ready.read_text())
-        assert len(states()) == 1 + len(fleet["servers"]) + len(fleet["frontends"])
+        servers = [it for server in fleet["servers"] for it in with_descendants(server["pid"])]
+        assert len(states()) == 1 + sum(map(is_alive, servers)) + len(fleet["frontends"])
         assert "another `tailcut up`" in tailcut("up", "--state", tmp_path).stderr
 
         os.kill(fleet["servers"][0]["pid"], signal.SIGSTOP)

@@ -229,7 +229,7 @@ fn start_pool(
 ) -> Result<Arc<Pool>> {
     runner.limits = Limits::for_runs_of(cost, settings.loading_limit() * PATIENCE_WITH_PROBES);
     let limits = Limits::for_runs_of(cost, settings.timeout());
-    Pool::start(runner.source.clone(), settings.workers(), limits, wake.clone())
+    Pool::start(runner.source.clone(), settings.workers(), limits, runner.priority, wake.clone())
 }
 
 /// A model ran all of its probes when it was loaded, so to fail on one is to be wrong too.

@@ -40,13 +40,11 @@ pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
     rustix::thread::set_name(c"tailcut-loader")?;
 
     let server = Channel(io::stdin().as_fd().try_clone_to_owned()?);
-    let (order, files) = server.receive()?;
+    let (order, files) = server.receive::<Load>()?;
     // If memory runs out, the kernel should end this load and nothing that serves.
     let usual_score = fs::read(OOM_SCORE).inspect(|_| _ = fs::write(OOM_SCORE, "1000"));
     keep_freed_memory(false);
-    // Workers inherit this thread's priority, so another does the loading.
-    let loaded = thread::scope(|scope| scope.spawn(|| load(&order, files, &server)).join());
-    let loaded = loaded.unwrap_or_else(|_| Err(anyhow!("its loader panicked")));
+    let loaded = load(&order, files, &server);
     keep_freed_memory(true);
     _ = usual_score.and_then(|score| fs::write(OOM_SCORE, score));
     server.send(&Progress::Ended(loaded.as_ref().map(drop).map_err(describe)), &[])?;
@@ -79,14 +77,23 @@ extern "C" fn interrupt(_: libc::c_int) {
     INTERRUPTER.get().inspect(|it| it.interrupt());
 }
 
+/// No thread can leave the idle class, so work in idle time has one of its own.
+fn at_priority<T: Send>(in_idle_time: bool, work: impl FnOnce() -> T + Send) -> Result<T> {
+    if !in_idle_time {
+        return Ok(work());
+    }
+    let work = || {
+        enter_idle_class(None);
+        work()
+    };
+    thread::scope(|scope| scope.spawn(work).join()).map_err(|_| anyhow!("its process panicked"))
+}
+
 fn reap(options: WaitOptions) {
     while let Ok(Some(_)) = wait(options) {}
 }
 
-fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<(Loaded, CodeSeal)> {
-    if order.in_idle_time {
-        enter_idle_class(None);
-    }
+fn open(order: &Load, files: Vec<OwnedFd>) -> Result<(Runtime, Bundle)> {
     let held = order.files.iter().cloned().zip(files.into_iter().map(|it| File::from(it).into()));
     let bundle = Bundle::open_held(order.dir.clone().into(), held.collect())?;
     ensure!(bundle.digest_hex() == order.digest, "its manifest has been replaced");
@@ -95,13 +102,19 @@ fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<(Loaded, 
         "ONNX Runtime or the C library has been replaced since this server started\n\
          hint: restart the server"
     );
-    let run = |runtime: &mut Runtime, role, input: &[u8]| {
+    Ok((Runtime::open_for_serving(&bundle, order.device)?, bundle))
+}
+
+fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<(Loaded, CodeSeal)> {
+    let (runtime, bundle) = at_priority(order.in_idle_time, || open(order, files))??;
+    let mut code = runtime.seal_code().into_reader();
+    let mut runtime = runtime.warm(|runtime, role, input| {
         server.send(&Progress::Running { may_hang: bundle.graph(role).may_hang }, &[])?;
-        runtime.run(role, input)
-    };
-    let mut runtime = Runtime::open_for_serving(&bundle, order.device)?.warm(run)?;
+        code.part_new_pages();
+        at_priority(order.in_idle_time, || runtime.run(role, input))?
+    })?;
+    let code = code.into_seal();
     runtime.return_freed_memory();
-    let code = runtime.seal_code();
     Ok((Loaded { bundle, runtime, is_on_one_core: order.device == Device::ONE_CORE }, code))
 }
 
@@ -124,17 +137,16 @@ impl Loaded {
         let is_whole =
             self.bundle.roles().take(2).all(|it| self.runtime.take_changes(it).is_empty());
         server.send(&Started { pid: getpid().as_raw_pid(), is_whole }, &[])?;
-        while let Ok((job, _)) = server.receive() {
-            let reply = self.run(job, &mut buffer, &mut code);
+        while let Ok((job @ Run { in_idle_time, .. }, _)) = server.receive() {
+            let reply = at_priority(in_idle_time, || self.run(job, &mut buffer, &mut code))?;
             server.send(&postcard::to_slice(&reply, buffer.bytes())?.len(), &[])?;
-            code.shorten_readings();
         }
         Ok(())
     }
 
     fn run(
         &mut self,
-        Run { parity_size, input_bytes }: Run,
+        Run { parity_size, input_bytes, .. }: Run,
         buffer: &mut Buffer,
         code: &mut CodeReader,
     ) -> Reply {

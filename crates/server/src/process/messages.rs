@@ -40,6 +40,7 @@ pub struct Started {
 pub struct Run {
     pub parity_size: Option<u8>,
     pub input_bytes: usize,
+    pub in_idle_time: bool,
 }
 
 #[derive(Serialize, Deserialize)]

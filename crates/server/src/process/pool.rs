@@ -18,6 +18,7 @@ use super::runner::Runner;
 use super::source::Source;
 use super::timer::Limits;
 use super::worker::Worker;
+use crate::priority::Priority;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
@@ -41,10 +42,20 @@ impl Pool {
         source: Arc<Source>,
         lanes: usize,
         limits: Limits,
+        priority: Priority,
         wake: Wake,
     ) -> Result<Arc<Self>> {
-        let workers = (0..lanes + usize::from(source.forks())).map(|_| source.worker());
-        let (idle, (losses, lost)) = (Mutex::new(workers.collect::<Result<_>>()?), mpsc::channel());
+        let workers: Result<_> = match source.forks() {
+            true => thread::scope(|scope| {
+                let warming = (0..=lanes).map(|_| scope.spawn(|| source.warm_worker(priority)));
+                Vec::from_iter(warming)
+                    .into_iter()
+                    .map(|it| it.join().expect("it panicked"))
+                    .collect()
+            }),
+            false => (0..lanes).map(|_| source.worker()).collect(),
+        };
+        let (idle, (losses, lost)) = (Mutex::new(workers?), mpsc::channel());
         let pool = Arc::new(Self {
             source,
             limits: limits.into(),

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use tailcut_bundle::Bundle;
-use tailcut_core::{Output, Role};
+use tailcut_core::{Code, Output, Role};
 use tailcut_runtime::Device;
 
 use super::failure::{Damaged, Failure, LoaderEnded};
@@ -65,6 +65,24 @@ impl Source {
             || Loader::load(&self.bundle, self.device, &self.settings, &mut Priority::normal());
         let worker = Worker::of(self.loader.clone().map_or_else(|| load().map(Arc::new), Ok)?);
         worker.inspect_err(|error| _ = error.downcast_ref().map(|&it| self.damage.set(it)))
+    }
+
+    /// One that has run the model and the smaller jobs. A first run takes thousands of page faults, which a
+    /// query that is late already cannot afford. If that goes wrong, it gives a fresh one.
+    pub(super) fn warm_worker(&self, mut priority: Priority) -> Result<Worker> {
+        let (bundle, mut worker) = (&self.bundle, self.worker()?);
+        let sizes = bundle.roles().skip(1).zip(bundle.sizes());
+        let smaller = sizes.filter(|it| it.1.members == 1).map(|it| it.0);
+        let roles = [Role::Model].into_iter().chain(smaller);
+        let limits = Limits::of(self.settings.loading_limit());
+        for role in roles.filter(|&it| !bundle.is_random(it)) {
+            let input = vec![1; bundle.input_bytes(role)];
+            if worker.warm_up((role, &input), limits, &mut priority).is_err() || !worker.is_ready()
+            {
+                return self.worker();
+            }
+        }
+        Ok(worker)
     }
 
     /// The output of a worker's reply, if it may leave. It waits for another run if the reply lists changes.

@@ -75,12 +75,22 @@ impl Worker {
     }
 
     pub fn start(&mut self, role: Role, input: &[u8], limits: Limits) -> Result<(), Failure> {
+        self.send((role, input), limits, false)
+    }
+
+    fn send(
+        &mut self,
+        (role, input): (Role, &[u8]),
+        limits: Limits,
+        in_idle_time: bool,
+    ) -> Result<(), Failure> {
         let room = self.buffer.bytes().get_mut(..input.len());
         room.ok_or_else(|| Failure::Failed("its input is too long".into()))?.copy_from_slice(input);
         self.buffer.flags().is_cancelled.store(false, SeqCst);
         self.buffer.flags().has_begun.store(false, SeqCst);
         self.timer = Some(Timer::start(self.pid, self.loader.device, limits));
-        let job = Run { parity_size: role.size().map(|it| it.0), input_bytes: input.len() };
+        let job =
+            Run { parity_size: role.size().map(|it| it.0), input_bytes: input.len(), in_idle_time };
         let sent = self.channel.send(&job, &[]);
         self.has_ended = sent.is_err();
         sent.map_err(|error| Failure::NoWorker(error.into()))
@@ -97,6 +107,21 @@ impl Worker {
             self.enter_idle_class();
         }
         self.start(role, input, limits)?;
+        self.wait(priority)
+    }
+
+    /// Runs a job for the pages that it brings in. The worker keeps its own priority.
+    pub fn warm_up(
+        &mut self,
+        job: (Role, &[u8]),
+        limits: Limits,
+        priority: &mut Priority,
+    ) -> Result<(), Failure> {
+        self.send(job, limits, priority.is_low())?;
+        self.wait(priority).map(drop)
+    }
+
+    fn wait(&mut self, priority: &mut Priority) -> Result<Reply, Failure> {
         self.timer.as_mut().expect("it has started").wait_for(&self.channel, priority)?;
         self.receive()
     }
@@ -128,7 +153,12 @@ impl Worker {
 
     /// Returns whether its job has overrun.
     pub fn look(&mut self) -> Result<bool, Failure> {
-        self.timer.as_mut().map_or(Ok(false), |timer| timer.look().map(|_| timer.has_overrun()))
+        let Some(timer) = &mut self.timer else { return Ok(false) };
+        match timer.look() {
+            Ok(_) => Ok(timer.has_overrun()),
+            Err(failure) if self.buffer.flags().has_begun.load(SeqCst) => Err(failure),
+            Err(failure) => Err(Failure::NoWorker(failure.into())),
+        }
     }
 
     /// Its job ends before the next operator. It still replies.

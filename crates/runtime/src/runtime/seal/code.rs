@@ -19,8 +19,12 @@ const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const OF_FILE: u64 = 1 << 61;
 
-/// The pages of each mapping.
-pub struct CodeSeal(Vec<Vec<Piece>>);
+pub struct CodeSeal {
+    /// The pages of each mapping.
+    mappings: Vec<Vec<Piece>>,
+    /// Those that inferences were seen to use, in order. Only a reading's length depends on them.
+    used: Vec<usize>,
+}
 
 impl CodeSeal {
     /// Of each file that has code at one of these addresses.
@@ -30,20 +34,23 @@ impl CodeSeal {
         // SAFETY: the library is never unloaded.
         let mapping =
             |span| pages(&span).map(|page| unsafe { Piece::of(contents(page)) }).collect();
-        let seal = Self(spans.map(mapping).collect());
-        let pagemap = File::open(PAGEMAP).inspect_err(|error| {
+        if let Err(error) = File::open(PAGEMAP) {
             tracing::warn!(
                 "each answer will wait a millisecond or two for a reading of all of ONNX Runtime's \
                  code, as `{PAGEMAP}` cannot be read: {error}"
-            )
-        });
-        unmap(&seal.mapped_pages(&pagemap).of_file);
-        seal
+            );
+        }
+        Self { mappings: spans.map(mapping).collect(), used: Vec::new() }
     }
 
-    /// For the process that runs the inferences, since a forked one has a map of its own.
+    /// For the process that runs the inferences, since a forked one has a map of its own. It starts with
+    /// only the used pages mapped in.
     pub fn into_reader(self) -> CodeReader {
         let (pagemap, sizes) = (File::open(PAGEMAP), File::open("/proc/self/statm"));
+        self.used.iter().for_each(|&page| _ = std::hint::black_box(contents(page)[0]));
+        let mut unused = self.mapped_pages(&pagemap).of_file;
+        unused.retain(|page| self.used.binary_search(page).is_err());
+        unmap(&unused);
         CodeReader {
             seal: self,
             pagemap,
@@ -57,7 +64,7 @@ impl CodeSeal {
     /// If the kernel does not say, every page counts as mapped in.
     fn mapped_pages(&self, pagemap: &io::Result<File>) -> Mapped {
         let mut mapped = Mapped::default();
-        for pages in &self.0 {
+        for pages in &self.mappings {
             let mut flags = vec![PRESENT; pages.len()];
             if let Ok(pagemap) = pagemap {
                 let offset = pages[0].start / page_size() * size_of::<u64>();
@@ -112,14 +119,26 @@ impl CodeReader {
     }
 
     /// Linux maps in many pages around each that is used, but never across a change in a mapping's advice.
-    /// So pages that the last reading found get alternating advice, and are unmapped. Those in use come back alone.
-    pub fn shorten_readings(&mut self) {
-        let new =
-            Vec::from_iter(self.mapped.of_file.drain(..).filter(|&it| self.parted.insert(it)));
+    /// So new pages get alternating advice, and are unmapped. Those in use come back alone.
+    ///
+    /// Each change takes a lock that all processes with this library share. So only a loader calls
+    /// this, and not in idle time (journal 1620).
+    pub fn part_new_pages(&mut self) {
+        let mut new = self.seal.mapped_pages(&self.pagemap).of_file;
+        new.retain(|&page| self.parted.insert(page));
         let odd = new.iter().filter(|&page| page / page_size() % 2 == 1);
         odd.for_each(|&page| advise(page..page + page_size(), libc::MADV_RANDOM));
         unmap(&new);
-        self.listed_at.take_if(|_| !new.is_empty());
+        self.listed_at = None;
+    }
+
+    /// Takes the pages that are mapped in for those in use, and joins the mappings again.
+    pub fn into_seal(self) -> CodeSeal {
+        let used = self.seal.mapped_pages(&self.pagemap).of_file;
+        for pages in &self.seal.mappings {
+            advise(pages[0].start..pages[0].start + pages.len() * page_size(), libc::MADV_NORMAL);
+        }
+        CodeSeal { used, ..self.seal }
     }
 
     fn counts(&self) -> Option<Counts> {
