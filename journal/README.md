@@ -244,6 +244,8 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1461](1461-rollouts-at-80-percent.md) Rollouts at 80% busy
 - [1462](1462-a-loads-peak-of-memory.md) A load's peak of memory
 - [1463](1463-freeing-a-lane-before-the-seal-is-read.md) Freeing a lane before the seal is read
+- [1620](1620-worker-processes.md) Worker processes
+- [1621](1621-a-tenants-crashes-and-hangs.md) A tenant's crashes and hangs
 - [1480](1480-a-crowd-and-a-late-refusal.md) A crowd's memory, a late refusal, and three flaky tests
 - [1481](1481-the-frontends-path.md) The frontend's path
 - [1500](1500-gray-servers.md) Gray servers, and fewer heartbeats
