@@ -21,7 +21,7 @@ from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, Oracle, copy_of, frozen, wait_until
 from monitoring import metric
 from nodes import ANY_PORT
-from processes import cpu_s, is_alive, named, signal_all, with_descendants
+from processes import cpu_s, is_alive, named, read, signal_all, with_descendants
 from test_fault_model import ARC_TANGENT
 from test_known_answers import scores, server_on
 from test_seals import BLACK, LIGHT
@@ -102,6 +102,15 @@ def test_queries_that_take_far_longer_than_the_probes_soon_stop_costing_workers(
         return set(named("worker", server.process.pid))
 
     assert workers_after(10) >= workers_after(20)
+
+
+def test_no_worker_splits_the_runtimes_mapping(nodes, images):
+    """Each split takes a lock that every process with that library shares."""
+    deploy(nodes, ARC_TANGENT)
+    server = buggy_server(nodes)
+    assert scores(nodes.frontend(), images[:64])
+    maps = [read(it, "maps") for it in named("worker", server.process.pid)]
+    assert 0 < max(it.count("libonnxruntime") for it in maps) < 20
 
 
 def test_a_bundle_that_crashes_its_loader_is_refused_while_another_serves(nodes, images):
