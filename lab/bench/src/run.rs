@@ -48,6 +48,7 @@ pub fn run(setup: &Setup, workload_text: &str, images: &Images) -> Result<Record
     let mut record =
         Record { startup, ..play(&mut cluster, setup, &faults, workload_text, images)? };
     record.crashes.extend(cluster.crashes());
+    record.usage.server_rss_kib = record.usage.server_rss_kib.max(cluster.largest_server_kib());
     let proxies =
         (setup.client == Client::Tailcut && setup.other_proxy.is_none()).then(|| cluster.proxies());
     let nodes = cluster.frontends().into_iter().chain(proxies.into_iter().flatten());

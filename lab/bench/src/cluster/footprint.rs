@@ -10,17 +10,13 @@ pub struct Footprint {
 }
 
 impl Footprint {
-    /// To its own peak of memory, its descendants add the largest of their peaks, or what they now hold
-    /// together if that is more. A page that they share counts once.
+    /// To its own peak of memory, its descendants add the largest of their peaks.
     pub fn of(pid: u32) -> Self {
         let all = with_descendants(pid);
-        let each = |file, key| all[1..].iter().map(move |&it| kib(&read(it, file), key));
-        let together = each("smaps_rollup", &["Pss_Anon:", "Pss_Shmem:"][..]).sum::<u64>()
-            + each("status", &["RssFile:"]).max().unwrap_or(0);
-        let descendants = each("status", &["VmHWM:"]).fold(together, u64::max);
+        let descendants = all[1..].iter().map(|&it| peak_kib(it)).max().unwrap_or(0);
         Self {
             cpu: all.iter().map(|&it| cpu_time(it)).sum(),
-            peak_rss_kib: kib(&read(pid, "status"), &["VmHWM:"]) + descendants,
+            peak_rss_kib: peak_kib(pid) + descendants,
         }
     }
 
@@ -34,6 +30,20 @@ impl Footprint {
             peak_rss_kib: self.peak_rss_kib.max(other.peak_rss_kib),
         }
     }
+}
+
+/// Its own peak of memory, and what its descendants now hold together. A page that they share counts once.
+/// The kernel walks all their pages for this, which takes too long to do while faults are due.
+pub fn held_together_kib(pid: u32) -> u64 {
+    let all = with_descendants(pid);
+    let each = |file, key| all[1..].iter().map(move |&it| kib(&read(it, file), key));
+    peak_kib(pid)
+        + each("smaps_rollup", &["Pss_Anon:", "Pss_Shmem:"][..]).sum::<u64>()
+        + each("status", &["RssFile:"]).max().unwrap_or(0)
+}
+
+fn peak_kib(pid: u32) -> u64 {
+    kib(&read(pid, "status"), &["VmHWM:"])
 }
 
 /// The process comes first.

@@ -331,6 +331,12 @@ impl Cluster {
         })
     }
 
+    /// The memory of the largest server with all its workers. This is slow, so it is for after the run.
+    pub fn largest_server_kib(&self) -> u64 {
+        let servers = self.running.range(..Node::Frontend(0));
+        servers.map(|(_, it)| footprint::held_together_kib(it.pid())).max().unwrap_or(0)
+    }
+
     pub fn audit_logs(&self) -> Result<Vec<String>> {
         let read = |(&node, _)| std::fs::read_to_string(self.launcher.audit_log(node));
         self.homes
