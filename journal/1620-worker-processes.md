@@ -35,3 +35,6 @@ Our first build took 1,040 µs. The list of mapped pages is now kept until a pag
 - **A fresh worker is slow.** Its first parity job of Lite2 took 1,900 page faults and 8 to 10 ms more, and later ones none. Each lane's worker now runs the model and the smaller jobs first. One that replaces a lost worker does not.
 - ONNX Runtime 1.32 starts a telemetry thread though its API is told not to. Only a variable stops that, and a loader must have no other thread when it forks.
 - A worker that had been killed could still take a job from its socket, which was then reported as a crash. It now marks each job as begun.
+
+**Not measured well.** The figures above are from before the first two of those mends. Afterwards the host took 31% of the CPU, and ResNet-50 in int8 came to 1.13.
+By [1343's script](1343-rollouts.py), a rollback in overload then took 3.6 s soon after a rollout, and 12.2 s later, where a start and its load took 6.0. A rollout missed 20% in its worst five seconds, beside 5% with no order.
