@@ -93,6 +93,11 @@ impl Network {
         Ok(WorkingSpace { memory, places: Vec::new(), nonzeros: Nonzeros::default() })
     }
 
+    /// Of the tensor that it gives.
+    pub fn output_name(&self) -> &str {
+        &self.output_name
+    }
+
     pub fn bytes(&self) -> usize {
         self.weights.bytes()
     }

@@ -3,14 +3,19 @@
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use ort::session::{RunOptions, Session};
+use prost::Message;
 use tailcut_bundle::answers::stripes;
+use tailcut_bundle::onnx::{GRAPH, Graph, Port};
+use tailcut_bundle::others::Element;
+use tailcut_bundle::protobuf::put;
 use tailcut_bundle::{Bundle, Datatype, InputTensor, MODEL_FILE, Output, floats};
 use tailcut_core::Role;
 use tailcut_kernels::{Failure, InstructionSet, Network, WorkingSpace};
 
 use super::class::instruction_sets;
-use super::{Device, Split, run_session};
+use super::{Device, Split, outputs, run_session, value};
 use crate::library;
 
 /// Of the probes that the two are compared on: noise, and stripes as wide as an image.
@@ -36,17 +41,37 @@ impl Kernels {
         let (mut whole, optimised) =
             device.optimise(environment, bundle.read_verified(MODEL_FILE)?)?;
         let expected = probe(bundle, None, &mut whole)?;
-        ensure!(expected[0] != expected[1], "its probes all have one output");
         drop(whole);
-        let (network, head) =
-            Network::split(optimised()?.into(), input.shape[..].try_into()?, set)?;
-        let mut head = device.seal(environment, head)?;
+        let optimised = Bytes::from(optimised()?);
+        let (network, head) = Network::split(optimised.clone(), input.shape[..].try_into()?, set)?;
+        let body =
+            device.open(environment, &with_output(optimised.into(), network.output_name()))?;
         let mut kernels = Self { network, space: None, was_whole: None };
+        kernels.compare_with(body, bundle)?;
+        let mut head = device.seal(environment, head)?;
         ensure!(
             probe(bundle, Some(&mut kernels), &mut head.0)? == expected,
             "they give other bits"
         );
         Ok((kernels, head))
+    }
+
+    /// On the convolutions' own output, since a head may give one answer for very different ones.
+    fn compare_with(&mut self, mut runtime: Session, bundle: &Bundle) -> Result<()> {
+        let mut last = Vec::new();
+        for row in STRIPES.map(|it| stripes(bundle, Role::Model, it)) {
+            let image = &bundle.tensors(Role::Model, &row)?[0];
+            let given = runtime.run(vec![(image.name, value(image)?)])?;
+            let ours = self.run(image, &false.into())?;
+            let element =
+                if ours.datatype == Datatype::Fp32 { Element::Fp32 } else { Element::Uint8 };
+            let theirs = outputs::tensor(&given[ours.name], element)?;
+            let is_same = theirs.shape.iter().eq(&ours.shape) && theirs.data == *ours.data;
+            ensure!(is_same, "its convolutions give other bits");
+            ensure!(theirs.data != last, "its convolutions give one output for all probes");
+            last = theirs.data;
+        }
+        Ok(())
     }
 
     pub fn run(&mut self, image: &InputTensor, stop: &AtomicBool) -> Result<InputTensor<'_>> {
@@ -71,6 +96,13 @@ impl Kernels {
     pub fn forget_runs(&mut self) {
         (self.space, self.was_whole) = (None, None);
     }
+}
+
+/// Protobuf merges a second graph into the first.
+fn with_output(mut model: Vec<u8>, name: &str) -> Vec<u8> {
+    let graph = Graph { outputs: vec![Port::named(name)], ..Graph::default() };
+    put(&mut model, GRAPH, &graph.encode_to_vec());
+    model
 }
 
 /// None where the runtime has quicker instructions than our kernels do.

@@ -43,7 +43,7 @@ pub(crate) fn element(outlet: &Outlet) -> Option<Element> {
     })
 }
 
-fn tensor(value: &DynValue, element: Element) -> ort::Result<Tensor<Vec<u8>>> {
+pub fn tensor(value: &DynValue, element: Element) -> ort::Result<Tensor<Vec<u8>>> {
     fn raw<T: PrimitiveTensorElementType + bytemuck::NoUninit>(
         value: &DynValue,
     ) -> ort::Result<Vec<u8>> {
