@@ -183,6 +183,22 @@ def test_a_network_that_has_no_kernels_is_served_by_the_runtime(nodes):
         assert np.array_equal(client.infer(images, model="net").scores, run_directly(path, images))
 
 
+def test_a_head_that_hides_a_difference_from_the_probes_gets_the_right_features(nodes):
+    """It takes its channels last, as Keras has them, and reads them only for strong inputs."""
+    net, x = Network(4, 4), "image"
+    for _ in range(8):
+        x = net.relu6(net.conv(x, 32, 3))
+    features = net.add("Flatten", net.add("Transpose", x, perm=[0, 2, 3, 1]))
+    most = net.add("ReduceMax", features)
+    is_strong = net.add("Greater", most, np.float32(1.3))
+    net.channels[x := net.add("Where", is_strong, features, most)] = 4 * 4 * 32
+    nodes.run("deploy", path := net.save(nodes.folder / "net.onnx", x), "--mean=0", "--std=1000")
+    nodes.server(lanes=1).ready()
+    images = np.float32(net.random.choice([-1, 1], [5, *net.shape]))
+    with Triton(nodes.frontend(), "http") as client:
+        assert np.array_equal(client.infer(images, model="net").scores, run_directly(path, images))
+
+
 @pytest.mark.parametrize("layer", [0, 7, 17, 18], ids=["first", "depthwise", "sparse", "last"])
 def test_no_answer_leaves_with_a_flipped_bit(nodes, layer):
     path, server, fleet, images = serve(nodes, mobile, (24, 24))

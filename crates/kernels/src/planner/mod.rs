@@ -125,6 +125,7 @@ impl<'a> Planner<'a> {
                 Value { tensor: output, ..input }
             }
             (BLOCKED, "ReorderOutput", false) => {
+                ensure!(operator.node.int("channels_last") != Some(1));
                 let channels = operator.node.int("channels").unwrap_or_default() as usize;
                 Value { channels: channels.min(tensor.words), ..input }
             }
