@@ -14,3 +14,5 @@ Three of 2,220 failed on those crowded cores: a rollout that starved, an open bu
 | One test's reference session spun on every core, for 1,100 seconds of CPU | It has one thread. ONNX Runtime's default threads ignore the process's affinity. |
 
 We did not pin each process to its own cores, since frontends size their pools by the cores that they see, and tests would then cover less.
+
+**Twenty processes were taken back.** Their first whole run took 26 minutes, on a machine that had other work and lost 10 to 48% of its CPU. Three loads starved in the idle class, so the default is eight again. The goal is not met.
