@@ -281,6 +281,10 @@ impl<C: Code, T> Tasks<C, T> {
         }
         self.cx.actions.extend(task.waiting.take().map(|waiting| waiting.respond(outcome, now)));
         if has_jobs {
+            // A frozen server must not keep whole requests in memory.
+            for input in task.members.iter_mut().chain([&mut task.input]) {
+                *input = task.code.detach(input);
+            }
             self.ended.insert(id, task);
         }
     }
