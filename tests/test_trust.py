@@ -265,7 +265,9 @@ def test_an_input_that_hangs_the_model_costs_three_servers_a_moment(nodes, deplo
     Oracle(bundle).check_exact(rows[-1:], body["outputs"][0]["data"][-5:])
 
 
-def test_an_input_that_hangs_a_canary_is_taken_to_the_old_version_once_at_most(nodes, deploy):
+@pytest.fixture
+def canary_hangs(nodes, deploy):
+    """How many jobs one query hangs, if it hangs both a canary and the old version."""
     nodes.run("deploy", copy_of(deploy(Hanging()), nodes.folder / "next", version="2"))
     flags = ["--inference-timeout-ms=1500"]
     servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(8)]
@@ -282,7 +284,17 @@ def test_an_input_that_hangs_a_canary_is_taken_to_the_old_version_once_at_most(n
     wait_until(hangs, "a hang to be stopped")
     # A retrial's jobs would have been stopped by then.
     time.sleep(5)
-    assert hangs() <= 6 and hung(servers)
+    assert hung(servers)
+    return hangs()
+
+
+def test_an_input_that_hangs_a_canary_is_taken_to_the_old_version_once_at_most(canary_hangs):
+    assert canary_hangs <= 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a retrial leaves before the report")
+def test_an_input_that_hangs_a_canary_is_not_taken_to_the_old_version(canary_hangs):
+    assert canary_hangs <= 3
 
 
 def test_a_hang_inside_one_operator_ends_no_server(nodes, deploy):

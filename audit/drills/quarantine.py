@@ -19,6 +19,7 @@ HARMFUL = np.full((1, 28, 28), SHADE, np.uint8)
 SENT_FOR_S = 300
 AT_FIRST_S = 10
 # The most jobs that it may cost at first, and after that. A hang takes a second to be reported.
+# Hangs should cost no more than crashes. That open bug's tests are in lab/sim/tests/quarantine.rs.
 CRASHES, HANGS = (4, 4), (12, 8)
 # A backend's takes 5 s. Six queries leave before the first report, and later ones get one job each.
 HANGS_BACKEND = (6 * 4 + 4, 2 + 4 * 7)

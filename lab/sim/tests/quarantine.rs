@@ -53,8 +53,8 @@ fn play(seed: usize, fleet: &str, rest: &str, settings: &Settings) -> Report {
     report
 }
 
-#[test]
-fn an_input_that_is_sent_every_second_harms_a_few_lanes_at_first_and_then_once_a_minute() {
+/// Sends an input that does this harm every second, and limits the jobs that it costs.
+fn check_cost(of: Harm, most_at_first: usize, most_later: usize) {
     let mut cases = Vec::new();
     for harm in [Harm::CrashesWorker, Harm::HangsWorker, Harm::CrashesBackend, Harm::HangsBackend] {
         for policy in Policy::ALL {
@@ -63,7 +63,8 @@ fn an_input_that_is_sent_every_second_harms_a_few_lanes_at_first_and_then_once_a
             }
         }
     }
-    cases.into_par_iter().enumerate().for_each(|(seed, case @ (harm, policy, fleet, qps))| {
+    let cases = cases.into_par_iter().enumerate().filter(|(_, case)| case.0 == of);
+    cases.for_each(|(seed, case @ (harm, policy, fleet, qps))| {
         let poison = Some(Poison { harm, every: Duration::from_secs(1) });
         let traffic = format!("traffic = {{ qps = [[0, {qps:?}]] }}");
         let report = play(seed, fleet, &traffic, &Settings { poison, ..settings(policy) });
@@ -74,16 +75,35 @@ fn an_input_that_is_sent_every_second_harms_a_few_lanes_at_first_and_then_once_a
         assert!(missed <= good / 100 + 1, "{case:?}: {missed} of {good}");
         let harmed = report.poisonings;
         let at_first = harmed.iter().filter(|at| at.as_secs() < 10).count();
-        // A hang is reported only after a second, by when the next query has left.
-        let hangs = matches!(harm, Harm::HangsWorker | Harm::HangsBackend);
-        let (most_at_first, most_later) = if hangs { (12, 8) } else { (4, 4) };
         assert!(
             (1..=most_at_first).contains(&at_first)
                 && harmed.len() <= at_first + most_later
                 && harmed.iter().all(|at| !(7..60).contains(&at.as_secs())),
-            "{case:?}: {harmed:.1?}"
+            "its cost is out of bounds: {case:?}: {harmed:.1?}"
         );
     });
+}
+
+#[test]
+fn an_input_that_is_sent_every_second_harms_a_few_lanes_at_first_and_then_once_a_minute() {
+    check_cost(Harm::CrashesWorker, 4, 4);
+    check_cost(Harm::CrashesBackend, 4, 4);
+    // These only keep the two known issues below from growing.
+    check_cost(Harm::HangsWorker, 12, 8);
+    check_cost(Harm::HangsBackend, 12, 8);
+}
+
+/// A hang is reported only after a second, by when the next query has left.
+#[test]
+#[should_panic(expected = "its cost is out of bounds")]
+fn known_issue_an_input_that_hangs_workers_costs_four_jobs_at_first_and_four_later() {
+    check_cost(Harm::HangsWorker, 4, 4);
+}
+
+#[test]
+#[should_panic(expected = "its cost is out of bounds")]
+fn known_issue_an_input_that_hangs_backends_costs_four_jobs_at_first_and_four_later() {
+    check_cost(Harm::HangsBackend, 4, 4);
 }
 
 #[test]

@@ -36,16 +36,28 @@ fn one_query_reaches_three_servers_and_a_fourth_in_parity() {
     }
 }
 
-#[test]
-fn a_batch_of_equal_good_rows_is_answered_like_any_other() {
+fn check_a_batch_of_equal_good_rows(rows: i64) {
     for policy in Policy::ALL {
         let h = &mut Harness::new(policy, 16, 4);
         let start = h.warm_up(32);
-        ask(h, 0..128, 0);
+        ask(h, 0..rows, 0);
         h.run_until(start + 32, &[]);
         h.sent.clone().iter().filter(|it| it.job.role == Role::Model).for_each(|it| h.complete(it));
-        assert!((0..128).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT))), "{policy}");
+        let exact = (0..rows).filter(|&it| h.outcome(it) == Some(&Outcome::Exact(INPUT))).count();
+        assert_eq!(exact as i64, rows, "{policy}: some rows had no exact answer");
     }
+}
+
+#[test]
+fn a_batch_of_equal_good_rows_is_answered_like_any_other() {
+    check_a_batch_of_equal_good_rows(128);
+}
+
+/// Each row takes a lane of its own, and these servers have 160.
+#[test]
+#[should_panic(expected = "some rows had no exact answer")]
+fn known_issue_more_equal_rows_than_lanes_are_answered_in_the_time_of_one() {
+    check_a_batch_of_equal_good_rows(256);
 }
 
 #[test]

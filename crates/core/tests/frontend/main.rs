@@ -11,6 +11,7 @@ mod evidence;
 mod gray;
 mod harness;
 mod late_binding;
+mod lost_backends;
 mod network;
 mod planning;
 mod quarantine;

@@ -171,6 +171,37 @@ fn an_answer_at_the_frontend_that_began_a_quarantine_ends_it_at_the_others() {
     assert_eq!(send(second, POISON, Harness::complete), 1);
 }
 
+/// Frontends share their reports, and not their answers.
+#[test]
+#[should_panic(expected = "it is still refused")]
+fn known_issue_an_answer_at_any_frontend_ends_the_quarantine_at_the_others() {
+    let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Resend, 10, 5));
+    second.query_with(-1, |query| query.input = POISON);
+    let slow = second.sent.remove(0);
+    send(first, POISON, |h, sent| end(h, sent, DropReason::Lost));
+    first.run_until(100, &[]);
+    second.handle(Event::Suspects(first.shared.clone()));
+    second.complete(&slow);
+    second.run_until(100, &[]);
+
+    first.handle(Event::Suspects(second.shared.clone()));
+    assert_eq!(send(first, POISON, Harness::complete), 1, "it is still refused");
+    first.run_until(200, &[]);
+    second.handle(Event::Suspects(first.shared.clone()));
+    second.run_until(200, &[]);
+    assert!(first.shared.is_empty() && second.shared.is_empty());
+}
+
+#[test]
+#[should_panic(expected = "it is still refused")]
+fn known_issue_a_good_input_that_was_on_three_lost_backends_is_answered_after_ten_seconds() {
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    send(h, POISON, |h, sent| end(h, sent, DropReason::Lost));
+    wait_until(h, 10_000);
+    send(h, POISON, Harness::complete);
+    assert_eq!(last_outcome(h), &Outcome::Exact(POISON), "it is still refused");
+}
+
 #[test]
 fn the_only_server_is_asked_again_before_an_input_is_blamed() {
     let (h, mut failures) = (&mut Harness::new(Policy::Plain, 1, 1), 0..1);

@@ -1,0 +1,248 @@
+//! How many outside backends a client can crash. No worker contains a crash there, and a
+//! quarantine begins only after the reports, so these bounds are open bugs.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use tailcut_core::Role;
+use tailcut_core::frontend::{Event, Policy, Refusal, Tenant};
+use tailcut_core::protocol::{DropReason, Update};
+
+use crate::harness::{Harness, Outcome, Sent};
+
+const POISON: i64 = 7;
+
+fn warm_fleet() -> Harness {
+    let mut h = Harness::new(Policy::Auto, 16, 4);
+    h.warm_up(10);
+    h
+}
+
+fn ask(h: &mut Harness, tenant: u64, inputs: Range<i64>) {
+    inputs.for_each(|input| h.query_with(input, |query| query.tenant = Tenant(tenant)));
+}
+
+fn ask_in_one_request(h: &mut Harness, tenant: u64, rows: Range<i64>) {
+    rows.for_each(|row| h.query_with(row, |it| (it.batch, it.tenant) = (Some(7), Tenant(tenant))));
+}
+
+fn ask_copies(h: &mut Harness, clients: Range<i64>, extra_s: u64) {
+    for client in clients {
+        h.query_with(client, |query| {
+            (query.input, query.deadline) = (POISON, query.deadline + Duration::from_secs(extra_s));
+        });
+    }
+}
+
+fn answer_one_of(h: &mut Harness, tenant: u64) {
+    ask(h, tenant, 0..1);
+    h.answer(0);
+    h.sent.clear();
+}
+
+fn own_jobs(h: &Harness) -> usize {
+    h.sent.iter().filter(|it| it.job.role == Role::Model).count()
+}
+
+fn reached(h: &Harness) -> usize {
+    BTreeSet::from_iter(h.sent.iter().map(|sent| sent.server)).len()
+}
+
+/// The server reports the loss of its backend, and then serves no more.
+fn crash(h: &mut Harness, sent: &Sent) {
+    if !h.dead.contains(&sent.server) {
+        h.dead.push(sent.server);
+        h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Lost });
+        h.handle(Event::LinkDown(sent.link));
+    }
+}
+
+/// Every job crashes its backend, re-sends included. Returns how many are now down.
+fn crash_all_reached(h: &mut Harness) -> usize {
+    while let Some(sent) = h.sent.pop() {
+        if !h.dead.contains(&sent.server) {
+            crash(h, &sent);
+            h.run_until(h.now_ms() + 1, &[]);
+        }
+    }
+    h.dead.len()
+}
+
+fn send_one_a_second(h: &mut Harness, tenant: u64, inputs: Range<i64>) {
+    for input in inputs {
+        ask(h, tenant, input..input + 1);
+        crash_all_reached(h);
+        h.run_until(h.now_ms() + 1000, &[]);
+    }
+}
+
+/// All 16 servers went down under the jobs of tenant 1.
+fn after_an_outage() -> Harness {
+    let mut h = Harness::new(Policy::Resend, 16, 4);
+    h.warm_up_with(100, 10);
+    ask(&mut h, 1, 100..132);
+    h.sent.clone().iter().for_each(|sent| crash(&mut h, sent));
+    h.dead = Vec::from_iter(0..16);
+    h.servers.clone().into_keys().for_each(|link| h.handle(Event::LinkDown(link)));
+    h.run_until(h.now_ms() + 51_000, &[]);
+    h.sent.clear();
+    h
+}
+
+#[test]
+#[should_panic(expected = "its copies left together")]
+fn known_issue_copies_in_one_request_harm_three_servers_between_them() {
+    for policy in Policy::ALL {
+        let h = &mut Harness::new(policy, 16, 4);
+        h.warm_up(32);
+        ask_copies(h, 0..32, 5);
+        let mut harmed = 0;
+        while let Some(sent) = h.sent.get(harmed).cloned() {
+            crash(h, &sent);
+            harmed += 1;
+        }
+        assert!(own_jobs(h) <= 3 && harmed <= 4, "its copies left together: {policy}, {harmed}");
+        h.run_until(h.now_ms() + 100, &[]);
+        assert_eq!(h.outcome(31), Some(&Outcome::Refused(Refusal::Quarantined)), "{policy}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "each frontend counted for itself")]
+fn known_issue_copies_that_reach_several_frontends_at_once_share_their_servers() {
+    let frontends = &mut [(); 5].map(|()| Harness::new(Policy::Auto, 16, 4));
+    frontends.iter_mut().for_each(|h| ask_copies(h, 0..8, 5));
+    let jobs: usize = frontends.iter().map(own_jobs).sum();
+    assert!(jobs <= 4, "each frontend counted for itself");
+}
+
+#[test]
+#[should_panic(expected = "its copies left together")]
+fn known_issue_a_burst_of_an_input_that_has_just_turned_harmful_reaches_four_servers_at_most() {
+    let h = &mut Harness::new(Policy::Resend, 16, 4);
+    h.query(POISON);
+    h.answer(POISON);
+    h.sent.clear();
+    ask_copies(h, 100..116, 0);
+    assert!(own_jobs(h) <= 4, "its copies left together");
+}
+
+#[test]
+#[should_panic(expected = "backends were lost")]
+fn known_issue_the_rows_of_one_request_never_reach_every_server() {
+    let h = &mut warm_fleet();
+    ask_in_one_request(h, 0, 0..128);
+    let lost = crash_all_reached(h);
+    assert!(lost <= 14, "{lost} backends were lost");
+}
+
+#[test]
+#[should_panic(expected = "none is left for the others")]
+fn known_issue_nor_do_their_resends() {
+    for tenant in 0..8 {
+        let h = &mut warm_fleet();
+        answer_one_of(h, 100);
+        ask_in_one_request(h, tenant, 1..129);
+        let first = reached(h);
+        assert!(first < 16 && crash_all_reached(h) == first, "none is left for the others");
+    }
+}
+
+#[test]
+#[should_panic(expected = "none is left for the others")]
+fn known_issue_nor_do_its_later_rows_after_anothers_request() {
+    for tenant in 0..8 {
+        let h = &mut warm_fleet();
+        for (input, rows) in [(1000, 1..65), (1001, 65..129)] {
+            h.query_with(input, |it| (it.batch, it.tenant) = (Some(input as u64), Tenant(100)));
+            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+            ask_in_one_request(h, tenant, rows);
+            assert!(crash_all_reached(h) < 16, "none is left for the others");
+        }
+    }
+}
+
+fn reached_by_a_batch_of(tenant: u64) -> usize {
+    let h = &mut warm_fleet();
+    answer_one_of(h, 1);
+    ask(h, tenant, 100..164);
+    reached(h)
+}
+
+#[test]
+#[should_panic(expected = "too few are left for the others")]
+fn known_issue_one_batch_of_a_small_tenant_cannot_reach_every_server() {
+    assert!(reached_by_a_batch_of(1) <= 14, "too few are left for the others");
+}
+
+#[test]
+#[should_panic(expected = "none is left for the others")]
+fn known_issue_one_batch_of_the_largest_tenant_cannot_reach_every_server() {
+    assert!(reached_by_a_batch_of(0) < 16, "none is left for the others");
+}
+
+#[test]
+#[should_panic(expected = "none is left for the others")]
+fn known_issue_many_requests_of_the_largest_tenant_cannot_reach_every_busy_server() {
+    let h = &mut Harness::new(Policy::Auto, 16, 4);
+    h.load.busy_percent = 80;
+    answer_one_of(h, 1);
+    h.warm_up_with(100, 10);
+    ask(h, 0, 100..164);
+    assert!(reached(h) < 16, "none is left for the others");
+}
+
+#[test]
+#[should_panic(expected = "backends were lost")]
+fn known_issue_a_tenant_that_keeps_finding_harmful_inputs_leaves_the_others_served() {
+    let h = &mut warm_fleet();
+    send_one_a_second(h, 1, 1..21);
+    assert!(h.dead.len() <= 6, "{} backends were lost", h.dead.len());
+    h.query(100);
+    h.answer(100);
+    assert_eq!(h.outcome(100), Some(&Outcome::Exact(100)));
+
+    // It may have been innocent, so it is not left without servers.
+    h.run_until(60_000, &[]);
+    ask(h, 1, 200..201);
+    assert!(!h.jobs(200).is_empty());
+}
+
+#[test]
+#[should_panic(expected = "none is left for the others")]
+fn known_issue_that_holds_though_the_others_have_lost_backends_too() {
+    let h = &mut Harness::new(Policy::Auto, 19, 4);
+    h.warm_up(10);
+    send_one_a_second(h, 0, 1..2);
+    send_one_a_second(h, 1, 2..21);
+    h.query(100);
+    assert!(!h.jobs(100).is_empty(), "none is left for the others");
+}
+
+#[test]
+#[should_panic(expected = "backends were lost")]
+fn known_issue_a_tenant_cannot_end_each_server_as_it_comes_back_alone() {
+    let h = &mut after_an_outage();
+    for server in 0..16 {
+        h.dead.retain(|&it| it != server);
+        h.run_until(h.now_ms() + 3000, &[]);
+        ask(h, 1, 200 + server as i64..201 + server as i64);
+        crash_all_reached(h);
+    }
+    assert!(h.dead.len() <= 12, "{} backends were lost", h.dead.len());
+}
+
+#[test]
+#[should_panic(expected = "it ended every one")]
+fn known_issue_nor_where_each_is_the_only_one_that_is_listed() {
+    let h = &mut after_an_outage();
+    for server in 16..32 {
+        h.list(&[server]);
+        h.run_until(h.now_ms() + 3000, &[]);
+        ask(h, 1, 200 + server as i64..201 + server as i64);
+        let Some(sent) = h.sent.pop() else { return };
+        crash(h, &sent);
+    }
+    panic!("it ended every one");
+}
