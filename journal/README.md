@@ -269,6 +269,7 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1700](1700-make-test-in-two-stages.md) `make test` in two stages
 - [1701](1701-quantising-alone.md) Quantising alone
 - [1702](1702-a-photo-teams-day-checked.md) A photo team's day, from the wheel
+- [1720](1720-workers-kernels-and-quarantine-checked.md) Workers, kernels and the quarantine, checked
 - [1660](1660-the-floor-of-a-frontends-cpu.md) The floor of a frontend's CPU
 - [1661](1661-a-pause-widened-every-window.md) A pause widened every gRPC window
 
