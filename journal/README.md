@@ -258,6 +258,7 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1680](1680-zones-further-apart-and-with-photos.md) Zones further apart, and with real photos
 - [1681](1681-loads-take-turns.md) Loads take turns
 - [1682](1682-status-etcd-and-the-chart-again.md) `status`, etcd's restart and the chart, again
+- [1683](1683-a-canary-that-starves-the-old-version.md) A canary that starves the old version
 - [1540](1540-one-decoder-for-baseline-jpegs.md) One decoder for baseline JPEGs, at every scale
 - [1541](1541-several-models-and-heic.md) Several models for one upload, and HEIC in a child process
 - [1542](1542-tagging-a-folder.md) Tagging a folder

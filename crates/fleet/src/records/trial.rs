@@ -33,6 +33,9 @@ pub struct Counts {
     pub open: u64,
     /// Requests that the new version missed, and that the old one answers only at times, or just might.
     pub doubtful: u64,
+    /// Of the new version's misses, those that left it too little time even at its best pace, and the
+    /// old version enough.
+    pub too_slow: u64,
     /// Rows that the old version answered exactly, and that were then sent to the new one.
     pub mirrored: Tally,
     /// Those to which it gave the same answer.
@@ -50,7 +53,7 @@ pub struct Tally {
 }
 
 impl Trial {
-    /// Each must be followed by one of the next three.
+    /// Each must be followed by one of the next four.
     pub fn open_request(&self, is_canary: bool) {
         self.0.lock().unwrap().open += u64::from(is_canary);
     }
@@ -59,6 +62,11 @@ impl Trial {
         let counts = &mut *self.0.lock().unwrap();
         counts.open = counts.open.saturating_sub(is_canary.into());
         if is_canary { &mut counts.new } else { &mut counts.old }.count(refusal);
+    }
+
+    pub fn count_too_slow(&self, refusal: Refusal) {
+        self.count_request(true, Some(refusal));
+        self.0.lock().unwrap().too_slow += 1;
     }
 
     pub fn forget_request(&self, is_canary: bool) {
@@ -85,14 +93,25 @@ impl Trial {
 impl Counts {
     /// Whether the new version does worse than the old one, beyond doubt.
     pub fn is_worse(&self) -> bool {
-        self.misses_more(BUNCH) || self.answers_fewer(BUNCH) || self.harms_servers()
+        self.is_worse_in_bunches_of(BUNCH)
     }
 
     /// The same for one frontend's counts, of a canary that gets runs of `k` requests. Among many
     /// frontends, some will lose a whole run to a stall, however long the runs are.
     pub fn is_worse_alone(&self, k: usize) -> bool {
-        let bunch = BUNCH.max(k as f64);
-        self.misses_more(bunch) || self.answers_fewer(bunch) || self.harms_servers()
+        self.is_worse_in_bunches_of(BUNCH.max(k as f64))
+    }
+
+    fn is_worse_in_bunches_of(&self, bunch: f64) -> bool {
+        self.misses_more(bunch)
+            || self.answers_fewer(bunch)
+            || self.is_too_slow(bunch)
+            || self.harms_servers()
+    }
+
+    /// For most of its requests. Its runs fill the servers, so the old version's misses are no excuse.
+    fn is_too_slow(&self, bunch: f64) -> bool {
+        is_beyond_chance(self.too_slow, self.new.all as f64 / 2.0, bunch)
     }
 
     /// By chance there are fewer doubtful requests than answered ones, so more of them is a sign too.
@@ -138,7 +157,7 @@ impl Counts {
         let chance = (self.doubtful as f64 / (self.new.all + self.doubtful + 1) as f64).sqrt();
         let tolerated =
             (TOLERATED_RATIO * old_share.max(chance / 2.0) + SLACK) * self.new.all as f64;
-        self.new.missed as f64 > tolerated + DEVIATIONS * (bunch * tolerated).sqrt() + 2.0 * bunch
+        is_beyond_chance(self.new.missed, tolerated, bunch)
     }
 
     /// In words, once there is something to tell.
@@ -173,6 +192,7 @@ impl Sum for Counts {
             new: sum.new.plus(next.new),
             open: sum.open + next.open,
             doubtful: sum.doubtful + next.doubtful,
+            too_slow: sum.too_slow + next.too_slow,
             mirrored: sum.mirrored.plus(next.mirrored),
             agreed: sum.agreed + next.agreed,
         })
@@ -189,6 +209,10 @@ impl Tally {
         let (missed, harmful) = (self.missed + other.missed, self.harmful + other.harmful);
         Self { all: self.all + other.all, missed, harmful }
     }
+}
+
+fn is_beyond_chance(missed: u64, tolerated: f64, bunch: f64) -> bool {
+    missed as f64 > tolerated + DEVIATIONS * (bunch * tolerated).sqrt() + 2.0 * bunch
 }
 
 fn percent(part: u64, whole: u64) -> String {

@@ -251,6 +251,13 @@ fn hopeless_requests_do_not_hide_a_canary_that_always_fails() {
     assert!(canary(400).is_worse() && !canary(330).is_worse());
 }
 
+#[test]
+fn a_canary_that_is_too_slow_is_worse_though_the_old_version_misses_as_much() {
+    let tally = Tally { all: 200, missed: 200, harmful: 0 };
+    let canary = |too_slow| Counts { old: tally, new: tally, too_slow, ..Counts::default() };
+    assert!(canary(190).is_worse() && !canary(110).is_worse() && !canary(0).is_worse());
+}
+
 /// A canary whose time is up, and which waits for the frontends' last counts.
 fn closing() -> Model {
     let loading = started();

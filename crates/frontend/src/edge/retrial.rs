@@ -32,6 +32,7 @@ const STEPS: f64 = 8.0;
 pub struct Case {
     pub trial: Arc<Trial>,
     pub old: Arc<Bundle>,
+    pub new: Digest,
     pub rows: Vec<Bytes>,
     pub tenant: Tenant,
     pub priority: Priority,
@@ -114,8 +115,10 @@ impl Retrials {
                 case.disarm();
             }
             let verdict = this.hear(&case, refusal).await;
+            let is_too_slow = this.runs_of(case.new, &case).await.is_some_and(|runs| runs < 1.0);
             for trial in this.open.lock().unwrap().remove(&likeness).unwrap_or_default() {
                 match verdict {
+                    Verdict::Counts if is_too_slow => trial.count_too_slow(refusal),
                     Verdict::Counts => trial.count_request(true, Some(refusal)),
                     Verdict::Excused => trial.forget_request(true),
                     Verdict::Doubtful => trial.doubt_request(),
@@ -155,18 +158,24 @@ impl Retrials {
         Verdict::Counts
     }
 
-    /// How many times over the old version could have run its rows, at the best pace that it has had.
+    /// How many times over a version could have run its rows, at the best pace that it has had.
+    async fn runs_of(&self, version: Digest, case: &Case) -> Option<f64> {
+        let least = self.dispatcher.best_guess_of_times(version).await?;
+        let each = if case.may_be_rebuilt { least.any } else { least.exact };
+        Some(case.allowed.div_duration_f64(each) / case.rows.len() as f64)
+    }
+
+    /// The same for the old version, which is timed first if it must be.
     async fn runs_allowed(&self, case: &Case) -> f64 {
-        let least = async || self.dispatcher.best_guess_of_times(case.old.digest()).await;
+        let runs = || self.runs_of(case.old.digest(), case);
         let _turn = self.timing.lock().await;
-        if least().await.is_none() {
+        if runs().await.is_none() {
             let rows = vec![case.rows[0].clone(); ROWS_TO_TIME];
             let mut blanks = Case { rows, allowed: TO_BE_TIMED, ..case.clone() };
             blanks.disarm();
             self.ask(&blanks).await;
         }
-        let each = least().await.map(|it| if case.may_be_rebuilt { it.any } else { it.exact });
-        each.map_or(AMPLE, |each| case.allowed.div_duration_f64(each) / case.rows.len() as f64)
+        runs().await.unwrap_or(AMPLE)
     }
 
     /// Why the old version missed it, if it did.

@@ -137,6 +137,7 @@ impl Edge {
             let case = Case {
                 trial: on_trial.trial.clone(),
                 old: on_trial.old.clone(),
+                new: on_trial.new.digest(),
                 rows: batch.rows.clone(),
                 tenant,
                 priority: batch.options.priority,
