@@ -691,3 +691,4 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1640](1640-quarantine-on-reports.md) Quarantine on reports, and never on silence
 - [1641](1641-the-floor-of-noisy.md) The floor of `noisy`, and what is above it
 - [1730](1730-workers-and-our-kernels-on-real-machines.md) Workers and our own kernels on real machines
+- [1731](1731-kestrel-before-workers.md) Kestrel at full size, before worker processes
