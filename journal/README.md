@@ -241,6 +241,7 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1442](1442-three-failures-of-the-suite.md) Three failures of the whole suite
 - [1600](1600-kernels-of-our-own.md) Kernels of our own
 - [1601](1601-what-a-trace-of-late-binding-showed.md) What a trace of late binding showed
+- [1610](1610-the-real-job-on-our-own-kernels.md) The real job on our own kernels
 - [1460](1460-reading-the-seal-at-the-speed-of-memory.md) Reading the seal at the speed of memory
 - [1461](1461-rollouts-at-80-percent.md) Rollouts at 80% busy
 - [1462](1462-a-loads-peak-of-memory.md) A load's peak of memory
