@@ -7,7 +7,8 @@ fn send(server: &mut Server<u64, ()>, tenant: u64, id: u64, ms: u64) -> Vec<Stri
     let Event::Message { peer, message: ToServer::Run(job) } = run(id, ms, ms + 5000) else {
         unreachable!()
     };
-    tell(server, Event::Message { peer, message: ToServer::Run(Job { tenant, ..job }) }, ms)
+    server.handle(Event::Message { peer, message: ToServer::Run(Job { tenant, ..job }) }, at(ms));
+    drain(server, ms)
 }
 
 fn tell(server: &mut Server<u64, ()>, event: Event<u64, ()>, ms: u64) -> Vec<String> {
@@ -47,11 +48,11 @@ fn a_query_that_was_waiting_already_takes_its_lane_too() {
 #[test]
 fn a_tenant_past_its_share_is_turned_away_then_yields_and_is_then_forgiven() {
     for (ms, reply, is_stopped) in
-        [(3_000, "Busy 2", false), (13_000, "start 2", true), (33_000, "start 2", false)]
+        [(3_000, "Busy 2", false), (13_000, "start 2, heartbeat", true), (33_000, "start 2", false)]
     {
         let server = &mut after(GOOD);
         tell(server, dropped(DropReason::Crashed), 2_000);
-        assert_eq!(send(server, BAD, 2, ms), [reply]);
+        assert_eq!(send(server, BAD, 2, ms).join(", "), reply);
         assert_eq!(send(server, GOOD, 3, ms) == ["stop lane 0"], is_stopped);
     }
 }
