@@ -6,7 +6,7 @@ We logged every event of every query at the real job's points and beside a backf
 Beside live traffic it got 66 to 82% of the servers' work done, and the goal is 85%.
 
 - **A live query now waits up to a third of a job for a lane to come free,** before it stops one. By itself that gained nothing: 68%.
-- The trace showed why. A server told every frontend of a job's start but the job's own, which therefore took the lane for idle. With that told too, it was 93%.
+- The trace showed why. A server told every frontend of a job's start but the job's own, which therefore took the lane for idle. With that told too, it was 93% on a noisy host, and then 75% on a quiet one. So the goal is not met, and we have not found the rest.
 
 Each figure is one run of 12 to 25 s, and the hosts differed.
 

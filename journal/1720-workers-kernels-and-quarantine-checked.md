@@ -58,3 +58,7 @@ These are weaker than what they replace. All but the last come from [the new qua
 `6b6b8f42` then brought checks of the quarantine back at their old limits, as tests that are expected to fail. We read only a part of it, and neither run includes it or `e3ed0599`.
 
 The other changes are as strict or stricter, or went with the mechanism that they tested. That includes [the three earlier mends](1442-three-failures-of-the-suite.md). The hub's tests lost no assertion, and the canary's test has more turns in which to fail. The fence's test no longer sees a mended server that is only a last resort, and a new test in `gray.rs` covers its likely cause.
+
+## The restored tests
+A second reading of `6b6b8f42` found that its limits match the old ones, but that the simulator's workload has no kills, pauses or restarts, and that two end-to-end tests return only as tests of the core.
+Four are not restored: the bound in `test_nor_do_their_mirrored_copies`, and the core's tests of a slow model's servers, of an input that turns harmful, and of repeats after a wait.
