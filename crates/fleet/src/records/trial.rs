@@ -19,6 +19,10 @@ const BUNCH: f64 = 4.0;
 const TOLERATED_HARM: f64 = 2.0;
 const ENDED_FOR_EACH_OPEN: u64 = 4;
 
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
 /// One frontend's counts, since the canary's share last changed.
 #[derive(Debug, Default)]
 pub struct Trial(Mutex<Counts>);
@@ -35,6 +39,7 @@ pub struct Counts {
     pub doubtful: u64,
     /// Of the new version's misses, those that left it too little time even at its best pace, and the
     /// old version enough.
+    #[serde(skip_serializing_if = "is_zero")]
     pub too_slow: u64,
     /// Rows that the old version answered exactly, and that were then sent to the new one.
     pub mirrored: Tally,
