@@ -3,7 +3,7 @@
 *Replaced by [118](118-the-audit-again.md), and then by [191](191-drills.md).*
 
 **Problem.** The tests and `bench`'s checker were written with the code, and share its decoder. A
-mistake in both would pass. So someone who had not read the code listed the promises and wrote
+mistake in both would pass. So an independent review, made without reading the code, listed the promises and wrote
 [a harness](../audit/promises.md) from the documents alone, with tritonclient and onnxruntime.
 
 ## Choices
@@ -60,7 +60,7 @@ We expected the trouble in rollouts and damaged disks, and found none there. It 
 priority that had been lowered to protect the tail.
 
 ## The repeats
-A second auditor, who had not read the code either, compared the list with the documents again. That
+A second review, also made without reading the code, compared the list with the documents again. That
 added three kinds of bad request, and a fault: a frontend that is frozen until its drain has run out,
 with requests waiting unread. No limit or check was loosened. Then `make audit` ran with a fresh seed
 after each late change to the code. These are all the full runs of that harness, and **none found a breach.**
@@ -96,7 +96,7 @@ The slowest rollout on ee011ee took up to 70 s, through nine faults on etcd. On 
 The limit is 90.
 
 ## With photos, gathering and TLS, it failed
-A third auditor, who had not read the code, added 200 good photos a second (2% of them large),
+A third such review added 200 good photos a second (2% of them large),
 `--gather-us` of 0, 500 and 2,000 in turn, and TLS for the clients of two frontends. No limit or check
 was loosened. It ran once on f65ff14, with seed 921671286. Its 16 cores were 69% busy, and the load
 average of all 32 was 44 (highest 52).
@@ -126,7 +126,7 @@ average of all 32 was 44 (highest 52).
   request (38f16fd).
 - **A photo** is refused at its deadline, while its decoder runs on (f95f7dc).
 
-Each has a regression test. A fourth auditor, who had not read the code, found that the extension had
+Each has a regression test. A fourth such review found that the extension had
 loosened no earlier check, limit, timing or workload. The same harness then ran once on 81c183c, with
 seed 174937291, and **found no breach.**
 

@@ -1,6 +1,6 @@
 # Following the README as a new user
 
-**Problem.** Everything had been built and tested as root, in a shell full of settings, by people who
+**Problem.** Everything had been built and tested as root, in a shell full of settings, and we
 knew what to type. So we made an ordinary user with an empty environment, Debian's Python 3.11 and a
 fresh clone, and followed the README and `docs/fleet.md`. The 16 cores were shared with compilers and
 the audit (load average 45-160), so the times are upper bounds. That load found two of the faults.

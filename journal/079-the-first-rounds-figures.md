@@ -1,4 +1,4 @@
-# The first round's figures
+# The first figures
 
 *Its figures were replaced by those of [136](136-the-figures-on-one-machine.md).*
 

@@ -17,4 +17,4 @@ The cost is one more command where several versions are untried, where only vers
 An independent reader of 983 found the rollback that has not ended, and wrote `nor_does_one_that_is_still_rolling_back` in `crates/fleet/src/rollout/tests.rs`.
 The test of 983 had expected a canary that was turned down to take over once no predecessor was left. It now expects no successor.
 
-**The attack.** An independent tester gave about 580 random orders from three releases, 111 of them forced undeploys. Each gave the traffic to the right version, or refused.
+**The attack.** An independent check gave about 580 random orders from three releases, 111 of them forced undeploys. Each gave the traffic to the right version, or refused.

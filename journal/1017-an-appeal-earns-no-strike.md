@@ -17,4 +17,4 @@ The cost is that further minute for a mended server. A good input is also struck
 In `nor_does_each_frontend_go_on_ending_one_every_five_minutes`, twenty frontends begin at once. After the first round they end 7 servers in half an hour, where they ended 100.
 `evidence_that_was_in_quarantine_is_heard_later_and_its_strikes_are_cleared` guards the cost. It was not tried on real processes.
 
-**The attack.** An independent tester paused one server while eight frontends heard a case, and their strikes added up to a quarantine ([1140](1140-one-paused-juror-quarantined-an-input.md)). An input that really turns harmful was not tried on real processes.
+**The attack.** An independent check paused one server while eight frontends heard a case, and their strikes added up to a quarantine ([1140](1140-one-paused-juror-quarantined-an-input.md)). An input that really turns harmful was not tried on real processes.

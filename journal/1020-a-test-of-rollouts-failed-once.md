@@ -11,4 +11,4 @@ None of 724 batches was refused then. The cost is that an input which hangs only
 
 **The test.** `one_frozen_server_does_not_cost_an_input_that_is_repeated_its_seat` in `crates/core/tests/frontend/strikes.rs` failed without either half of the fix. The test after it shows that a harmful input is still stopped. The first test is unchanged.
 
-**The attack.** With one of five servers frozen, none of an independent tester's batches of new images was refused. With images that recur, `parm` still refused many ([1142](1142-a-struck-row-put-groups-out-of-step.md)).
+**The attack.** With one of five servers frozen, none of an independent check's batches of new images was refused. With images that recur, `parm` still refused many ([1142](1142-a-struck-row-put-groups-out-of-step.md)).

@@ -36,4 +36,4 @@ One seed of the second row now ended with a frontend that had no server, in the 
 `crates/core/tests/frontend/parole.rs` has the other cases and guards the costs. Its `known_issue_a_server_that_was_wrongly_acquitted_answers_nothing_once_the_majority_is_sound` is expected to fail.
 On real processes, `test_a_mended_server_serves_again_though_its_accuser_has_gone` in `tests/test_verdicts.py` now goes on to have that server outvoted again with no query, which failed before.
 
-**The attack.** On an independent tester's real processes, a wrongly acquitted server was outvoted again as soon as sound servers were the majority. But a paused juror put that off ([1141](1141-one-paused-juror-put-off-rehearings.md)).
+**The attack.** On an independent check's real processes, a wrongly acquitted server was outvoted again as soon as sound servers were the majority. But a paused juror put that off ([1141](1141-one-paused-juror-put-off-rehearings.md)).

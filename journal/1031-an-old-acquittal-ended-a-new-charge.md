@@ -13,4 +13,4 @@ In 215 of the seeded runs of [1030](1030-an-acquittal-outlasted-its-majority.md)
 
 **The test.** Both tests in `crates/core/tests/frontend/acquittals.rs` failed before.
 
-**The attack.** An independent tester read the change, and saw no way round it.
+**The attack.** An independent check read the change, and saw no way round it.

@@ -1,6 +1,6 @@
 # 1032. A mirror revived a version that was rolled back
 
-**How it showed.** An independent tester of serving under faults found it. A frontend lost etcd while version 2 served, and rightly refused once that was rolled back.
+**How it showed.** An independent check of serving under faults found it. A frontend lost etcd while version 2 served, and rightly refused once that was rolled back.
 The operator then looked into the bad version with `rollout start 2 --mirror`. That frontend gave it all of its queries again, for as long as the mirror lasted, and nothing said so.
 
 **The cause.** All that stops a frontend which has not heard is that servers let the version go. A job names only its digest, so loading the version for any purpose revived that frontend's old view.
@@ -15,4 +15,4 @@ The cost is that a frontend which died on another machine holds up such an order
 
 **The test.** In `tests/test_revivals.py`, the two tests of a frontend that has not heard failed before. The other two guard the cost.
 
-**The attack.** An independent tester found two ways round the check ([1120](1120-a-lowered-share-revived-a-version.md), [1121](1121-a-mirror-waited-out-a-rollback-unchecked.md)).
+**The attack.** An independent check found two ways round the check ([1120](1120-a-lowered-share-revived-a-version.md), [1121](1121-a-mirror-waited-out-a-rollback-unchecked.md)).

@@ -1,6 +1,6 @@
 # 1035. A hasty query cost a patient one its link
 
-**How it showed.** An independent tester of serving under faults found it. All five servers were paused for 3 s. Forty queries with a `timeout` of 30 s were refused after 2.1 s, and their inputs were then `quarantined`.
+**How it showed.** An independent check of serving under faults found it. All five servers were paused for 3 s. Forty queries with a `timeout` of 30 s were refused after 2.1 s, and their inputs were then `quarantined`.
 With no hasty traffic beside them, all forty were exact after 3 s. No answer was wrong.
 
 **The cause.** A frontend closes a silent link once any job on it is 2 s past its deadline, so as to dial again. The patient jobs go with it, and each counts as a server that was lost with that input.

@@ -1,6 +1,6 @@
 # 1036. A backend fell back to an older version
 
-**How it showed.** An independent tester of clients and backends found it. A real Triton had versions 1 and 2 loaded under a name with no version, and its operator removed the second.
+**How it showed.** An independent check of clients and backends found it. A real Triton had versions 1 and 2 loaded under a name with no version, and its operator removed the second.
 In two runs, 13 and 4 answers then came from the old weights and were marked `exact`, until the next check.
 
 **The cause.** A server sees a load by a fall in the model's count of inferences. The older version had served more, so the count rose. Each response named its version, but that was read only if the name had one.
@@ -11,4 +11,4 @@ The cost is that backends behind one balancer must give the same weights the sam
 
 **The test.** `test_an_answer_from_another_of_the_backends_versions_waits_for_the_probes` in `tests/test_backend_names.py` failed before, and the one after it guards the cost.
 
-**The attack.** An independent tester repeated the fallback on a real Triton, and got no wrong answer.
+**The attack.** An independent check repeated the fallback on a real Triton, and got no wrong answer.

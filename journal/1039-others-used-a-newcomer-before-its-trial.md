@@ -15,4 +15,4 @@ A server of an older release does not say that it was outvoted, and an older fro
 **The test.** `a_verdict_follows_a_server_at_once_at_the_other_frontends_too` in `crates/core/tests/frontend/verdicts.rs` was expected to fail, and now passes. The first two tests in `newcomers.rs` beside it failed before, and the next three guard the cost.
 Its last two are expected to fail: one for a wave, and one for an older release. It was not tried on real processes.
 
-**The attack.** An independent tester killed, stopped and froze an outvoted server, and brought it back at other addresses and under other names. A frontend that was not its accuser gave no wrong answer in about 10,000.
+**The attack.** An independent check killed, stopped and froze an outvoted server, and brought it back at other addresses and under other names. A frontend that was not its accuser gave no wrong answer in about 10,000.

@@ -1,6 +1,6 @@
 # 1051. `/classify` went to another model after the store was lost
 
-**How it showed.** An independent tester of the operator's commands found it. etcd was wiped under running nodes, and two models were deployed again in the other order.
+**How it showed.** An independent check of the operator's commands found it. etcd was wiped under running nodes, and two models were deployed again in the other order.
 `/classify` gave `unknown_model` after the first, and the wrong model's answers after the second.
 
 **The cause.** The empty store numbered its models from 0 again. Only the nodes knew the old ranks, and they did not say.
@@ -14,4 +14,4 @@ The new test then showed a second cause. A node watches the records and `lasting
 **The test.** `test_classify_stays_with_its_model_in_whatever_order_the_store_is_filled_again` in `tests/test_lost_stores.py` failed before.
 So did `models_keep_their_order_whichever_watch_lags_as_a_lost_store_is_filled_again` in `crates/fleet/src/node/records/tests.rs`.
 
-**The attack.** An independent tester wiped a secured store and filled it in the other order, and `/classify` kept its model.
+**The attack.** An independent check wiped a secured store and filled it in the other order, and `/classify` kept its model.

@@ -1,6 +1,6 @@
 # 1054. `configure` confirmed what a cut-off frontend had not heard
 
-**How it showed.** An independent tester of the operator's commands found it. A frontend had been cut off from etcd for 15 s. `configure --default-min-confidence 0.95` exited 0 with no warning,
+**How it showed.** An independent check of the operator's commands found it. A frontend had been cut off from etcd for 15 s. `configure --default-min-confidence 0.95` exited 0 with no warning,
 and 71 of that frontend's 257 reconstructions were less confident than that.
 
 **The cause.** The command waited only for nodes that had a lease, and only warned of those.
@@ -12,5 +12,5 @@ The cost: the command waits up to 15 s more for a frontend that is late. After o
 
 **The test.** `test_no_setting_is_confirmed_while_a_frontend_that_is_cut_off_lacks_it` and the test after it, in `tests/test_dead_nodes.py`, failed before.
 
-**The attack.** An independent tester found that a frontend on `0.0.0.0` never counted as dead ([1126](1126-a-frontend-on-every-address-never-counted-as-dead.md)).
-It failed as it should for a frontend that an independent tester cut off, and worked beside both older releases. It missed a frontend that was still loading, which is mended.
+**The attack.** An independent check found that a frontend on `0.0.0.0` never counted as dead ([1126](1126-a-frontend-on-every-address-never-counted-as-dead.md)).
+It failed as it should for a frontend that an independent check cut off, and worked beside both older releases. It missed a frontend that was still loading, which is mended.

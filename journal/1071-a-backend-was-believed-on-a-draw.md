@@ -8,4 +8,4 @@
 
 **The test.** `test_a_backend_is_not_believed_on_an_input_that_its_model_draws_for` in `tests/test_draws.py` failed without the fix. The test after it has the flag.
 
-**The attack.** An independent tester read the change, and saw no new way to a wrong answer. Nothing was run.
+**The attack.** An independent check read the change, and saw no new way to a wrong answer. Nothing was run.

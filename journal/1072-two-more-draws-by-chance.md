@@ -10,5 +10,5 @@
 
 **The test.** The first three in `tests/test_draws.py` failed without the fix. `test_no_answer_leaves_with_a_fault_in_a_random_operators_own_attribute` is expected to fail.
 
-**The attack.** At first a branch or a dropout was still needed. An independent tester got past that with a draw that left another's input empty, so it is needed no more.
+**The attack.** At first a branch or a dropout was still needed. An independent check got past that with a draw that left another's input empty, so it is needed no more.
 Another's six models with two random operators each answered all 3,000 requests with no warning.

@@ -8,4 +8,4 @@
 
 **The test.** `a_call_that_servers_have_had_for_most_of_its_time_is_taken_to_no_more_of_them` in `crates/core/tests/client.rs` failed without the fix.
 
-**The attack.** An independent tester sent a hanging input through a proxy with two frontends, and it ended three of twelve servers. The frontends were not busy, so the new rule itself was not met.
+**The attack.** An independent check sent a hanging input through a proxy with two frontends, and it ended three of twelve servers. The frontends were not busy, so the new rule itself was not met.

@@ -1,6 +1,6 @@
 # 1074. A proxy's frames had no checksum
 
-**How it showed.** An independent tester of the core found it. One flipped bit between a proxy and its frontend, in a tensor or in the scores, made all 40 answers wrong, and they were marked `exact`. The same flips between a frontend and its servers were all caught.
+**How it showed.** An independent check of the core found it. One flipped bit between a proxy and its frontend, in a tensor or in the scores, made all 40 answers wrong, and they were marked `exact`. The same flips between a frontend and its servers were all caught.
 
 **The cause.** Those links' frames have a CRC-32, since TCP's own checksum is weak. The proxy's had none.
 
@@ -11,4 +11,4 @@ The two ends agree to this by a header, `tailcut-checksums`, so older releases w
 
 **The test.** Both cases of `tests/test_damaged_frames.py` failed without the fix. `no_flipped_bit_of_a_frame_goes_unseen` in `crates/transport/src/relay.rs` tries every bit.
 
-**The attack.** An independent tester flipped 767 bits at random under binary, JSON, gzip and gRPC requests, and no answer was wrong or late. Both older releases worked at either end of an undamaged link.
+**The attack.** An independent check flipped 767 bits at random under binary, JSON, gzip and gRPC requests, and no answer was wrong or late. Both older releases worked at either end of an undamaged link.

@@ -1,6 +1,6 @@
 # 1086. A 32nd of any timeout was kept back
 
-**How it showed.** An independent tester of the core found it. A query with 10 s was refused as `deadline` after 9.69 s, and its servers woke 0.11 s later. The documents spoke only of `--margin-ms`.
+**How it showed.** An independent check of the core found it. A query with 10 s was refused as `deadline` after 9.69 s, and its servers woke 0.11 s later. The documents spoke only of `--margin-ms`.
 
 **The cause.** A patient client can spare more time against hiccups on the way back, and that share had no bound.
 
@@ -8,4 +8,4 @@
 
 **The test.** `little_of_a_long_timeout_is_kept_back` in `crates/core/tests/frontend/tenants.rs` failed without the fix.
 
-**The attack.** An independent tester sent large patient batches to full servers, and got no late refusal.
+**The attack.** An independent check sent large patient batches to full servers, and got no late refusal.

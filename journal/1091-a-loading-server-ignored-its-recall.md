@@ -1,6 +1,6 @@
 # 1091. A server that was still loading ignored its recall
 
-**How it showed.** An independent tester of the core found it. A server and a frontend were cut off from etcd while the server loaded the serving version. `rollback` reached the server and exited 0.
+**How it showed.** An independent check of the core found it. A server and a frontend were cut off from etcd while the server loaded the serving version. `rollback` reached the server and exited 0.
 When the load ended, the two answered from that version for as long as the cut lasted.
 
 **The cause.** A server dropped the recall of a bundle that it did not hold yet, and the command took "does not offer it" for "has let go".
@@ -14,4 +14,4 @@ One gap is left. Nothing on the wire says what a server is loading. So one that 
 
 **The test.** `test_a_server_that_is_cut_off_while_it_loads_lets_go[False]` in `tests/test_recalls.py` failed before. The gap has `test_a_loading_server_that_heeds_no_recall_is_not_trusted`, which is expected to fail.
 
-**The attack.** A server that an independent tester cut off while it loaded gave no answer after a rollback or an undeploy.
+**The attack.** A server that an independent check cut off while it loaded gave no answer after a rollback or an undeploy.

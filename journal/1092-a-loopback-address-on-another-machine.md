@@ -1,6 +1,6 @@
 # 1092. A frontend on another machine's loopback was taken for dead
 
-**How it showed.** An independent tester of the operator's commands found it. A frontend listened on its own machine's loopback, as it does by default, and was cut off along with its server.
+**How it showed.** An independent check of the operator's commands found it. A frontend listened on its own machine's loopback, as it does by default, and was cut off along with its server.
 `undeploy --force` knocked on its own loopback, was refused, forgot the frontend and exited 0. The frontend answered on.
 
 **The cause.** A loopback address means something only on the node's own machine. The command trusted it twice: a refusal showed that the node was dead, and so did any other node that had the same address.
@@ -11,4 +11,4 @@ The cost: a frontend on loopback that crashes and is replaced under another name
 
 **The test.** `test_a_loopback_address_on_another_machine_has_no_heir_here` in `tests/test_recalls.py` failed before. `test_a_refusal_from_another_machine_may_be_its_firewalls` in `tests/test_dead_nodes.py` covers the refusal.
 
-**The attack.** An independent tester only read the change.
+**The attack.** An independent check only read the change.

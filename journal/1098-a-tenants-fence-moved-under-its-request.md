@@ -1,6 +1,6 @@
 # 1098. A tenant's fence moved under its request
 
-**How it showed.** An independent tester found it while attacking [1084](1084-each-row-had-a-fence-of-its-own.md). With two tenants, one patient request of 64 different harmful rows ended 16 of 16 servers.
+**How it showed.** An independent check found it while attacking [1084](1084-each-row-had-a-fence-of-its-own.md). With two tenants, one patient request of 64 different harmful rows ended 16 of 16 servers.
 
 **The cause.** A tenant's fence took the place of the request's, and was asked for anew at each re-send. Once the first servers had gone the tenant was penned, and its pen was chosen from the servers that had been kept from it.
 
@@ -10,4 +10,4 @@ The cost: a row whose tenant's fence moves while it waits has fewer servers to b
 
 **The test.** `nor_can_it_once_its_tenant_has_been_penned_for_it` in the core's `tenants.rs` failed before.
 
-**The attack.** The fence held for an independent tester's patient request, but not when its rows waited for their share ([1116](1116-waiting-rows-lost-their-fence.md)).
+**The attack.** The fence held for an independent check's patient request, but not when its rows waited for their share ([1116](1116-waiting-rows-lost-their-fence.md)).

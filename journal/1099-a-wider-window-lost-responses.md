@@ -1,6 +1,6 @@
 # 1099. A wider window lost bulk clients their responses
 
-**How it showed.** An independent tester found it while attacking [1105](1105-backed-up-streams-took-their-connections-window.md). With no fault at all, 24 connections of ten busy streams each got no response to 5,649 of 9,600 messages.
+**How it showed.** An independent check found it while attacking [1105](1105-backed-up-streams-took-their-connections-window.md). With no fault at all, 24 connections of ten busy streams each got no response to 5,649 of 9,600 messages.
 
 **The cause.** With 1 MiB for a connection, flow control had held clients back. With 16 MiB, about 200 busy streams filled the room for all connections, and some were closed with their requests under way.
 

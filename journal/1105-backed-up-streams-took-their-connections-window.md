@@ -1,6 +1,6 @@
 # 1105. Backed-up streams took their connection's window
 
-**How it showed.** An independent tester of the clients found it. Two streams on one connection each had over 1,024 patient requests at a proxy whose frontend was paused. A call with a `timeout` of 60 ms on that connection was called `stalled` after 10 s.
+**How it showed.** An independent check of the clients found it. Two streams on one connection each had over 1,024 patient requests at a proxy whose frontend was paused. A call with a `timeout` of 60 ms on that connection was called `stalled` after 10 s.
 
 **The cause.** A stream at its limit is left unread, and keeps its part of HTTP/2's window. A call's window and the whole connection's were both 1 MiB, so the other call's body could not come.
 

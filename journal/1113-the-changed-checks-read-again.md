@@ -1,6 +1,6 @@
 # 1113. The changed checks, read again
 
-Somebody who wrote none of them read all 47 checks that were changed or removed between `f63139a` and `6af4f54`. Twenty had become stricter, and 22 were as strict or had been wrong. Five were weaker.
+An independent review read all 47 checks that were changed or removed between `f63139a` and `6af4f54`. Twenty had become stricter, and 22 were as strict or had been wrong. Five were weaker.
 
 | Check | How it was weaker | Now |
 |---|---|---|

@@ -1,6 +1,6 @@
 # 1114. Hundreds of backed-up connections outgrow their room
 
-**How it showed.** An independent tester of the clients found it. Some 200 gRPC connections each had a stream that sent faster than the servers answered. The frontend closed some, and their requests got no response.
+**How it showed.** An independent check of the clients found it. Some 200 gRPC connections each had a stream that sent faster than the servers answered. The frontend closed some, and their requests got no response.
 
 **The cause.** Each connection may send a window of 1 MiB that nobody reads yet, and all connections together have 256 MiB.
 

@@ -1,6 +1,6 @@
 # 1116. Rows that waited for their share lost their fence
 
-**How it showed.** An independent tester found it while attacking [1098](1098-a-tenants-fence-moved-under-its-request.md). One patient request of harmful rows ended 16 of 16 servers, if its tenant had a `--tenant-share` and another sent batches.
+**How it showed.** An independent check found it while attacking [1098](1098-a-tenants-fence-moved-under-its-request.md). One patient request of harmful rows ended 16 of 16 servers, if its tenant had a `--tenant-share` and another sent batches.
 
 **The cause.** A frontend remembered only the latest request's fence. Rows that had waited came after another's request, and got a new one.
 
@@ -8,4 +8,4 @@
 
 **The test.** `nor_can_its_later_rows_after_anothers_request` in `crates/core/tests/frontend/tenants.rs` failed without the fix.
 
-**The attack.** An independent tester's harmful request left at least one server running in five runs of five, on 8 and 16 servers.
+**The attack.** An independent check's harmful request left at least one server running in five runs of five, on 8 and 16 servers.

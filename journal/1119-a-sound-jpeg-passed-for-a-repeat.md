@@ -1,6 +1,6 @@
 # 1119. A sound progressive JPEG passes for one with a repeat
 
-**How it showed.** An independent tester found it while attacking [1102](1102-a-part-of-a-jpeg-came-twice.md). Progressive JPEGs with flat areas and a restart marker every 500 blocks were refused as damaged, in 10 colourings of 25. So was one of 1,709 random sound files.
+**How it showed.** An independent check found it while attacking [1102](1102-a-part-of-a-jpeg-came-twice.md). Progressive JPEGs with flat areas and a restart marker every 500 blocks were refused as damaged, in 10 colourings of 25. So was one of 1,709 random sound files.
 
 **The cause.** A scan of colour repeats itself honestly, and the file still decodes with ones in place of that interval's end. We presume that they only lengthen a run of empty blocks.
 

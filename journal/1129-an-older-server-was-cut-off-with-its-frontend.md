@@ -1,6 +1,6 @@
 # 1129. An older server was cut off with its frontend, and nobody missed it
 
-**How it showed.** An independent tester of upgrades found it. A frontend of this release and a server of an older one lost etcd together. `rollback` and `undeploy` exited 0, and said that the frontend could not answer alone. It gave 40 of 40 answers from the withdrawn version.
+**How it showed.** An independent check of upgrades found it. A frontend of this release and a server of an older one lost etcd together. `rollback` and `undeploy` exited 0, and said that the frontend could not answer alone. It gave 40 of 40 answers from the withdrawn version.
 
 **The cause.** An older server leaves no trace, so once its lease had ended the commands knew of no server that had not heard.
 
@@ -11,4 +11,4 @@ The cost is that a frontend which vanishes during an upgrade makes both commands
 
 **The test.** `test_a_frontend_tells_of_an_older_server_that_may_be_cut_off_with_it` in `tests/test_recalls.py` failed before.
 
-**The attack.** An independent tester's rollback failed as it should when an older server was cut off with a frontend, and succeeded after the upgrade had ended.
+**The attack.** An independent check's rollback failed as it should when an older server was cut off with a frontend, and succeeded after the upgrade had ended.

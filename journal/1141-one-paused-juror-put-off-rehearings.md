@@ -1,7 +1,7 @@
 # 1141. One paused juror put off rehearings for five minutes
 
 **How it showed.** Two servers that were wrong alike acquitted a third, were paused for 10 s, and were then replaced by four sound ones. The third gave wrong `exact` answers for another five minutes: 295 of 1,821.
-An independent tester of [1030](1030-an-acquittal-outlasted-its-majority.md) found it.
+An independent check of [1030](1030-an-acquittal-outlasted-its-majority.md) found it.
 
 **The cause.** A frontend rested for five or six minutes after any server was lost with a rehearing's job, in case the input had turned harmful. A link that was cut because its server was paused counted as such a loss.
 
@@ -15,4 +15,4 @@ The cost is that an input which freezes a server's whole process can do so to th
 **The test.** In `crates/core/tests/frontend/silent_jurors.rs`, `a_paused_juror_or_two_put_off_no_rehearing_for_long` failed before, and `an_input_that_freezes_servers_has_three_in_five_minutes_though_others_answer_it` guards the cost.
 `known_issue_nor_does_a_juror_that_is_killed_or_a_third_that_is_paused` is expected to fail.
 
-**The attack.** An independent tester paused and replaced two jurors, and none of 141 answers was wrong.
+**The attack.** An independent check paused and replaced two jurors, and none of 141 answers was wrong.

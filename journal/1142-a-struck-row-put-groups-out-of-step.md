@@ -3,7 +3,7 @@
 This bug is open.
 
 **How it showed.** The policy was `parm`, one of five servers was frozen, and one client sent batches of four, drawn from 2,000 images. After some 15 to 70 batches, about half had rows refused as `deadline`, until the link was cut.
-No answer was wrong, and `auto` and `coded` refused none. An independent tester of [1020](1020-a-test-of-rollouts-failed-once.md) found it. It is older than that fix, whose count was of new images only.
+No answer was wrong, and `auto` and `coded` refused none. An independent check of [1020](1020-a-test-of-rollouts-failed-once.md) found it. It is older than that fix, whose count was of new images only.
 
 **The cause.** An image that went to the frozen server has a strike, so when it comes again it takes no seat. `parm` sends parity for full groups only. So every later group is split between two batches, and a client that waits for one batch before it sends the next never fills it in time.
 A batch of three would do the same.

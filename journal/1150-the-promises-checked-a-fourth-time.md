@@ -1,6 +1,6 @@
 # 1150. The promises, checked a fourth time
 
-Someone who wrote none of the code ran each check once on a release build, with fresh seeds, on a machine with 32 cores. The medium audit and the reproductions ran on `796acc5`, and the rest on `1da6656`.
+An independent review ran each check once on a release build, with fresh seeds, on a machine with 32 cores. The medium audit and the reproductions ran on `796acc5`, and the rest on `1da6656`.
 No check was run again. One was changed, since [it was wrong](#the-medium-audit). [The numbered list](../audit/numbered.md) has each promise's result. **No answer was wrong, but refusals still come late under heavy load, and the audit failed on the reason of one refusal.**
 
 ## The audit
@@ -70,7 +70,7 @@ Copies were written again, with the changes that are listed there and no looser 
 
 The four passes that showed less than they seemed to still do. Eight harmful inputs that differ by a pixel again ended 6 of 16 servers.
 
-## A tester's runs
+## Another check's runs
 
-Earlier, an independent tester ran a copy of the outside checker on `2c901a1`, with the seed 7731, on eight crowded cores. Of 731,710 requests, **it failed on P17 alone,** with 39,576 late refusals.
-That tester's own 15 scenes made 573,000 requests, and no answer was wrong. **They broke P17, P18 and P68, and P51 once,** likely from a hundredfold slowdown that had been injected. Those scenes were not part of the runs above.
+Earlier, an independent check ran a copy of the outside checker on `2c901a1`, with the seed 7731, on eight crowded cores. Of 731,710 requests, **it failed on P17 alone,** with 39,576 late refusals.
+That check's own 15 scenes made 573,000 requests, and no answer was wrong. **They broke P17, P18 and P68, and P51 once,** likely from a hundredfold slowdown that had been injected. Those scenes were not part of the runs above.

@@ -35,7 +35,7 @@ These held:
 
 ## The restated tests
 
-The 128 tests that had gone by `c1557e8` were compared by name with their authors' lists, and the successors were read. Five checks were weaker without need, and are now as strict. One was the sleep above.
+The 128 tests that had gone by `c1557e8` were compared by name with the lists that came with those changes, and the successors were read. Five checks were weaker without need, and are now as strict. One was the sleep above.
 The audit excused four more flaws with no patient request for each. The spot checks' test no longer bounded further opinions, the seeded test of rechecks no longer lost a link alone, and a test of unreadable EXIF had no successor.
 
 Some are weaker by design. A majority that is wrong alike can get a sound server fenced, and a server that returns is no longer tried again on its old input. A backend may mislabel one answer in 20 and not one in 10 before all are compared.

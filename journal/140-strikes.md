@@ -1,6 +1,6 @@
 # Strikes, in place of the quarantine
 
-It replaces [81](081-poison.md), [83](083-a-trial-before-a-verdict.md) and the quarantine's part of [135](135-attacking-the-quarantine.md).
+[1640](1640-quarantine-on-reports.md) has replaced this design. It replaced [81](081-poison.md), [83](083-a-trial-before-a-verdict.md) and the quarantine's part of [135](135-attacking-the-quarantine.md).
 
 **Problem.** The old rule was that an unanswered input reaches two servers at most. Keeping it took 887 lines and 27 calls from the
 frontend's centre. It caused most of the simulated misses on four workloads, since a query whose two servers had both stalled could go

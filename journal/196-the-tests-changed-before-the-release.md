@@ -17,7 +17,7 @@ Nothing in `audit/`, in the checker's rules or in the simulator's random faults 
 | `test_the_model_keeps_its_share_of_the_deadline` | It sends `exact_only`, since any other photo may now have a smaller job. No test sends a photo that gets one that way. |
 | `test_the_counts_are_what_clients_were_told` | Its late request has two rows where it had three. A larger one is no longer parsed [after its deadline](163-late-at-the-proxies.md#two-more-holes), and counts once, as the documents say. No test checks that count. |
 | `models_that_do_not_fit_the_manifest_are_refused` | The same five bundles are refused, but four of them now in ONNX Runtime's words. The hint that follows is not checked. |
-| `slow_network.rs`, which is new | Its limit was guessed at 0.03 before it was committed, and set to 0.06 when the mended code gave 0.032. The code before gave 0.18, so it still tells the two apart. Those are its author's figures. It has no faults. |
+| `slow_network.rs`, which is new | Its limit was guessed at 0.03 before it was committed, and set to 0.06 when the mended code gave 0.032. The code before gave 0.18, so it still tells the two apart. Those figures came with the change. It has no faults. |
 
 ## As strict, or stricter
 | Test | |

@@ -6,7 +6,7 @@
 
 **The fix.** A comparison of every stored field found two that 0.2 drops: this one and `rank`. Both now have a copy in a new section, `lasting`,
 which every command of ours brings up to date, and which keeps fields that we do not know. The old places are still written, for `8b21706`. The fields that
-this round adds to a record, `offers` and `witnesses`, may be dropped: the first is then read from the manifest, and the second lasts only for one canary.
+release 0.3 adds to a record, `offers` and `witnesses`, may be dropped: the first is then read from the manifest, and the second lasts only for one canary.
 It costs each node one more watch.
 
 **The test.** `test_the_previous_release_cannot_drop_most_rebuilt` in `tests/test_commands.py`. It fails on `8b21706`. A review's reproduction no longer shows the bug.

@@ -10,7 +10,7 @@ too slow.
 have an average of their own, so that good groups cannot outnumber them. If eight are served with no check between them,
 the last is run again just for that. If more than 64 are, and no check comes in about two seconds more, reconstructions
 stop until a trial passes. Where the model is too slow for any group to complete, that trial uses groups of one. It
-costs at most one inference for eight reconstructions. Simulated, with all of this round's changes to the frontend's
+costs at most one inference for eight reconstructions. Simulated, with all of release 0.3's changes to the frontend's
 core, inferences per query went from 1.258 to 1.260 on `slice`, and stayed as they were on `busy` and `rack-loss`. Their
 misses went from 5, 5 and 4 to 3, 4 and 1, which is noise.
 

@@ -1,6 +1,6 @@
 # 463. Two loosened tests of the simulator
 
-This check was made by someone who had loosened neither.
+This check was independent of both changes.
 
 **Repeating inputs, in `random_faults.rs`.** [Strikes](140-strikes.md) made it play 21 s in place of 11.
 At 11 s, 14 of its 800 runs have not recovered. With the first wait of a quarantine cut from 10 s to 0.2 s, for this

@@ -1,6 +1,6 @@
 # 510. The promises, checked after the mends
 
-Someone who wrote none of the code ran each check once on a release build of `f31e629`, on a machine with 32 cores. No check was changed or run again. Later commits, with the mends of 513 to 515, were not tried.
+An independent review ran each check once on a release build of `f31e629`, on a machine with 32 cores. No check was changed or run again. Later commits, with the mends of 513 to 515, were not tried.
 [The numbered list](../audit/numbered.md) has each promise's result.
 
 ## The outside checker

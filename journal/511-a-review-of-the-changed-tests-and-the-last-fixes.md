@@ -1,6 +1,6 @@
 # 511. A review of the changed tests, and of the last fixes
 
-This was done at `f31e629` by someone who wrote none of it. Nothing was changed, and the four findings have no tests from this review.
+This independent review was made at `f31e629`. Nothing was changed, and the four findings have no tests from this review.
 
 ## The changed tests
 

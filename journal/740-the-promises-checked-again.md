@@ -1,6 +1,6 @@
 # 740. The promises, checked again
 
-Someone who wrote none of the code ran each check once on a release build of `7bd8e75`, on a machine with 32 cores. No check was changed or run again.
+An independent review ran each check once on a release build of `7bd8e75`, on a machine with 32 cores. No check was changed or run again.
 [The numbered list](../audit/numbered.md) has each promise's result. **No answer was wrong, but refusals still come late, and the records show two bugs that were not known.**
 
 ## The outside checker

@@ -12,4 +12,4 @@
 
 **The second fix.** Such an input now gets its check, as one of the three servers that its query may reach. If those are used up, the check counts as failed. Checks that had a job of their own have their own average too, since each stands for several reconstructions and late outputs could outnumber them.
 The cost is that one in eight inputs that crashed a server and were rebuilt reaches one more. `nor_where_each_lost_job_was_on_a_server_that_crashed` was expected to fail, and now passes. The three tests after it show that good reconstructions go on, and that stalls hide no wrong ones.
-An independent tester's overloaded fleets rebuilt and refused about as much as before. A bad parity model was not tried on real processes.
+An independent check's overloaded fleets rebuilt and refused about as much as before. A bad parity model was not tried on real processes.

@@ -13,6 +13,6 @@ On real processes with the mend, all 660 requests were refused in the 15 s after
 
 **The attack.** In the harness, the mend held for one such server but [not for two](935-wrong-servers-became-the-majority.md).
 
-The replaced test was checked by someone who did not write the change, and the replacement is right. Both tests give the frontend the same events: a server says that it was outvoted, and the rest leave.
+The replaced test was checked independently, and the replacement is right. Both tests give the frontend the same events: a server says that it was outvoted, and the rest leave.
 The old one made that server sound and asked for answers. The frontend cannot see that, so whatever passes it also serves a wrong server, which breaks the promise that a lost node costs no right answer.
 The new one is as strict: it allows no wrong answer, asks for a refusal of each of 200 queries, and has no time to settle. What the old one guarded, that the last sound server serves, is lost, and is among the known issues.

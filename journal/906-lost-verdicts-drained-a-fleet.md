@@ -37,7 +37,7 @@ A [257th charge was lost](1016-a-charge-was-lost-for-want-of-room.md), which is 
 By reading only: an input that a server makes up ends no other charge, since the frontend names it itself. A member that lies can acquit a server outright, as it could before.
 An appeal's outputs go to no client, and nothing was found that logs its input or writes it to a disk.
 
-Someone who did not write the change read the tests that it changed, and found each change right.
+An independent review read the tests that changed, and found each change right.
 
 - `a_mended_server_serves_again_though_its_accuser_has_gone` and `most_of_a_fleet_serves_again_once_the_rest_agree_with_it` have the bodies that they had as known issues. The case that the second was meant to show is still a known issue.
 - `an_acquittal_on_one_input_leaves_a_lost_verdict_on_another` keeps its assertion, and adds that the other acquittal came. The harness now decides when the server is free, so the server's own unit test is needed beside it.

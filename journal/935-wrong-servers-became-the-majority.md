@@ -13,7 +13,7 @@ The cost is that 906 is open again, and can now leave no server at all. It takes
 **The test.** In `crates/core/tests/frontend/confessions.rs`, `nor_do_two_that_are_all_that_is_left` and the two after it failed before. The first replaces `two_that_nobody_can_acquit_serve_while_they_are_all_that_is_left_and_no_longer`, which asked for the bug.
 The two tests of 906's fix are now expected to fail. It was not tried on real processes.
 
-The changed tests were checked by someone who did not write the change, and all three changes are right.
+The changed tests were checked independently, and all three changes are right.
 The replaced one asked for answers from two outvoted servers that were alone, and a frontend hears the same from two wrong ones. The new one allows no wrong answer, asks for 200 refusals, and drops both of the old one's times to settle.
 The part that it leaves out, with newcomers that cannot be reached, only asked for the bug again.
 The two that became known issues kept their seeds, sizes and limits. Seven wrong servers of nine would have given the frontend the same events as the first, so it could not pass safely.

@@ -18,4 +18,4 @@ Nodes of older releases leave no trace, so a refusal is still all that we have o
 **The test.** `test_nodes_behind_a_firewall_that_rejects_are_not_taken_for_dead` in `tests/test_cut_off.py` was the known issue. `test_a_refusal_from_another_machine_may_be_its_firewalls` in `tests/test_dead_nodes.py` failed before too.
 The others there guard what worked after a crash, a reboot and a restart. They stand in for other machines and boots by rewriting the traces.
 
-**The attack.** Under another host name, an independent tester's command rightly failed and named the cut-off nodes. Under the same name it took them for dead ([1133](1133-another-containers-loopback-looked-free.md)), and a crashed frontend on 0.0.0.0 stayed in doubt ([1126](1126-a-frontend-on-every-address-never-counted-as-dead.md)).
+**The attack.** Under another host name, an independent check's command rightly failed and named the cut-off nodes. Under the same name it took them for dead ([1133](1133-another-containers-loopback-looked-free.md)), and a crashed frontend on 0.0.0.0 stayed in doubt ([1126](1126-a-frontend-on-every-address-never-counted-as-dead.md)).

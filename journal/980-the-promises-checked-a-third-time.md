@@ -1,6 +1,6 @@
 # 980. The promises, checked a third time
 
-Someone who wrote none of the code ran each check once on a release build of `ee4d70b`, with fresh seeds, on a machine with 32 cores. No check was changed or run again.
+An independent review ran each check once on a release build of `ee4d70b`, with fresh seeds, on a machine with 32 cores. No check was changed or run again.
 [The numbered list](../audit/numbered.md) has each promise's result. **No answer was wrong, but `undeploy` gave traffic to the wrong version, and refusals still come late under heavy load.**
 
 ## The audit
