@@ -189,7 +189,7 @@ as it did [at full size](#two-commits-on-the-same-machines). Give frontends dedi
 
 ## Repeat it
 
-[docs/split-runs.md](../docs/split-runs.md) explains these. Use `kestrel-calm.toml` for the floor, and add `--policy` for the rivals.
+[docs/benchmarking.md](../docs/benchmarking.md#splitting-a-run-over-hosts) explains these. Use `kestrel-calm.toml` for the floor, and add `--policy` for the rivals.
 
 ```sh
 RUN="workloads/kestrel.toml --seed 11701 --start-at $START --store etcd://$ETCD --out runs/a"

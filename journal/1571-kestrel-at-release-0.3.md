@@ -131,7 +131,7 @@ The network is a tunnel in user space, which takes about two cores on a frontend
 Starting all 950 nodes at once took 2 to 7 s, and up to 10 s with proxies.
 
 ## Repeat it
-[docs/split-runs.md](../docs/split-runs.md) explains these commands. Begin with `kestrel-calm.toml`, which shows what your machines miss with no faults.
+[docs/benchmarking.md](../docs/benchmarking.md#splitting-a-run-over-hosts) explains these commands. Begin with `kestrel-calm.toml`, which shows what your machines miss with no faults.
 
 ```sh
 RUN="workloads/kestrel.toml --seed 16871 --repeat-images=false --start-at $START --store etcd://$ETCD --certificates certs --out runs/a"

@@ -1,7 +1,8 @@
 # The journal
 
 Each entry has a problem, what was tried, the numbers, and what we guessed wrong. One that a later entry replaced says so here and at its top.
-The rows and scripts beside an entry have its number.
+The rows and scripts beside an entry have its number. An entry describes its own commit, and [the manual](../README.md#read-on) describes today's.
+An *independent* check or review was made by a model that wrote none of the code in question. No person outside the project has reviewed it.
 
 ## The main design decisions
 
@@ -28,10 +29,16 @@ If you read only three, take 1, 72 and 1440.
 | The end of a link with the later epoch decides what may answer | [1240](1240-one-rule-withdraws-a-version.md) |
 | A large fleet is divided into cells | [1520](1520-ten-thousand-nodes.md) |
 | A server checks itself, and a machine that stays wrong is fenced | [150](150-a-server-judges-itself.md), [1220](1220-known-answers.md), [1200](1200-fences-in-place-of-verdicts.md) |
-| Harmful inputs collect strikes, and none is refused for good | [140](140-strikes.md) |
+| Models run in worker processes, and only a reported crash counts against an input | [1620](1620-worker-processes.md), [1640](1640-quarantine-on-reports.md) |
+| Convolutions run on our own kernels, with the runtime's bits | [1600](1600-kernels-of-our-own.md) |
 | The simulator runs the real core, and the checker trusts only clients | [24](024-the-simulator.md), [9](009-a-checker-that-trusts-only-clients.md) |
 
-The rest of this index lists every entry: design and measurement by topic, then in order from 1200, and last [the bugs](#bugs-lost-data).
+The rest of this index lists every entry: first [the latest](#the-latest-entries), then design and measurement by topic, and last [the bugs](#bugs-lost-data).
+
+## The latest entries
+Entries from 1800 go here, in order.
+
+- [1880](1880-a-manual-of-tasks.md) A manual of tasks
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
@@ -139,7 +146,7 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [113](113-counting-servers.md) What to scale on, and how a chart deploys a bundle
 - [80](080-rows-that-affect-each-other.md) Batching only what the graph shows to be safe
 - [81](081-poison.md) One input, two servers *(replaced by 140)*
-- [140](140-strikes.md) Strikes, in place of the quarantine
+- [140](140-strikes.md) Strikes, in place of the quarantine *(replaced by 1640)*
 - [82](082-catching-a-liar.md) Catching a server that is sometimes wrong *(replaced by 150)*
 - [150](150-a-server-judges-itself.md) A server judges itself
 - [151](151-loading-beside-the-queries.md) Loading a version beside the queries
@@ -159,7 +166,7 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [47](047-what-grows.md) What grows with the fleet, with [its figures](047-what-grows-in-release-0.1.md) for release 0.1
 - [59](059-loadgen.md) A verdict that is not ours: MLPerf LoadGen
 - [63](063-a-lock-in-the-benchmark.md) What gave out first was a lock in the benchmark
-- [79](079-the-first-rounds-figures.md) The first round's figures, as release 0.1 gave them *(replaced by 136)*
+- [79](079-the-first-rounds-figures.md) The first figures, as release 0.1 gave them *(replaced by 136)*
 - [123](123-replaying-the-first-choices.md) Replaying the first choices, whose rows were not kept
 - [64](064-an-honest-benchmark.md) An honest benchmark: parity pays its real time
 - [65](065-random-workloads.md) Random workloads, as a command
@@ -239,15 +246,10 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1440](1440-late-binding.md) Late binding on CPUs
 - [1441](1441-damage-inside-a-heic.md) Damage inside a HEIC or an AVIF
 - [1442](1442-three-failures-of-the-suite.md) Three failures of the whole suite
-- [1600](1600-kernels-of-our-own.md) Kernels of our own
-- [1601](1601-what-a-trace-of-late-binding-showed.md) What a trace of late binding showed
-- [1610](1610-the-real-job-on-our-own-kernels.md) The real job on our own kernels
 - [1460](1460-reading-the-seal-at-the-speed-of-memory.md) Reading the seal at the speed of memory
 - [1461](1461-rollouts-at-80-percent.md) Rollouts at 80% busy
 - [1462](1462-a-loads-peak-of-memory.md) A load's peak of memory
 - [1463](1463-freeing-a-lane-before-the-seal-is-read.md) Freeing a lane before the seal is read
-- [1620](1620-worker-processes.md) Worker processes
-- [1621](1621-a-tenants-crashes-and-hangs.md) A tenant's crashes and hangs
 - [1480](1480-a-crowd-and-a-late-refusal.md) A crowd's memory, a late refusal, and three flaky tests
 - [1481](1481-the-frontends-path.md) The frontend's path
 - [1500](1500-gray-servers.md) Gray servers, and fewer heartbeats
@@ -256,24 +258,35 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1520](1520-ten-thousand-nodes.md) Ten thousand nodes
 - [1521](1521-usage-and-the-usual-variables.md) Usage by tenant, and the usual variables
 - [1522](1522-the-chart-on-a-real-cluster.md) The chart on a real cluster
-- [1680](1680-zones-further-apart-and-with-photos.md) Zones further apart, and with real photos
-- [1681](1681-loads-take-turns.md) Loads take turns
-- [1682](1682-status-etcd-and-the-chart-again.md) `status`, etcd's restart and the chart, again
-- [1683](1683-a-canary-that-starves-the-old-version.md) A canary that starves the old version
 - [1540](1540-one-decoder-for-baseline-jpegs.md) One decoder for baseline JPEGs, at every scale
 - [1541](1541-several-models-and-heic.md) Several models for one upload, and HEIC in a child process
 - [1542](1542-tagging-a-folder.md) Tagging a folder
 - [1560](1560-late-binding-and-the-rewrites-checked.md) Late binding and the rewrites, checked
-- [1580](1580-a-shorter-manual.md) A shorter manual
 - [1570](1570-late-binding-and-kestrel-on-real-machines.md) Late binding and Kestrel on real machines, and a power cut
 - [1571](1571-kestrel-at-release-0.3.md) Kestrel at full size, as published with release 0.3
+- [1580](1580-a-shorter-manual.md) A shorter manual
 - [1590](1590-the-real-job-after-late-binding.md) The real job after late binding
+
+## Workers, kernels and the real job
+- [1600](1600-kernels-of-our-own.md) Kernels of our own
+- [1601](1601-what-a-trace-of-late-binding-showed.md) What a trace of late binding showed
+- [1610](1610-the-real-job-on-our-own-kernels.md) The real job on our own kernels
+- [1620](1620-worker-processes.md) Worker processes
+- [1621](1621-a-tenants-crashes-and-hangs.md) A tenant's crashes and hangs
+- [1640](1640-quarantine-on-reports.md) Quarantine on reports, and never on silence
+- [1641](1641-the-floor-of-noisy.md) The floor of `noisy`, and what is above it
+- [1660](1660-the-floor-of-a-frontends-cpu.md) The floor of a frontend's CPU
+- [1661](1661-a-pause-widened-every-window.md) A pause widened every gRPC window
+- [1680](1680-zones-further-apart-and-with-photos.md) Zones further apart, and with real photos
+- [1681](1681-loads-take-turns.md) Loads take turns
+- [1682](1682-status-etcd-and-the-chart-again.md) `status`, etcd's restart and the chart, again
+- [1683](1683-a-canary-that-starves-the-old-version.md) A canary that starves the old version
 - [1700](1700-make-test-in-two-stages.md) `make test` in two stages
 - [1701](1701-quantising-alone.md) Quantising alone
 - [1702](1702-a-photo-teams-day-checked.md) A photo team's day, from the wheel
 - [1720](1720-workers-kernels-and-quarantine-checked.md) Workers, kernels and the quarantine, checked
-- [1660](1660-the-floor-of-a-frontends-cpu.md) The floor of a frontend's CPU
-- [1661](1661-a-pause-widened-every-window.md) A pause widened every gRPC window
+- [1730](1730-workers-and-our-kernels-on-real-machines.md) Workers and our own kernels on real machines
+- [1731](1731-kestrel-before-workers.md) Kestrel at full size, before worker processes
 
 ## Bugs: lost data
 - [201](201-train-destroyed-files.md) `train` destroyed files in `--out`
@@ -578,7 +591,7 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1017](1017-an-appeal-earns-no-strike.md) An appeal earned no strike
 - [1020](1020-a-test-of-rollouts-failed-once.md) A test of rollouts failed once
 
-## Bugs: found by independent testers, and by their attacks on the mends
+## Bugs: found by independent checks, and by attacks on the mends
 
 - [1030](1030-an-acquittal-outlasted-its-majority.md) An acquittal outlasted its majority
 - [1031](1031-an-old-acquittal-ended-a-new-charge.md) An old acquittal ended a new charge
@@ -689,7 +702,3 @@ The rest of this index lists every entry: design and measurement by topic, then 
 - [1113](1113-the-changed-checks-read-again.md) The changed checks, read again
 - [1150](1150-the-promises-checked-a-fourth-time.md) The promises, checked a fourth time
 - [1151](1151-what-the-last-mends-cost.md) What the last mends cost
-- [1640](1640-quarantine-on-reports.md) Quarantine on reports, and never on silence
-- [1641](1641-the-floor-of-noisy.md) The floor of `noisy`, and what is above it
-- [1730](1730-workers-and-our-kernels-on-real-machines.md) Workers and our own kernels on real machines
-- [1731](1731-kestrel-before-workers.md) Kestrel at full size, before worker processes
