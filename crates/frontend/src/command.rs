@@ -45,6 +45,9 @@ pub struct Args {
     #[command(flatten)]
     exposure: Exposure,
     /// How to cope with slow and lost servers.
+    // With `resend`, every answer is exact. Not the default, as `busy` then missed 0.07% in place of
+    // 0.003%. Choose it if no answer may be approximate. The rest are for comparison (journals 027
+    // and 146).
     #[arg(long, default_value_t)]
     policy: Policy,
     /// The servers beyond those that the traffic needs, as a share of them. Redundant work takes

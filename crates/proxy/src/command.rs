@@ -42,6 +42,8 @@ pub struct Args {
     #[arg(long, value_name = "SHARE", default_value_t = Config::DEFAULT_PATIENCE)]
     patience: f32,
     /// The availability zone that it runs in. It prefers the frontends that have the same `--zone`.
+    // Keeps requests from crossing zones, as two in three otherwise do. Unset, as only you know the
+    // zones. Set it whenever the frontends have theirs (journal 1502).
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
     /// A PEM file of the authorities that sign `https://` frontends [default: the system's].

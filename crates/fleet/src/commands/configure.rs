@@ -32,6 +32,9 @@ pub struct Args {
     default_min_confidence: Option<f64>,
     /// The largest share of its answers that may be rebuilt because no server has room or time for the model
     /// itself, from 0 to 1. It begins at 0.05
+    // With 1, `surge` missed 0.035% in place of 11%. Not the default, as 18% of its answers were then
+    // approximate, which hides a fleet that is too small. Raise it if an approximate answer is always
+    // better than a refusal (journals 141 and 146).
     #[arg(long, value_name = "SHARE", value_parser = share)]
     most_rebuilt: Option<f64>,
     /// Hold it only on the servers with one of these labels, racks or names, or else on `all`

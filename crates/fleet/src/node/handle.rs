@@ -38,6 +38,9 @@ pub struct NodeArgs {
     pub cache: Option<PathBuf>,
     /// The availability zone that it runs in, such as us-east-1a. Traffic stays within a zone while
     /// that has room
+    // About 1% of rows then leave their zone, in place of two thirds. Unset, as only you know the
+    // zones, and a zone that loses half its servers misses about twice as much in simulation. Set it
+    // if traffic between zones costs money (journal 1502).
     #[arg(long, env = "TAILCUT_ZONE", value_name = "NAME")]
     pub zone: Option<String>,
     /// For frontends: a fleet of more nodes than this is split into cells, and each frontend then
