@@ -270,6 +270,23 @@ def crowd(nodes, pids: list[int]):
         os.sched_setaffinity(pid, [max(os.sched_getaffinity(0))])
 
 
+def test_a_flood_leaves_another_tenant_a_worker_though_none_can_be_forked(nodes, images):
+    deploy(nodes, ARC_TANGENT)
+    (tokens := nodes.folder / "tokens").write_text(f"good {'g' * 48}\nbad {'b' * 48}\n")
+    server, fleet = buggy_server(nodes, lanes=1), nodes.frontend(flags=[f"--tokens={tokens}"])
+
+    def is_answered(token: str, image: np.ndarray, **parameters: int) -> bool:
+        headers = {"authorization": f"Bearer {token * 48}"}
+        return request(fleet, INFER, json_request(image, parameters), headers)[0] == 200
+
+    assert is_answered("g", images[:1])
+    [loader] = named("loader", server.process.pid)
+    os.kill(loader, signal.SIGSTOP)
+    assert not is_answered("b", image_that(CRASHES))
+    assert not any(is_answered("b", image_that(CRASHES), timeout=300_000) for _ in range(2))
+    assert is_answered("g", images[:1]) and lost_jobs(server) == 1
+
+
 def flood(nodes, images, kinds: list[int], deadline_ms: int, queries: int) -> tuple[Counter, list]:
     """What one tenant's queries get while another sends images that do these things."""
     (tokens := nodes.folder / "tokens").write_text(f"good {'g' * 48}\nbad {'b' * 48}\n")

@@ -127,7 +127,7 @@ impl Driver {
         while let Ok(command) = self.commands.try_recv() {
             self.execute(command);
         }
-        self.jobs.collect(self.core.has_several_tenants(now()));
+        self.jobs.collect();
         self.jobs
             .overruns
             .drain(..)
@@ -341,7 +341,8 @@ impl Driver {
                     }
                 }
                 Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
-                    let inference = Inference::new(lane, model, role, input);
+                    let inference =
+                        Inference::new(lane, model, role, input, self.core.yields(lane));
                     self.gate.start(&inference, now());
                     self.jobs.add(inference);
                 }

@@ -104,9 +104,9 @@ impl Embedded {
     }
 
     /// Hands a job to a worker, unless none is free yet.
-    pub fn start(&self, role: Role, input: &[u8]) -> Result<Option<Lease>, Mishap> {
+    pub fn start(&self, role: Role, input: &[u8], yields: bool) -> Result<Option<Lease>, Mishap> {
         self.has_had_jobs_since_check.store(true, Relaxed);
-        self.pool().start_job(role, input).map_err(|failure| self.mishap(role, failure))
+        self.pool().start_job(role, input, yields).map_err(|failure| self.mishap(role, failure))
     }
 
     /// It may wait for another run, if the reply lists changes.

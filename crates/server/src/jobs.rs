@@ -104,9 +104,8 @@ impl Jobs {
             .extend(was_ours.then_some(Outcome { lane, result: Err(DropReason::Cancelled) }));
     }
 
-    /// Takes the replies that have come, and gives up on workers whose time is up. If the server
-    /// `is_shared` among tenants, a job that overruns has only idle time from then on.
-    pub fn collect(&mut self, is_shared: bool) {
+    /// Takes the replies that have come, and gives up on workers whose time is up.
+    pub fn collect(&mut self) {
         if self.running.is_empty() {
             return;
         }
@@ -119,7 +118,7 @@ impl Jobs {
             let reply = match is_ready {
                 true => Some(running.worker.receive()),
                 false if running.worker.next_look() > Some(now) => None,
-                false => self.look_at(&mut running, is_shared).err().map(Err),
+                false => self.look_at(&mut running).err().map(Err),
             };
             match reply {
                 Some(reply) => self.finish(running, reply),
@@ -133,14 +132,11 @@ impl Jobs {
         self.running.iter().filter_map(|it| it.worker.next_look()).min()
     }
 
-    fn look_at(&mut self, running: &mut Running, is_shared: bool) -> Result<(), Failure> {
+    fn look_at(&mut self, running: &mut Running) -> Result<(), Failure> {
         if running.worker.look()? && !std::mem::replace(&mut running.has_overrun, true) {
             self.overruns.extend(running.inference.as_ref().map(|it| it.lane));
             if running.worker.pool.source.forks() {
                 running.worker.replace();
-                if is_shared {
-                    running.worker.enter_idle_class();
-                }
             }
         }
         Ok(())

@@ -66,6 +66,7 @@ pub struct Inference {
     pub model: Arc<Model>,
     pub role: Role,
     pub input: Bytes,
+    yields: bool,
     /// The engine's count as it began.
     loads: u64,
 }
@@ -77,9 +78,15 @@ pub struct Outcome {
 }
 
 impl Inference {
-    pub(crate) fn new(lane: usize, model: Arc<Model>, role: Role, input: Bytes) -> Self {
+    pub(crate) fn new(
+        lane: usize,
+        model: Arc<Model>,
+        role: Role,
+        input: Bytes,
+        yields: bool,
+    ) -> Self {
         model.used.store(true, Relaxed);
-        Self { lane, loads: model.engine.loads(), model, role, input }
+        Self { lane, loads: model.engine.loads(), model, role, input, yields }
     }
 
     /// Runs it from start to end, on this thread.
@@ -92,7 +99,7 @@ impl Inference {
     /// Hands it to a worker process, unless none is free yet.
     pub(crate) fn start(&self) -> Result<Option<Lease>, Mishap> {
         self.model.check_in_service().map_err(Mishap::Dropped)?;
-        self.embedded().start(self.role, &self.input)
+        self.embedded().start(self.role, &self.input, self.yields)
     }
 
     pub(crate) fn finish(self, worker: Lease, reply: Result<Reply, Failure>) -> Outcome {
@@ -106,7 +113,7 @@ impl Inference {
 
     /// It may wait for the model's reference.
     pub(crate) fn conclude(self, result: Result<Output, Mishap>) -> Outcome {
-        let Self { lane, ref model, role, ref input, loads } = self;
+        let Self { lane, ref model, role, ref input, loads, .. } = self;
         let result = match (result, model.reference.as_ref().filter(|_| role == Role::Model)) {
             (Ok(output), Some(reference)) => reference.vet(input, output, &*model.engine),
             (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) => {

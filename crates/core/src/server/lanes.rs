@@ -92,6 +92,10 @@ impl Lanes {
         self.slots.iter().flatten().map(|running| &running.job)
     }
 
+    pub fn job(&self, lane: usize) -> Option<&Held> {
+        Some(&self.slots.get(lane)?.as_ref()?.job)
+    }
+
     pub fn find(&self, wanted: impl Fn(&Held) -> bool) -> Option<usize> {
         self.slots.iter().position(|slot| slot.as_ref().is_some_and(|running| wanted(&running.job)))
     }

@@ -263,8 +263,9 @@ impl<I, O: Clone> Server<I, O> {
         self.queue.is_empty() && self.lanes.in_use() == 0 && self.outbox.is_empty()
     }
 
-    pub fn has_several_tenants(&self, now: Time) -> bool {
-        self.tenants.are_several(now)
+    /// Whether this lane's job gives way to queries.
+    pub fn yields(&self, lane: usize) -> bool {
+        self.lanes.job(lane).is_some_and(Held::yields)
     }
 
     /// The outputs that are kept for collection.
@@ -284,7 +285,10 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     fn accept(&mut self, from: PeerId, mut job: Job<I>, now: Time) {
-        let standing = self.tenants.admit(&job, now);
+        if self.tenants.admit(&job, now) {
+            self.demote_debtors(now);
+        }
+        let standing = self.tenants.standing(job.tenant, now);
         if standing != Standing::Good {
             job.priority = job.priority.max(Priority::PATIENT);
         }
@@ -362,7 +366,15 @@ impl<I, O: Clone> Server<I, O> {
     fn overran(&mut self, lane: usize, now: Time) {
         let Some(tenant) = self.lanes.note_overrun(lane) else { return };
         self.tenants.charge(tenant, Duration::ZERO, self.lanes.count(), now);
-        if self.has_several_tenants(now) && self.is_on_cores {
+        self.demote_debtors(now);
+    }
+
+    /// The jobs that it holds already are treated as new ones of their tenants would be.
+    fn demote_debtors(&mut self, now: Time) {
+        if !self.is_on_cores {
+            return;
+        }
+        for tenant in self.tenants.debtors(now) {
             self.lanes.demote(tenant, now);
             self.queue
                 .iter_mut()
@@ -439,6 +451,7 @@ impl<I, O: Clone> Server<I, O> {
             self.lanes.learn(&running, now);
         } else if running.has_overrun || matches!(result, Err(DropReason::Crashed)) {
             self.tenants.charge(running.job.tenant, now - running.started, self.lanes.count(), now);
+            self.demote_debtors(now);
         }
         // First, or the report on its output would show its frontend a free lane.
         self.grant_lanes(now);

@@ -32,11 +32,17 @@ pub enum Standing {
 }
 
 impl Tenants {
-    pub fn admit<I>(&mut self, &Job { tenant, extra, .. }: &Job<I>, now: Time) -> Standing {
+    /// Returns whether the server has had only one tenant until this job.
+    pub fn admit<I>(&mut self, &Job { tenant, extra, .. }: &Job<I>, now: Time) -> bool {
+        let were_several = self.are_several(now);
         // A frontend's own checks name no tenant.
         if !extra && self.latest.replace(tenant).is_some_and(|before| before != tenant) {
             self.shared_until = now + SHARED_FOR;
         }
+        self.are_several(now) && !were_several
+    }
+
+    pub fn standing(&self, tenant: u64, now: Time) -> Standing {
         match self.debts.iter().find(|it| it.0 == tenant && self.are_several(now)) {
             Some(&(_, paid_at)) if paid_at > now + WINDOW => Standing::Refused,
             Some(&(_, paid_at)) if paid_at + WINDOW > now => Standing::Yields,
@@ -44,7 +50,12 @@ impl Tenants {
         }
     }
 
-    pub fn are_several(&self, now: Time) -> bool {
+    pub fn debtors(&self, now: Time) -> Vec<u64> {
+        let tenants = self.debts.iter().map(|it| it.0);
+        tenants.filter(|&it| self.standing(it, now) != Standing::Good).collect()
+    }
+
+    fn are_several(&self, now: Time) -> bool {
         now < self.shared_until
     }
 

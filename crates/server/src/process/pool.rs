@@ -78,9 +78,19 @@ impl Pool {
         self.limits.lock().unwrap().learn(took);
     }
 
-    /// `None` if no worker is free yet.
-    pub fn start_job(self: &Arc<Self>, role: Role, input: &[u8]) -> Result<Option<Lease>, Failure> {
-        let take = || self.idle.lock().unwrap().pop_back();
+    /// `None` if no worker is free yet. A job that `yields` may cost its worker, and a fork can take
+    /// seconds on a crowded machine, so such a job leaves the spare one for queries (journal 1800).
+    pub fn start_job(
+        self: &Arc<Self>,
+        role: Role,
+        input: &[u8],
+        yields: bool,
+    ) -> Result<Option<Lease>, Failure> {
+        let kept = usize::from(yields && self.source.forks());
+        let take = || {
+            let idle = &mut *self.idle.lock().unwrap();
+            if idle.len() > kept { idle.pop_back() } else { None }
+        };
         while let worker @ Some(_) = take() {
             let mut lease = Lease { pool: self.clone(), worker, is_replaced: false };
             match lease.start(role, input, self.limits()) {

@@ -46,6 +46,23 @@ fn a_query_that_was_waiting_already_takes_its_lane_too() {
 }
 
 #[test]
+fn so_does_the_first_query_of_a_second_tenant() {
+    let server = &mut after(BAD);
+    assert!(tell(server, Event::Overran { lane: 0 }, 60).is_empty());
+    assert_eq!(send(server, GOOD, 2, 70)[..1], ["stop lane 0"]);
+}
+
+#[test]
+fn after_a_crash_the_jobs_that_its_tenant_has_queued_yield() {
+    let server = &mut after(GOOD);
+    assert!(send(server, BAD, 2, 11).is_empty() && send(server, GOOD, 3, 12).is_empty());
+    assert_eq!(tell(server, dropped(DropReason::Crashed), 13), ["start 3", "Crashed 1"]);
+    assert!(!server.yields(0));
+    assert_eq!(tell(server, finished(), 23)[0], "start 2");
+    assert!(server.yields(0));
+}
+
+#[test]
 fn a_tenant_past_its_share_is_turned_away_then_yields_and_is_then_forgiven() {
     for (ms, reply, is_stopped) in
         [(3_000, "Busy 2", false), (13_000, "start 2, heartbeat", true), (33_000, "start 2", false)]
