@@ -9,6 +9,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from hashlib import sha256
 from threading import Event
 
@@ -102,6 +103,29 @@ def test_queries_that_take_far_longer_than_the_probes_soon_stop_costing_workers(
         return set(named("worker", server.process.pid))
 
     assert workers_after(10) >= workers_after(20)
+
+
+def test_a_quick_job_is_kept_to_one_core_only_until_it_proves_slow(nodes, images):
+    deploy(nodes, ARC_TANGENT)
+    server = buggy_server(nodes, "--inference-timeout-ms=600000", lanes=1)
+    fleet, pid = nodes.frontend(), server.process.pid
+
+    def cores_of_workers() -> dict[int, set[int]]:
+        with suppress(ProcessLookupError):
+            return {it: os.sched_getaffinity(it) for it in named("worker", pid)}
+        return {}
+
+    def is_one_kept() -> bool:
+        assert scores(fleet, images[:1])
+        return 1 in map(len, cores_of_workers().values())
+
+    wait_until(is_one_kept, "a worker on one core")
+    with ThreadPoolExecutor() as pool:
+        start_job(pool, fleet, server, HANGS)
+        busy = wait_until(lambda: [it for it in named("worker", pid) if cpu_s(it) > 0.5], "a hang")
+        cores = os.sched_getaffinity(busy[0])
+        server.process.kill()
+    assert cores == os.sched_getaffinity(0)
 
 
 def test_no_worker_splits_the_runtimes_mapping(nodes, images):

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
+use rustix::thread::sched_getcpu;
 use tailcut_bundle::Bundle;
 use tailcut_core::{Output, Role};
 use tailcut_runtime::Provider;
@@ -22,8 +23,8 @@ use crate::tolerance::Tolerance;
 const YIELD: Duration = Duration::from_secs(1);
 /// To our own jobs it gives way for longer, so it slows them only in a lasting overload.
 const YIELD_TO_JOBS: Duration = Duration::from_secs(6);
-/// A check of so quick a model delays no job much.
-const TOO_QUICK_TO_YIELD: Duration = Duration::from_millis(1);
+/// A run of so quick a model does not much delay whatever shares its core.
+const QUICK: Duration = Duration::from_millis(1);
 /// With no jobs, checks are this many runs of each copy apart. That is about 0.2% of a core.
 const REST_IN_RUNS: u32 = 1500;
 /// A run that has ended before has every reason to end again, so it has this many times a load's limit.
@@ -103,10 +104,19 @@ impl Embedded {
         Ok(embedded)
     }
 
-    /// Hands a job to a worker, unless none is free yet.
-    pub fn start(&self, role: Role, input: &[u8], yields: bool) -> Result<Option<Lease>, Mishap> {
+    /// Hands a job to a worker, unless none is free yet. A quick job that `is_alone` runs on the
+    /// caller's core, since to wake another would take a good part of its time (journal 1801).
+    pub fn start(
+        &self,
+        role: Role,
+        input: &[u8],
+        yields: bool,
+        is_alone: bool,
+    ) -> Result<Option<Lease>, Mishap> {
         self.has_had_jobs_since_check.store(true, Relaxed);
-        self.pool().start_job(role, input, yields).map_err(|failure| self.mishap(role, failure))
+        let pool = self.pool();
+        let core = (is_alone && self.cost < QUICK && pool.source.forks()).then(sched_getcpu);
+        pool.start_job(role, input, yields, core).map_err(|failure| self.mishap(role, failure))
     }
 
     /// It may wait for another run, if the reply lists changes.
@@ -183,7 +193,7 @@ impl Engine for Embedded {
         let has_jobs = self.has_had_jobs_since_check.swap(false, Relaxed);
         let sample = self.samples.lock().unwrap().front().cloned();
         let checker = &mut *self.checker.lock().unwrap();
-        checker.priority = match checker.source.forks() && self.cost >= TOO_QUICK_TO_YIELD {
+        checker.priority = match checker.source.forks() && self.cost >= QUICK {
             true => Priority::low_for(if has_jobs { YIELD_TO_JOBS } else { YIELD }),
             false => Priority::normal(),
         };

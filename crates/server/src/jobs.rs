@@ -70,7 +70,8 @@ impl Jobs {
         let on_cores = self.running.iter().filter(|it| it.inference.is_some() && !it.has_overrun);
         let (mut on_cores, mut place) = (on_cores.count(), 0);
         while on_cores < self.cores && place < self.waiting.len() {
-            let Some(started) = self.waiting[place].start().transpose() else {
+            let is_alone = self.running.is_empty() && self.waiting.len() == 1;
+            let Some(started) = self.waiting[place].start(is_alone).transpose() else {
                 place += 1;
                 continue;
             };

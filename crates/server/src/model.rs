@@ -97,9 +97,9 @@ impl Inference {
     }
 
     /// Hands it to a worker process, unless none is free yet.
-    pub(crate) fn start(&self) -> Result<Option<Lease>, Mishap> {
+    pub(crate) fn start(&self, is_alone: bool) -> Result<Option<Lease>, Mishap> {
         self.model.check_in_service().map_err(Mishap::Dropped)?;
-        self.embedded().start(self.role, &self.input, self.yields)
+        self.embedded().start(self.role, &self.input, self.yields, is_alone)
     }
 
     pub(crate) fn finish(self, worker: Lease, reply: Result<Reply, Failure>) -> Outcome {

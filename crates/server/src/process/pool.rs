@@ -85,6 +85,7 @@ impl Pool {
         role: Role,
         input: &[u8],
         yields: bool,
+        core: Option<usize>,
     ) -> Result<Option<Lease>, Failure> {
         let kept = usize::from(yields && self.source.forks());
         let take = || {
@@ -93,6 +94,7 @@ impl Pool {
         };
         while let worker @ Some(_) = take() {
             let mut lease = Lease { pool: self.clone(), worker, is_replaced: false };
+            lease.keep_to(core);
             match lease.start(role, input, self.limits()) {
                 Err(Failure::NoWorker(_)) => {}
                 started => return started.map(|()| Some(lease)),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tailcut_core::{Role, Time};
 
 use super::channel::{Buffer, Channel};
@@ -29,6 +30,8 @@ pub struct Worker {
     /// Of the job that it has not answered.
     timer: Option<Timer>,
     has_ended: bool,
+    /// The one core that it may use, if it is kept to one.
+    core: Option<usize>,
     pub is_in_idle_class: bool,
     /// The size of each block that has left its seal, and the jobs that were shown to have written to them.
     pub changes: Vec<usize>,
@@ -57,6 +60,7 @@ impl Worker {
             loader,
             timer: None,
             has_ended: false,
+            core: None,
             is_in_idle_class: false,
             changes: Vec::new(),
             writers: Vec::new(),
@@ -70,8 +74,24 @@ impl Worker {
         self.timer.is_none() && !self.has_ended && !self.has_unexplained_changes
     }
 
-    pub fn enter_idle_class(&mut self) {
+    fn enter_idle_class(&mut self) {
         self.is_in_idle_class = self.is_in_idle_class || enter_idle_class(Some(self.pid));
+    }
+
+    /// With `None`, it may use any core that its loader may.
+    pub fn keep_to(&mut self, core: Option<usize>) {
+        if std::mem::replace(&mut self.core, core) == core {
+            return;
+        }
+        let cores = match core.filter(|&it| it < CpuSet::MAX_CPU) {
+            Some(core) => {
+                let mut one = CpuSet::new();
+                one.set(core);
+                Ok(one)
+            }
+            None => sched_getaffinity(Some(self.loader.pid)),
+        };
+        _ = cores.and_then(|it| sched_setaffinity(Some(self.pid), &it));
     }
 
     pub fn start(&mut self, role: Role, input: &[u8], limits: Limits) -> Result<(), Failure> {
@@ -103,6 +123,7 @@ impl Worker {
         limits: Limits,
         priority: &mut Priority,
     ) -> Result<Reply, Failure> {
+        self.keep_to(None);
         if priority.is_low() {
             self.enter_idle_class();
         }
@@ -153,6 +174,7 @@ impl Worker {
 
     /// Returns whether its job has overrun.
     pub fn look(&mut self) -> Result<bool, Failure> {
+        self.keep_to(None);
         let Some(timer) = &mut self.timer else { return Ok(false) };
         match timer.look() {
             Ok(_) => Ok(timer.has_overrun()),
