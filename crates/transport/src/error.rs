@@ -103,7 +103,7 @@ impl Error {
     /// For a request whose time ran out while it was `being` read, say.
     pub fn too_late(being: &str) -> Self {
         let advice = format!(
-            "the deadline passed while the request was being {being}; allow a longer `timeout` \
+            "the request ran out of time while it was being {being}; allow a longer `timeout` \
              (it is in microseconds), or send less"
         );
         Self::new(Reason::Refused(Refusal::Deadline), advice)

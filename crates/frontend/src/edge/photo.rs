@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
-use tailcut_core::frontend::{Cause, Priority, Refusal, Tenant};
+use tailcut_core::frontend::{Cause, LeastTimes, Priority, Refusal, Tenant};
 use tailcut_photo::{Photo, PhotoError};
 use tailcut_transport::MAX_TIMEOUT;
 use tailcut_transport::error::{Error, Reason};
@@ -134,9 +134,8 @@ impl Edge {
             _ if decoding + TIMER_SLACK < timeout && self.second_chances.take(key) => {
                 Duration::ZERO
             }
-            // One that may leave the model too little time can still have a smaller job.
-            spare if spare < CAUTION * decoding && !options.exact_only => least.any,
-            _ => model,
+            _ if options.exact_only => model,
+            _ => time_to_keep(least, deadline.saturating_duration_since(Instant::now()), decoding),
         };
         let too_slow = || {
             if decoding + TIMER_SLACK < timeout {
@@ -194,6 +193,11 @@ impl Edge {
     }
 }
 
+/// A photo that may leave the model too little time can still have a smaller job.
+fn time_to_keep(least: LeastTimes, left: Duration, decoding: Duration) -> Duration {
+    if left < least.exact + CAUTION * decoding + 2 * TIMER_SLACK { least.any } else { least.exact }
+}
+
 fn describe(error: PhotoError) -> Error {
     match error {
         PhotoError::TooLarge { .. } | PhotoError::Bomb => {
@@ -214,4 +218,18 @@ fn too_slow(decoding: Duration, timeout: Duration, enough: Duration) -> Error {
         enough.min(MAX_TIMEOUT).as_micros().next_multiple_of(10_000)
     );
     Error::new(Reason::Refused(Refusal::Deadline), advice).because(Cause::Decoding)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_photo_that_is_large_or_was_held_up_may_have_a_smaller_job() {
+        let ms = Duration::from_millis;
+        let least = LeastTimes { exact: ms(30), any: ms(10) };
+        assert_eq!(time_to_keep(least, ms(60), ms(2)), least.exact);
+        assert_eq!(time_to_keep(least, ms(60), ms(20)), least.any);
+        assert_eq!(time_to_keep(least, ms(25), ms(2)), least.any);
+    }
 }
