@@ -15,8 +15,8 @@ SOURCES := $(shell find crates lab -name '*.rs' -o -name '*.proto' -o -name '*.h
 # Trust the certificates that cargo does, or installs fail behind a company's proxy.
 export UV_TLS_CA_STORE ?= system
 
-# Tests start whole fleets, whose loads take only idle time. So each test process gets four cores.
-TEST_JOBS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
+# Tests start whole fleets, so each test process gets two cores.
+TEST_JOBS ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
 
 # Tests fail if what they need cannot be installed. To skip them instead, name it here: `backends`
 # (Triton, MLServer, perf_analyzer), `debian` (Prometheus and Chromium) or `previous` (the release before this).

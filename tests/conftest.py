@@ -13,6 +13,13 @@ from ordering import pytest_collection_modifyitems  # noqa: F401
 os.environ |= ALLOW_ETCD
 
 
+def pytest_configure(config):
+    # Linux shares cores between sessions before it looks at priorities. In one session, another
+    # test's training would starve this fleet's loads and decoders, which run at a low priority.
+    if hasattr(config, "workerinput"):
+        os.setsid()
+
+
 @pytest.fixture(scope="session")
 def images():
     """The demo's test images, UINT8 [N, 1, 28, 28]."""
