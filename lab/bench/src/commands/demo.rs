@@ -17,7 +17,9 @@ const RUNS: [(&str, &str); 3] =
     [("plain", "plain"), ("re-sending", "resend"), ("with parity", "auto")];
 /// Twice the margin that a frontend keeps for the way to its client and back.
 const BUSY_LAG_MS: f64 = 5.0;
-const BUSY: f64 = 0.7;
+/// Idle servers, for each square root of their number. That leaves twenty 70% busy, and gives a
+/// smaller fleet queues that are about as short.
+const IDLE: f64 = 1.34;
 const MOST_PHOTOS_A_SECOND: f64 = 600.0;
 const PLOT: &str = "demo-latency.svg";
 const ROWS: [&str; 13] = [
@@ -127,7 +129,8 @@ pub fn run(args: Args) -> Result<()> {
 fn real_job(bundle: &Bundle) -> Result<String> {
     let servers = (std::thread::available_parallelism()?.get() * 5 / 8).clamp(2, 20);
     let milliseconds = inference_time(bundle, servers)?.as_secs_f64() * 1e3;
-    let qps = (BUSY * servers as f64 * 1e3 / milliseconds).min(MOST_PHOTOS_A_SECOND).ceil();
+    let busy = (servers as f64 - IDLE * (servers as f64).sqrt()).max(0.5);
+    let qps = (busy * 1e3 / milliseconds).min(MOST_PHOTOS_A_SECOND).ceil();
     let (deadline_ms, racks) = ((2.5 * milliseconds + 6.0).ceil(), servers.min(5));
     eprintln!(
         "{} takes {milliseconds:.0} ms here, so {servers} servers of one core get {qps} photos a second.",
