@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use etcd_client::{
     Client, Compare, CompareOp, EventType, GetOptions, GetResponse, KeyValue, KvClient, PutOptions,
-    Txn, TxnOp, TxnOpResponse, TxnResponse,
+    ResponseHeader, Txn, TxnOp, TxnOpResponse, TxnResponse,
 };
 use tailcut_wire::vital;
 use tokio::sync::watch;
@@ -25,6 +25,9 @@ use crate::backoff::Backoff;
 
 /// How many keys are read at once, so that each reply comes in time however large the fleet is.
 const PAGE: usize = 2000;
+
+type Get = (String, GetOptions);
+type Replies = Result<(Vec<GetResponse>, Option<i64>), etcd_client::Error>;
 
 #[derive(Clone)]
 pub struct Etcd {
@@ -49,15 +52,17 @@ impl Etcd {
     }
 
     /// The replies to several reads at one revision, and that revision.
-    async fn get_each(&self, gets: Vec<TxnOp>) -> Result<(Vec<GetResponse>, i64)> {
-        let (asked, reply) = (gets.len(), self.run(Txn::new().and_then(gets)).await?);
-        let replies = reply.op_responses().into_iter().filter_map(|reply| match reply {
-            TxnOpResponse::Get(got) => Some(got),
-            _ => None,
-        });
-        let replies = Vec::from_iter(replies);
-        ensure!(replies.len() == asked, "etcd left out a reply");
-        Ok((replies, reply.header().context("no header")?.revision()))
+    async fn get_each(&self, gets: &[Get]) -> Result<(Vec<GetResponse>, i64)> {
+        let get = |client| async {
+            if self.connection.may_batch_reads() {
+                get_together(keys(client), gets).await
+            } else {
+                get_in_turn(keys(client), gets).await
+            }
+        };
+        let (replies, revision) = self.connection.call(get).await?;
+        ensure!(replies.len() == gets.len(), "etcd left out a reply");
+        Ok((replies, revision.context("no header")?))
     }
 
     /// The first `most` keys that begin with `start` and with none of `skipped`, and the revision that
@@ -104,9 +109,9 @@ impl Etcd {
         let roots = Snapshot::SECTIONS.map(|section| self.key(section, ""));
         let options =
             GetOptions::new().with_prefix().with_min_mod_revision(since.map_or(0, |it| it + 1));
-        let gets = roots.iter().map(|root| TxnOp::get(&**root, Some(options.clone())));
+        let gets = roots.clone().map(|root| (root, options.clone()));
         let generation = self.generation.load(Relaxed);
-        let (replies, revision) = self.get_each(gets.collect()).await?;
+        let (replies, revision) = self.get_each(&gets).await?;
         let read = roots
             .iter()
             .zip(&replies)
@@ -174,6 +179,28 @@ fn keys(client: Client) -> KvClient {
     client.kv_client().max_decoding_message_size(LARGEST_REPLY)
 }
 
+async fn get_together(mut keys: KvClient, gets: &[Get]) -> Replies {
+    let gets = gets.iter().cloned().map(|(key, options)| TxnOp::get(key, Some(options)));
+    let reply = keys.txn(Txn::new().and_then(Vec::from_iter(gets))).await?;
+    let replies = reply.op_responses().into_iter().filter_map(|reply| match reply {
+        TxnOpResponse::Get(got) => Some(got),
+        _ => None,
+    });
+    Ok((replies.collect(), reply.header().map(ResponseHeader::revision)))
+}
+
+/// The later ones are read at the revision of the first.
+async fn get_in_turn(mut keys: KvClient, gets: &[Get]) -> Replies {
+    let (mut replies, mut revision) = (Vec::new(), None);
+    for (key, options) in gets {
+        let options = options.clone().with_revision(revision.unwrap_or(0));
+        let got = keys.get(&**key, Some(options)).await?;
+        revision = revision.or(got.header().map(ResponseHeader::revision));
+        replies.push(got);
+    }
+    Ok((replies, revision))
+}
+
 /// The first key after all that begin with this text, in which no byte is 255.
 fn after_prefix(mut prefix: Vec<u8>) -> Vec<u8> {
     prefix.last_mut().into_iter().for_each(|last| *last += 1);
@@ -220,8 +247,8 @@ impl Store for Etcd {
     }
 
     async fn get_all(&self, keys: &[(Section, &str)]) -> Result<Vec<Option<String>>> {
-        let gets = keys.iter().map(|&(section, key)| TxnOp::get(self.key(section, key), None));
-        let (replies, _) = self.get_each(gets.collect()).await?;
+        let gets = keys.iter().map(|&(section, key)| (self.key(section, key), GetOptions::new()));
+        let (replies, _) = self.get_each(&Vec::from_iter(gets)).await?;
         Ok(replies.iter().map(|got| Some(entry("", got.kvs().first()?).1)).collect())
     }
 

@@ -4,6 +4,7 @@
 //! library's own balancer would keep sending a share of the calls to a frozen member.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -38,6 +39,7 @@ struct Shared {
     credentials: Credentials,
     /// Set once no member in reach has been found to lose writes.
     keeps_writes: OnceCell<()>,
+    may_batch_reads: AtomicBool,
     /// Counts moves from member to member. Watches follow it, which is how they leave a member
     /// that went silent without closing the connection.
     turn: watch::Sender<usize>,
@@ -54,6 +56,7 @@ impl Connection {
             pems: credentials.cluster_tls.as_deref().map(Pems::follow).transpose()?,
             credentials: credentials.clone(),
             keeps_writes: OnceCell::new(),
+            may_batch_reads: AtomicBool::new(true),
             turn: watch::Sender::new(rand::random_range(0..endpoints.len())),
             client: Mutex::default(),
             spread: watch::Sender::default(),
@@ -73,6 +76,12 @@ impl Connection {
         self.0.credentials.admin_token.as_deref()
     }
 
+    /// Whether every member that we have met [survives](etcd_release::survives_batched_reads) that.
+    /// Ask within a [call](Self::call), which may have met a new one.
+    pub fn may_batch_reads(&self) -> bool {
+        self.0.may_batch_reads.load(Relaxed)
+    }
+
     /// Fails if a write that is confirmed to a user could be lost.
     pub async fn ensure_writes_last(&self) -> Result<()> {
         if !self.0.credentials.confirms_nothing {
@@ -89,12 +98,13 @@ impl Connection {
         }
         let endpoint = &self.0.endpoints[turn % self.0.endpoints.len()];
         let client = self.connect(endpoint).await?;
-        if self.0.pems.is_some() {
-            let release = self.release_of(endpoint, client.clone()).await?;
-            if let Err(refusal) = self.check(endpoint, &release, false) {
-                return Ok(Err(refusal));
-            }
+        let release = self.release_of(endpoint, client.clone()).await?;
+        if self.0.pems.is_some()
+            && let Err(refusal) = self.check(endpoint, &release, false)
+        {
+            return Ok(Err(refusal));
         }
+        self.0.may_batch_reads.fetch_and(etcd_release::survives_batched_reads(&release), Relaxed);
         Ok(Ok(cached.insert((turn, client)).1.clone()))
     }
 

@@ -44,6 +44,12 @@ pub fn check(endpoint: &str, release: &str, needs: Needs, allowed: &[String]) ->
     )
 }
 
+/// The others can panic when a client times out or ends during a transaction that only reads (etcd's
+/// issues 14110 and 14891).
+pub fn survives_batched_reads(release: &str) -> bool {
+    !matches!(numbers(release), None | Some([3, 4, 0..=22] | [3, 5, 0..=6]))
+}
+
 fn numbers(release: &str) -> Option<[u32; 3]> {
     let numbers = release.split(['.', '-', '+']).take(3).map(|number| number.parse().ok());
     numbers.collect::<Option<Vec<_>>>()?.try_into().ok()
@@ -85,6 +91,13 @@ mod tests {
     fn three_releases_lose_writes() {
         let releases = "3.4.23 3.5.0-rc.1 3.5.1 3.5.2 3.5.3 3.5.21 3.6.0 unknown";
         assert_eq!(refused(releases, true, false), ["3.5.0-rc.1", "3.5.1", "3.5.2"]);
+    }
+
+    #[test]
+    fn reads_are_batched_only_for_releases_that_are_known_to_survive_it() {
+        let releases = "3.4.23 3.5.0-rc.1 3.5.6 3.5.7 3.6.0 unknown".split(' ');
+        let sound = Vec::from_iter(releases.filter(|it| survives_batched_reads(it)));
+        assert_eq!(sound, ["3.4.23", "3.5.7", "3.6.0"]);
     }
 
     #[test]

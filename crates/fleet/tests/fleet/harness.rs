@@ -35,8 +35,12 @@ impl Harness {
     }
 
     pub async fn etcd() -> Self {
+        Self::etcd_from(LocalEtcd::new).await
+    }
+
+    pub async fn etcd_from(local: fn(&Path) -> Result<LocalEtcd>) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let local = LocalEtcd::new(dir.path()).unwrap();
+        let local = local(dir.path()).unwrap();
         let members = (0..LocalEtcd::MEMBERS).map(|member| spawn(&local, member)).collect();
         let address = local.address();
         let store = address.open().unwrap();

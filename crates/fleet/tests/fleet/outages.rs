@@ -22,6 +22,24 @@ async fn write(fleet: &Harness, key: &str) {
     until("a write", async || fleet.store.swap(Models, key, None, "yes").await.is_ok()).await;
 }
 
+/// The package has 3.5.1, which a cancelled transaction of reads makes panic.
+#[tokio::test]
+async fn reads_that_are_cancelled_end_no_member() {
+    let fleet = Harness::etcd_from(|dir| LocalEtcd::running(None, dir)).await;
+    for filler in 0..100 {
+        write(&fleet, &format!("filler-{filler}")).await;
+    }
+    let member = fleet.etcd.as_ref().unwrap().local.endpoint(0);
+    let store = Address::etcd(vec![member]).open().unwrap();
+    for _ in 0..20 {
+        until("the member answers", async || store.snapshot().await.is_ok()).await;
+        let reads = (0..50).map(|_| store.snapshot());
+        drop(futures::future::select_all(reads).await);
+    }
+    let is_whole = async || store.snapshot().await.is_ok_and(|it| it.models.len() == 100);
+    until("the member answers", is_whole).await;
+}
+
 #[tokio::test]
 async fn a_watch_outlives_each_member() {
     let mut fleet = Harness::etcd().await;
