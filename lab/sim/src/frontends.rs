@@ -161,8 +161,8 @@ impl World<'_> {
             FromClient::Call { id, request, receipt, arrived, sent_at } => {
                 let arrived = clock.prompt_arrival(sent_at, self.now) - (sent_at - arrived);
                 let fresh = Receipt { version: node.version, servers: SmallVec::new() };
-                let proxy_call =
-                    ProxyCall { channel, id, receipt: receipt.unwrap_or(fresh), arrived };
+                let receipt = receipt.unwrap_or(fresh);
+                let proxy_call = ProxyCall { channel, id, receipt, arrived, received: self.now };
                 self.submit(frontend, request, Some(proxy_call))
             }
             // A real frontend that wakes saves some work by this.
@@ -181,7 +181,8 @@ impl World<'_> {
         proxy_call.receipt.servers.push(server);
         let (channel, id, receipt) =
             (proxy_call.channel, proxy_call.id, proxy_call.receipt.clone());
-        let (timeout, held, server) = (self.workload.deadline(), Duration::ZERO, server.point());
+        let (timeout, server) = (self.workload.deadline(), server.point());
+        let held = self.now - proxy_call.received;
         self.relay(
             channel,
             Relayed::ToProxy(FromFrontend::Receipt { id, receipt, timeout, held, server }),

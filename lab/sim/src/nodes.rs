@@ -79,6 +79,8 @@ pub struct ProxyCall {
     pub id: CallId,
     pub receipt: Receipt,
     pub arrived: Time,
+    /// When the frontend read it.
+    pub received: Time,
 }
 
 impl ProxyCall {
