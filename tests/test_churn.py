@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import socket
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -127,6 +128,18 @@ def test_one_that_was_given_up_for_dead_serves_only_with_servers_that_have_a_lea
             # Now nobody can tell the server of that order.
             (nodes.folder / "store/lasting/recalls").unlink()
         wait_until(lambda: answer(early, images[:1]) == "unavailable", "a refusal")
+
+
+def test_rounds_begin_though_a_lost_nodes_report_outlasts_the_first_look_for_it(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    server_elsewhere(nodes)
+    lost = frontend_elsewhere(nodes, "--name=lost")
+    nodes.frontend(flags=["--name=0"])
+    with frozen(*lost.pids("frontends")):
+        # As if written between two renewals. It then ends after 16 s, and the look is at 15.
+        time.sleep(4)
+        (nodes.folder / "store/reports/frontend-lost").touch()
+        wait_for_round(nodes, 1)
 
 
 def test_two_that_vanish_together_fail_only_the_orders_that_they_could_break(nodes, images):

@@ -35,7 +35,7 @@ impl Coordinator {
         let mut rank = self.context.rank.subscribe();
         while rank.wait_for(|it| *it == Some(0)).await.is_ok() {
             let (has_lost, layout) =
-                (watch::Sender::new(true), watch::Sender::new(self.context.session.layout()));
+                (watch::Sender::new(false), watch::Sender::new(self.context.session.layout()));
             tokio::select! {
                 _ = join(self.publish(&has_lost, &layout), self.count_rounds(&has_lost, &layout)) => {}
                 _ = rank.wait_for(|it| *it != Some(0)) => {}
@@ -129,12 +129,14 @@ impl Coordinator {
             let at_first = interval();
             sleep(ROUND).await;
             sleep(at_first.max(interval()) * 2).await;
-            if has_lost.send_replace(false) || due <= Instant::now() {
+            let is_news = has_lost.send_replace(false);
+            if is_news || due <= Instant::now() {
                 let is_settled = self.end_round(round).await;
                 let is_settled =
                     is_settled.inspect_err(|it| tracing::debug!("cannot end a round: {it:#}"));
-                let wait =
-                    is_settled.unwrap_or(false).then(|| sweep_interval(&self.context.session));
+                // On a folder, a lost member's report can outlast its key by a few seconds.
+                let may_rest = is_settled.unwrap_or(false) && !is_news;
+                let wait = may_rest.then(|| sweep_interval(&self.context.session));
                 due = Instant::now() + wait.unwrap_or_default();
             }
         }
