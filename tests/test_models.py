@@ -219,7 +219,11 @@ def test_a_placed_model_is_reached_moves_and_rolls_out(start_fleet, shoes, image
 
     assert "--before-deploy" in operator.error("configure", "shoes", "--place-on=gpu")
     operator.ok("configure", "shoes", "--before-deploy", f"--place-on={first['name']}")
-    operator.ok("deploy", shoes)
+    deployed = operator.run("deploy", shoes)
+    assert deployed.returncode == 0, deployed.stderr
+    # A load gives way to other work for longer than `deploy` waits.
+    if "still loading" in deployed.stderr:
+        wait_until(lambda: "loaded on 1/1 servers" in operator.ok("status"), "the load")
     assert holders() == [first["name"]]
     assert "loaded on 1/1 servers" in operator.ok("status")
     assert "--label gpu" in operator.error("configure", "shoes", "--place-on=gpu")
