@@ -30,6 +30,8 @@ struct Scene {
     client: Client<Words>,
     now: Time,
     frozen: Vec<LinkId>,
+    /// If set, the others are in other zones.
+    nearby: Option<LinkId>,
     links: Vec<(LinkId, String)>,
     sent: Vec<Sent>,
     cancelled: Vec<LinkId>,
@@ -44,6 +46,7 @@ impl Scene {
             client: Client::new(config),
             now: Time::ZERO,
             frozen: Vec::new(),
+            nearby: None,
             links: Vec::new(),
             sent: Vec::new(),
             cancelled: Vec::new(),
@@ -52,6 +55,16 @@ impl Scene {
         };
         scene.list(0..frontends);
         scene
+    }
+
+    /// Also returns the one frontend of three that is in the client's zone.
+    fn with_zones() -> (Self, LinkId) {
+        let mut scene = Self::new(3);
+        let nearby = *scene.nearby.insert(scene.links[0].0);
+        for (link, _) in scene.links.clone() {
+            scene.alive(link, true);
+        }
+        (scene, nearby)
     }
 
     fn list(&mut self, numbers: std::ops::Range<usize>) {
@@ -81,7 +94,7 @@ impl Scene {
 
     fn alive(&mut self, link: LinkId, ready: bool) {
         let message = FromFrontend::Alive {
-            is_remote: false,
+            is_remote: self.nearby.is_some_and(|it| it != link),
             ready,
             usual_timeout: Some(DEADLINE),
             point: Point(link.0 << 56),
@@ -318,6 +331,42 @@ fn a_frontend_that_is_cut_off_from_its_servers_is_avoided_until_it_answers_again
     assert!(share(play_with_refusals(&mut scene, &[cut_off], 20)) < 30);
     play_with_refusals(&mut scene, &[], 6);
     assert!(share(play_with_refusals(&mut scene, &[], 2)) > 200);
+}
+
+#[test]
+fn calls_stay_in_their_zone_though_one_in_a_hundred_is_refused() {
+    let (mut scene, nearby) = Scene::with_zones();
+    for number in 0..2000 {
+        assert_eq!(scene.call(None), nearby);
+        scene.acknowledge("receipt");
+        scene.wait_ms(2);
+        scene.respond(number, "response", (number % 100 == 0).then_some(Refusal::Deadline));
+    }
+}
+
+#[test]
+fn calls_leave_their_zone_for_as_long_as_it_refuses_them_all() {
+    let (mut scene, nearby) = Scene::with_zones();
+    let share = |links: Vec<LinkId>| links.iter().filter(|&&it| it == nearby).count();
+    assert!(share(play_with_refusals(&mut scene, &[nearby], 20)) < 100);
+    play_with_refusals(&mut scene, &[], 6);
+    assert_eq!(share(play_with_refusals(&mut scene, &[], 2)), 1000);
+}
+
+#[test]
+fn refusals_that_come_together_count_once() {
+    let mut scene = Scene::new(2);
+    let (paused, _) = scene.links[0];
+    for _ in 0..40 {
+        scene.call(None);
+        scene.acknowledge("receipt");
+    }
+    for call in 0..40 {
+        let refusal = (scene.sent[call].link == paused).then_some(Refusal::Deadline);
+        scene.respond(call, "response", refusal);
+    }
+    scene.wait_ms(30);
+    assert!((0..20).any(|_| scene.call(None) == paused));
 }
 
 #[test]

@@ -25,10 +25,17 @@ const MOST_DOUBLINGS: usize = 4;
 /// off, or a path that will drop the next packet too.
 const LONGEST_REST: Duration = Duration::from_millis(500);
 /// A frontend that refuses may be cut off from its servers. It is avoided for this long, and twice
-/// as long after each further refusal, until it has gone a while without one.
+/// as long whenever it refuses again after a rest, until it has gone a while without a refusal.
 const FIRST_PENALTY: Duration = Duration::from_millis(25);
 const LONGEST_PENALTY: Duration = Duration::from_secs(4);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(1);
+/// Each answer takes one part in this many off the penalty, since some calls are too large or too
+/// hurried for any frontend. So it grows only where over one call in 22 is refused.
+const FORGIVEN_PER_ANSWER: u32 = 32;
+/// Bytes that leave the zone cost money, so calls stay with a frontend up to this penalty, and up to
+/// this many times the lag that is tolerated.
+const PENALTY_BORNE: Duration = Duration::from_millis(75);
+const LAG_BORNE: u32 = 3;
 /// Refusals put no more than one frontend in this many to rest. With more, the trouble is not
 /// theirs, and the others would only be overloaded too.
 const ONE_RESTING_IN: usize = 4;
@@ -67,6 +74,7 @@ pub struct Frontend {
     pub point: Point,
     pub is_remote: bool,
     lags: bool,
+    lags_far: bool,
     state: State,
     /// On this connection.
     has_spoken: bool,
@@ -75,9 +83,11 @@ pub struct Frontend {
     is_replaced: bool,
     failures: u32,
     rests_until: Time,
+    /// The part of that rest which follows a silence.
+    recovers_until: Time,
     penalty: Duration,
     /// Its last response was a refusal, so it gets one call at a time.
-    pub on_probation: bool,
+    on_probation: bool,
 }
 
 impl Frontend {
@@ -92,12 +102,14 @@ impl Frontend {
             point: Point::default(),
             is_remote: false,
             lags: false,
+            lags_far: false,
             state: State::Down { retry_at: now },
             has_spoken: false,
             wanted: true,
             is_replaced: false,
             failures: 0,
             rests_until: now,
+            recovers_until: now,
             penalty: Duration::ZERO,
             on_probation: false,
         }
@@ -116,6 +128,19 @@ impl Frontend {
         }
     }
 
+    /// Whether it has too little against it for a call to leave the zone.
+    fn is_passable(&self, now: Time) -> bool {
+        match self.health(now) {
+            Health::Resting if now < self.recovers_until || self.penalty > PENALTY_BORNE => false,
+            health => health <= Health::Resting && !self.lags_far,
+        }
+    }
+
+    pub fn answered(&mut self) {
+        self.on_probation = false;
+        self.penalty -= self.penalty / FORGIVEN_PER_ANSWER;
+    }
+
     pub fn ping<C: Payload>(&mut self, now: Time) -> Action<C> {
         self.pinged_at = Some(now);
         Action::Send { link: self.link, message: FromClient::Ping { sent_at: now } }
@@ -128,7 +153,8 @@ impl Frontend {
         self.failures = 0;
         let took = now - self.pinged_at.take()?;
         if was == State::Silent {
-            self.rests_until = self.rests_until.max(now + took.min(LONGEST_REST));
+            self.recovers_until = now + took.min(LONGEST_REST);
+            self.rests_until = self.rests_until.max(self.recovers_until);
         }
         (!is_first).then_some(took)
     }
@@ -202,9 +228,10 @@ impl Frontends {
             .filter(|(_, it)| !it.is_replaced && !tried.contains(&it.link));
         let (is_dark, is_thinned) = (self.is_zone_dark(), self.is_zone_thinned(now));
         let rank = |it: &Frontend| {
-            (it.health(now), if is_dark { !it.is_remote } else { it.is_remote && !is_thinned })
+            let is_away = if is_dark { !it.is_remote } else { it.is_remote && !is_thinned };
+            (is_away || !it.is_passable(now), it.health(now), is_away)
         };
-        let best = untried.clone().map(|(_, it)| rank(it)).min().filter(|it| it.0 <= worst)?;
+        let best = untried.clone().map(|(_, it)| rank(it)).min().filter(|it| it.1 <= worst)?;
         let choices = untried.filter(|(_, frontend)| rank(frontend) == best);
         let (index, _) = match server {
             Some(server) => choices.min_by_key(|(_, it)| it.point.distance(server))?,
@@ -239,9 +266,13 @@ impl Frontends {
             self.connected.iter().filter(|it| it.link != link && it.health(now) == Health::Resting);
         let has_room = others.count() < (self.connected.len() / ONE_RESTING_IN).max(1);
         let Some(frontend) = self.get_mut(link).filter(|_| has_room) else { return };
+        frontend.on_probation = true;
+        // One pause makes it refuse all the calls that it had, and counts once.
+        if now < frontend.rests_until {
+            return;
+        }
         let is_forgiven = now > frontend.rests_until + FORGIVEN_AFTER;
         let penalty = if is_forgiven { Duration::ZERO } else { frontend.penalty * 2 };
-        frontend.on_probation = true;
         frontend.penalty = penalty.clamp(FIRST_PENALTY, LONGEST_PENALTY);
         frontend.rests_until = frontend.rests_until.max(now + frontend.penalty);
     }
@@ -304,6 +335,7 @@ impl Frontends {
         let Some(&median) = bounds.get(bounds.len().saturating_sub(1) / 2) else { return };
         for frontend in self.connected.iter_mut().filter(|it| it.is_settled()) {
             frontend.lags = frontend.round_trip.bound() > median + tolerance;
+            frontend.lags_far = frontend.round_trip.bound() > median + LAG_BORNE * tolerance;
             if frontend.lags && frontend.pinged_at.is_none() {
                 out.push_back(frontend.ping(now));
             }

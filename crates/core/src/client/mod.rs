@@ -190,7 +190,9 @@ impl<C: Payload> Client<C> {
             }
             FromFrontend::Response { id, response, refusal } => {
                 let is_awaited = self.calls.get_mut(id).is_some_and(|it| it.open.contains(&link));
-                frontend.on_probation &= refusal.is_some() || !is_awaited;
+                if is_awaited && refusal.is_none() {
+                    frontend.answered();
+                }
                 let Some((call, reply)) = self.take_reply(link, id, response) else { return };
                 let Some(refusal) = refusal else { return self.finish(id, Ok(reply), now) };
                 call.refusal = Some(reply);

@@ -47,7 +47,7 @@ impl Servers {
 
     /// Whether our zone has healthy servers for the bundle, and is no fuller than the others.
     pub fn suffice_nearby(&self, bundle: Digest) -> bool {
-        !self.spill.contains_key(&bundle) && self.healthy(bundle).any(|it| it.remote.is_none())
+        self.spill(bundle).is_none() && self.healthy(bundle).any(|it| it.remote.is_none())
     }
 
     fn healthy(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
@@ -58,7 +58,7 @@ impl Servers {
 
     /// Those that show how full the fleet is. One that we do not use is not idle for saying nothing.
     fn sample(&self, bundle: Digest, now: Time) -> impl Iterator<Item = &Link> {
-        let spills = self.spill.contains_key(&bundle);
+        let spills = self.spill(bundle).is_some();
         self.healthy(bundle).filter(move |link| match link.remote {
             None => !link.is_spare || link.recent_load(now).is_some(),
             Some(_) => spills && link.recent_load(now).is_some(),

@@ -64,7 +64,7 @@ pub struct Servers {
     ring: Arc<Ring>,
     /// `None` until the next upkeep after a new ring.
     decks: Option<Vec<Deck>>,
-    /// The share of each bundle's jobs that go to other zones, where any do.
+    /// See [`Servers::spill`].
     spill: FxHashMap<Digest, f32>,
     /// The zones and names of the racks that links have used; a rack's number is its place here.
     racks: Vec<[Arc<str>; 2]>,
@@ -258,7 +258,7 @@ impl Servers {
 /// Jobs, and what their servers say.
 impl Servers {
     pub fn route(&self, needs: &Needs, rng: &mut impl Rng, now: Time) -> Option<Route> {
-        let spills = self.spill.get(&needs.bundle).is_some_and(|&it| rng.random::<f32>() < it);
+        let spills = self.spill(needs.bundle).is_some_and(|it| rng.random::<f32>() < it);
         routing::route(&self.links, needs, spills, rng, now)
     }
 
@@ -330,7 +330,7 @@ impl Servers {
     /// A slow server gets no queries, so without a probe we would never see it recover.
     pub fn due_a_probe(&self, bundle: Digest, now: Time) -> Option<LinkId> {
         let is_due = |link: &&Link| link.is_due_a_probe(now) && link.serves(bundle);
-        let is_wanted = |link: &&Link| link.remote.is_none() || self.spill.contains_key(&bundle);
+        let is_wanted = |link: &&Link| link.remote.is_none() || self.spill(bundle).is_some();
         Some(self.links.iter().filter(is_due).find(is_wanted)?.id)
     }
 

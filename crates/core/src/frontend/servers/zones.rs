@@ -10,14 +10,16 @@ use rustc_hash::FxHashMap;
 
 use super::Servers;
 use super::link::{Health, Link, State};
-use crate::Time;
 use crate::protocol::LinkId;
+use crate::{Digest, Time};
 
 /// Jobs spill while our own zone is busier than this, and by this much busier than the others.
 const BUSY: f32 = 0.7;
 const IMBALANCE: f32 = 0.1;
 /// Each upkeep moves the share that spills by this part of the excess.
 const GAIN: f32 = 0.25;
+/// The share begins this far below zero, since a small zone is often that busy by chance.
+const LEEWAY: f32 = 0.1;
 /// Often enough for a report to be recent.
 const PING_EVERY: Duration = Duration::from_millis(800);
 const PING_TIMEOUT: Duration = Duration::from_millis(200);
@@ -57,6 +59,11 @@ impl Servers {
         self.links.iter_mut().filter_map(ping).collect()
     }
 
+    /// The share of a bundle's jobs that go to other zones, if any do.
+    pub(super) fn spill(&self, bundle: Digest) -> Option<f32> {
+        self.spill.get(&bundle).copied().filter(|&share| share > 0.0)
+    }
+
     /// Follows each bundle's servers, since models may be placed on different ones.
     pub(super) fn review_spill(&mut self, now: Time) {
         if self.links.iter().all(|link| link.remote.is_none()) {
@@ -73,12 +80,12 @@ impl Servers {
                 *side = (side.0 + busy, side.1 + 1.0);
             }
         }
-        let spill = zones.into_iter().filter_map(|(bundle, sides)| {
+        let spill = zones.into_iter().map(|(bundle, sides)| {
             let [home, away] =
                 sides.map(|(sum, count)| if count > 0.0 { sum / count } else { 1.0 });
             let excess = home - BUSY.max(away + IMBALANCE);
-            let share = self.spill.get(&bundle).unwrap_or(&0.0) + GAIN * excess;
-            (share > 0.0).then_some((bundle, share.min(1.0)))
+            let share = self.spill.get(&bundle).unwrap_or(&-LEEWAY) + GAIN * excess;
+            (bundle, share.clamp(-LEEWAY, 1.0))
         });
         self.spill = spill.collect();
     }
