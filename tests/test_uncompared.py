@@ -8,7 +8,6 @@ import pytest
 from backends.stand_in import StandIn
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
-from processes import named, read
 from test_self_checks import A_FEW_CHECKS_S, deploy, start_behind, status
 from test_wrong_backends import OffOnQueries, count_wrong, other_version, scores_for
 from variants import PAST_A_SLOW_PROBATION, SLOW, UNIT_VECTOR, constant, node, run, widened
@@ -136,33 +135,3 @@ def test_a_backend_that_was_given_other_weights_once_serves_as_soon_as_it_is_men
     server.wait_for_log("serves again")
     time.sleep(A_FEW_CHECKS_S)
     assert server.log.read_text().count("out of service") == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the CPU can settle a tie")
-def test_one_clients_near_ties_do_not_keep_a_backend_at_the_cpus_speed(nodes, images):
-    """The backend has no need of the slow part, and rounds a few inputs in its own way."""
-    deploy(nodes, SLOW)
-    odd = images[100:130]
-    [server] = start_behind(
-        nodes, [OffOnQueries(DEMO_BUNDLE, odd, lambda it: it + np.float32(3e-4))]
-    )
-    fleet = nodes.frontend()
-
-    def comparisons_in(queries: int) -> int:
-        """The CPU's worker sleeps after each."""
-        before = sleeps()
-        for image in images[:queries]:
-            scores_for(fleet, image)
-        return sleeps() - before
-
-    def sleeps() -> int:
-        [worker] = named("worker", server.process.pid)
-        return int(read(worker, "status").split("\nvoluntary_ctxt_switches:")[1].split()[0])
-
-    costs = []
-    for tie in odd:
-        scores_for(fleet, tie)
-        costs.append(comparisons_in(5))
-        # On a crowded machine, the probation may end during these.
-        comparisons_in(15)
-    assert np.mean(costs[-10:]) < min(costs[:3]) / 3

@@ -62,6 +62,7 @@ struct Shared {
 struct Standing {
     /// Why the model is out of service.
     trouble: Option<String>,
+    is_logged: bool,
     /// What another thread has found, until ours has dealt with it.
     charge: Option<Error>,
     /// Those that it has yet to pass.
@@ -126,7 +127,7 @@ impl Examiner {
     pub fn accuse(&self, error: Error) {
         let standing = &mut *self.shared.standing.lock().unwrap();
         if standing.trouble.is_none() {
-            self.shared.withdraw(standing, &error);
+            self.shared.withdraw_to_judge(standing, &error);
             standing.charge = Some(error);
             self.check_soon();
         }
@@ -141,12 +142,24 @@ impl Standing {
 
 impl Shared {
     fn withdraw(&self, standing: &mut Standing, why: impl Display) {
-        let why = format!("{why:#}");
-        if standing.trouble.is_none() {
-            tracing::error!("{} is out of service: {why}", self.name);
+        self.withdraw_quietly(standing, &why);
+        if !std::mem::replace(&mut standing.is_logged, true) {
+            tracing::error!("{} is out of service: {why:#}", self.name);
         }
+    }
+
+    /// A fault that gets a second look is logged only after that. If its operator mended it sooner,
+    /// it would pass for one that comes and goes.
+    fn withdraw_to_judge(&self, standing: &mut Standing, error: &Error) {
+        match error.downcast_ref() {
+            Some(Wrong { is_steady: true, .. }) => self.withdraw_quietly(standing, error),
+            _ => self.withdraw(standing, error),
+        }
+    }
+
+    fn withdraw_quietly(&self, standing: &mut Standing, why: impl Display) {
         self.reference.iter().for_each(|reference| reference.start_afresh());
-        if standing.trouble.replace(why).is_none() {
+        if standing.trouble.replace(format!("{why:#}")).is_none() {
             (self.tell)(News::Changed);
         }
     }
@@ -253,7 +266,7 @@ impl Exam {
             Err(error) if error.is::<NoRoom>() => return,
             Err(error) => error,
         };
-        self.shared.withdraw(&mut self.standing(), &error);
+        self.shared.withdraw_to_judge(&mut self.standing(), &error);
         if error.is::<LoaderEnded>() {
             return match self.reload_all() {
                 Ok(()) => self.pass(),
@@ -294,7 +307,8 @@ impl Exam {
         self.is_wrong = false;
         let standing = &mut *self.shared.standing.lock().unwrap();
         if standing.is_clear() && self.lapses.is_over() && standing.trouble.take().is_some() {
-            (standing.is_rechecking, self.was_contradicted) = (false, false);
+            (standing.is_rechecking, standing.is_logged, self.was_contradicted) =
+                Default::default();
             tracing::info!("{} has passed its checks, and serves again", self.shared.name);
             (self.shared.tell)(News::Changed);
         }

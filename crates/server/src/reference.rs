@@ -430,6 +430,24 @@ mod tests {
         assert!(record.probation.is_none());
     }
 
+    /// One query in 21 is a new input that the backend rounds in its own way. Only the CPU can settle it.
+    #[test]
+    #[should_panic(expected = "the others' answers are still compared")]
+    fn known_issue_one_clients_near_ties_do_not_keep_a_backend_at_the_cpus_speed() {
+        let mut record = Record::default();
+        let costs = Vec::from_iter((0..30).map(|tie| {
+            assert!(!record.was_wrong(&tie.to_string().into(), false));
+            let compared = [(); 20].map(|()| {
+                let is_compared = record.must_compare(&Bytes::new(), 0, 0);
+                record.was_right(Duration::from_millis(10));
+                usize::from(is_compared)
+            });
+            compared[..5].iter().sum::<usize>()
+        }));
+        let (first, last_ten) = (costs[0], costs[20..].iter().sum::<usize>());
+        assert!(3 * last_ten < 10 * first, "the others' answers are still compared");
+    }
+
     fn wrong_then_right(right: u32) -> Record {
         after((0..20 + right).map(|at| at >= 20))
     }

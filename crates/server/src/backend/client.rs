@@ -62,6 +62,11 @@ pub struct Status(pub StatusCode, pub String);
 #[error("it says that it is ready, and so may only be full")]
 pub struct Crowded;
 
+/// Unlike an answer with no id, which an input might draw, this is the backend's own fault.
+#[derive(Debug, thiserror::Error)]
+#[error("the backend mixes up its requests")]
+pub struct Crossed;
+
 pub fn status_of(error: &Error) -> Option<u16> {
     error.downcast_ref().map(|Status(code, ..)| code.as_u16())
 }
@@ -156,7 +161,11 @@ impl Client {
         let how = || {
             format!("it answered the request with the id \"{id}\" under the id {}", answer["id"])
         };
-        ensure!(answer["id"] == id, Wrong { how: how(), is_steady: false });
+        if answer["id"] != id {
+            let wrong = anyhow::Error::from(Wrong { how: how(), is_steady: false });
+            let is_anothers = answer["id"].as_str().is_some_and(|it| it.len() == id.len());
+            return Err(if is_anothers { wrong.context(Crossed) } else { wrong });
+        }
         let (model, version) = split(name);
         ensure!(
             answer["model_name"] == model && version.is_none_or(|it| answer["model_version"] == it),

@@ -13,7 +13,7 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
 use super::Backend;
-use super::client::{Crowded, Extensions, Unreachable, is_down, status_of};
+use super::client::{Crossed, Crowded, Extensions, Unreachable, is_down, status_of};
 use super::connections::{Closed, Lane};
 use super::loads::{Loads, Reloaded, Seen, Uncounted};
 use super::tensors::Job;
@@ -282,7 +282,7 @@ impl Remote {
 impl Engine for Remote {
     fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
         self.answer(role, input).map_err(|error| {
-            if error.is::<Unproven>() && error.is::<Wrong>() {
+            if error.is::<Unproven>() && error.is::<Wrong>() || error.is::<Crossed>() {
                 return Mishap::Wrong(error);
             }
             tracing::warn!(bundle = %self.bundle.digest(), ?role, "the backend failed: {error:#}");
