@@ -103,8 +103,7 @@ class Scenes:
         wait_for(is_refused_everywhere, "a harmful input to be quarantined")
         self.history.counts["backends lost to harmful inputs"] += len(harmed)
         took_s = time.monotonic() - began
-        # More queries leave before a hang has been reported.
-        if len(harmed) > (12 if image == HANGS else 4) + took_s // QUARANTINE_S:
+        if len(harmed) > 4 + took_s // QUARANTINE_S:
             self.breach("quarantine", f"in {took_s:.0f} s it harmed {harmed}, and got {reasons}")
         self.wait_until_well()
         healed = time.monotonic()

@@ -15,6 +15,7 @@ from linear_bundle import random_pixels
 from monitoring import metric
 from odd_models import INFER, Failing, Hanging, Odd, Quantised, Stuck, dim_pixels, odd_pixels
 from proxies import addresses, running_proxy
+from wrong_servers import wait_for_links
 
 
 @pytest.fixture
@@ -131,6 +132,21 @@ def test_a_backend_that_fails_a_probe_and_passes_it_next_stays_out(nodes, deploy
     assert in_service == 0 and "right at times and wrong at others" in warnings
 
 
+def test_a_backend_that_is_mended_the_moment_its_fault_is_logged_earns_no_pause(nodes, deploy):
+    class MendedAtOnce(StandIn):
+        log = None
+
+        def scores(self, name, inputs):
+            is_wrong = self.log is not None and "out of service" not in self.log.read_text()
+            return super().scores(name, inputs) + is_wrong
+
+    [server] = start_behind(nodes, [backend := MendedAtOnce(deploy(Odd()))])
+    backend.log = server.log
+    wait_until(lambda: "may have given wrong answers" in status(nodes)[1], "a verdict")
+    assert "right at times" not in status(nodes)[1]
+    server.wait_for_log("serves again")
+
+
 @pytest.mark.parametrize("policy", ["coded", "plain"])
 def test_nan_is_an_error_of_its_own_and_is_never_rebuilt(start_fleet, tmp_path, policy):
     bundle = Failing().write(tmp_path / "bundle")
@@ -193,6 +209,8 @@ def test_an_input_that_crashes_backends_costs_four_at_most_through_any_frontend(
     first, *others = [nodes.frontend(policy="coded") for _ in range(4)]
 
     def quarantines(fleet):
+        """A first quarantine may be too short to be seen, so the input keeps coming."""
+        ask(first, odd_pixels())
         return metric(fleet.description["frontends"][0]["metrics"], "tailcut_quarantined_inputs")
 
     began = time.monotonic()
@@ -206,7 +224,7 @@ def test_an_input_that_crashes_backends_costs_four_at_most_through_any_frontend(
     assert ask(others[0], random_pixels(8))[0] == 200
 
 
-def test_a_good_input_that_was_on_three_lost_servers_is_answered_a_minute_later(nodes, deploy):
+def test_a_good_input_that_was_on_three_lost_servers_is_soon_answered_again(nodes, deploy):
     class Unlucky(StandIn):
         def scores(self, name, inputs):
             is_row = name == "model" and np.array_equal(inputs["image"], row)
@@ -220,7 +238,7 @@ def test_a_good_input_that_was_on_three_lost_servers_is_answered_a_minute_later(
     fleet = nodes.frontend(policy="resend")
     code, body = ask(fleet, row)
     assert (code, body["reason"]) == (503, "quarantined")
-    time.sleep(60)
+    time.sleep(10)
     code, body = ask(fleet, row)
     assert code == 200
     Oracle(bundle).check_exact(row, body["outputs"][0]["data"])
@@ -265,9 +283,7 @@ def test_an_input_that_hangs_the_model_costs_three_servers_a_moment(nodes, deplo
     Oracle(bundle).check_exact(rows[-1:], body["outputs"][0]["data"][-5:])
 
 
-@pytest.fixture
-def canary_hangs(nodes, deploy):
-    """How many jobs one query hangs, if it hangs both a canary and the old version."""
+def test_an_input_that_hangs_a_canary_is_not_taken_to_the_old_version(nodes, deploy):
     nodes.run("deploy", copy_of(deploy(Hanging()), nodes.folder / "next", version="2"))
     flags = ["--inference-timeout-ms=1500"]
     servers = [nodes.server(f"--rack=r{i}", *flags) for i in range(8)]
@@ -284,17 +300,7 @@ def canary_hangs(nodes, deploy):
     wait_until(hangs, "a hang to be stopped")
     # A retrial's jobs would have been stopped by then.
     time.sleep(5)
-    assert hung(servers)
-    return hangs()
-
-
-def test_an_input_that_hangs_a_canary_is_taken_to_the_old_version_once_at_most(canary_hangs):
-    assert canary_hangs <= 6
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a retrial leaves before the report")
-def test_an_input_that_hangs_a_canary_is_not_taken_to_the_old_version(canary_hangs):
-    assert canary_hangs <= 3
+    assert hung(servers) and hangs() <= 3
 
 
 def test_a_hang_inside_one_operator_ends_no_server(nodes, deploy):
@@ -307,6 +313,59 @@ def test_a_hang_inside_one_operator_ends_no_server(nodes, deploy):
     wait_until(lambda: hung(servers) >= 2, "two hangs")
     assert hung(servers) <= 3
     assert ask(fleet, random_pixels(8), timeout=20_000_000)[0] == 200
+
+
+class CrashingOnBrightImages(StandIn):
+    def scores(self, name, inputs):
+        if name == "model" and inputs["image"].min() >= 128:
+            self.crash()
+        return super().scores(name, inputs)
+
+
+def bright_pixels(rows: int) -> np.ndarray:
+    return odd_pixels(rows) - np.arange(rows, dtype=np.uint8).reshape(-1, 1, 1, 1)
+
+
+def test_the_rows_of_one_request_never_crash_every_backend(nodes, deploy):
+    bundle = deploy(Odd())
+    start_behind(nodes, backends := [CrashingOnBrightImages(bundle) for _ in range(8)])
+    wait_for_links(fleet := nodes.frontend(policy="resend"), 8)
+    assert ask(fleet, bright_pixels(64), allow_partial=True)[0] != 200
+    assert 3 <= sum(backend.crashed for backend in backends) < 8
+    assert ask(fleet, dim_pixels(8))[0] == 200
+
+
+def test_nor_do_their_mirrored_copies(nodes, deploy):
+    class CrashingInVersion2(CrashingOnBrightImages):
+        def scores(self, name, inputs):
+            name, version = name.split("-")
+            return (CrashingOnBrightImages if version == "2" else StandIn).scores(
+                self, name, inputs
+            )
+
+    bundle = deploy(Odd())
+    nodes.run("deploy", copy_of(bundle, nodes.folder / "next", version="2"))
+    names = ["--backend-model=model-{version}", "--backend-parity=parity-{version}"]
+    for backend in (backends := [CrashingInVersion2(bundle) for _ in range(8)]):
+        backend.flags[1:] = names
+    start_behind(nodes, backends)
+    wait_for_links(fleet := nodes.frontend(policy="auto"), 8)
+    nodes.run("rollout", "start", "2", "--mirror=1")
+    for _ in range(100):
+        ask(fleet, dim_pixels(4))
+
+    ask(fleet, bright_pixels(64), exact_only=True)
+    wait_until(lambda: any(backend.crashed for backend in backends), "the copies to do harm")
+    time.sleep(6)
+    assert sum(backend.crashed for backend in backends) < 8
+
+
+def test_nor_do_copies_of_one_row_crash_more_than_four(nodes, deploy):
+    bundle = deploy(Odd())
+    start_behind(nodes, backends := [Crashing(bundle) for _ in range(8)])
+    wait_for_links(fleet := nodes.frontend(), 8)
+    assert ask(fleet, odd_pixels(64), allow_partial=True)[0] != 200
+    assert 1 <= sum(backend.crashed for backend in backends) <= 4
 
 
 class StuckOnBrightImages(Stuck):
@@ -329,6 +388,6 @@ def test_a_request_whose_mirrored_rows_all_hang_ends_no_server(nodes, deploy, tm
     for _ in range(100):
         ask(fleet, dim_pixels(4))
 
-    ask(fleet, odd_pixels(64) - np.arange(64, dtype=np.uint8).reshape(-1, 1, 1, 1), exact_only=True)
+    ask(fleet, bright_pixels(64), exact_only=True)
     wait_until(lambda: hung(servers), "the copies to hang")
     assert ask(fleet, dim_pixels(64), timeout=60_000_000)[0] == 200 and hung(servers)

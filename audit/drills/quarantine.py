@@ -18,11 +18,6 @@ SHADE = 251
 HARMFUL = np.full((1, 28, 28), SHADE, np.uint8)
 SENT_FOR_S = 300
 AT_FIRST_S = 10
-# The most jobs that it may cost at first, and after that. A hang takes a second to be reported.
-# Hangs should cost no more than crashes. That open bug's tests are in lab/sim/tests/quarantine.rs.
-CRASHES, HANGS = (4, 4), (12, 8)
-# A backend's takes 5 s. Six queries leave before the first report, and later ones get one job each.
-HANGS_BACKEND = (6 * 4 + 4, 2 + 4 * 7)
 FAULT_S = 150
 FORGIVEN_S = 60
 
@@ -33,7 +28,7 @@ async def crash_backend(fleet: Fleet, proxied=False):
     async def harm(backend):
         fleet.meanwhile(backend.crash())
 
-    await _harm_backends(fleet, harm, CRASHES, proxied)
+    await _harm_backends(fleet, harm, proxied)
 
 
 async def crash_behind_a_proxy(fleet: Fleet):
@@ -46,7 +41,7 @@ async def hang(fleet: Fleet):
     async def harm(_):
         pass
 
-    await _harm_backends(fleet, harm, HANGS_BACKEND)
+    await _harm_backends(fleet, harm)
 
 
 async def gateway_error(fleet: Fleet):
@@ -55,7 +50,7 @@ async def gateway_error(fleet: Fleet):
     async def harm(_):
         raise web.HTTPServiceUnavailable
 
-    await _harm_backends(fleet, harm, CRASHES)
+    await _harm_backends(fleet, harm)
 
 
 async def heavy(fleet: Fleet):
@@ -72,11 +67,11 @@ async def heavy(fleet: Fleet):
             await asyncio.sleep(0.1)
 
     watching = fleet.meanwhile(watch_logs())
-    await _send_every_second(fleet, fleet.frontends, harms, HANGS)
+    await _send_every_second(fleet, fleet.frontends, harms)
     watching.cancel()
 
 
-async def _harm_backends(fleet: Fleet, harm, most: tuple[int, int], proxied=False):
+async def _harm_backends(fleet: Fleet, harm, proxied=False):
     await fleet.start(backends=True)
     harms, tile = [], fleet.version.tiles(HARMFUL[None], fleet.version.sizes[0])[0]
 
@@ -91,10 +86,10 @@ async def _harm_backends(fleet: Fleet, harm, most: tuple[int, int], proxied=Fals
     for backend in fleet.backends:
         backend.flaw = flaw
     doors = [await fleet.add_proxy()] if proxied else fleet.frontends
-    await _send_every_second(fleet, doors, harms, most)
+    await _send_every_second(fleet, doors, harms)
 
 
-async def _send_every_second(fleet: Fleet, doors: list, harms: list[float], most: tuple[int, int]):
+async def _send_every_second(fleet: Fleet, doors: list, harms: list[float]):
     traffic = fleet.meanwhile(fleet.traffic(40, doors, fleet.new_image))
     await asyncio.sleep(10)
     began, sent = time.monotonic(), []
@@ -106,7 +101,7 @@ async def _send_every_second(fleet: Fleet, doors: list, harms: list[float], most
     times = [round(at - began, 1) for at in harms]
     at_first = sum(at < AT_FIRST_S for at in times)
     fleet.expect(
-        0 < at_first <= most[0] and len(times) - at_first <= most[1],
+        0 < at_first <= 4 and len(times) - at_first <= 4,
         f"it harmed {at_first} servers at first and {len(times) - at_first} more, at {times} s",
     )
     fleet.expect(not any(server.exits for server in fleet.servers), "it must end no server")

@@ -327,6 +327,8 @@ pub struct Load {
     pub takes_reservations: bool,
     /// Whether it has a job of this frontend's. Version 4 servers do not say.
     pub holds_ours: bool,
+    /// Whether its jobs run in an outside backend, all of which one input may crash.
+    pub has_backend: bool,
 }
 
 /// What a server adds if it computes on its machine's own cores. Their idle time is not free, since

@@ -76,6 +76,7 @@ impl Driver {
             core: (if settings.batches { Server::with_batches(lanes) } else { Server::new(lanes) })
                 .of_class(class)
                 .on_cores(settings.is_on_cores() && gate.allows_stops())
+                .behind_backend(settings.backend.backend.is_some())
                 .measuring_outputs(Output::bytes)
                 .tolerating(settings.tolerance().between_servers())
                 .queueing_at_most(room, |work: &Work| work.input.len()),

@@ -435,6 +435,7 @@ fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
             reports_changes,
             would_stop.is_some(),
             load.holds_ours,
+            load.has_backend,
         ];
         out.put_u8(flags.iter().rfold(0, |bits, &flag| bits << 1 | u8::from(flag)));
         would_stop.into_iter().for_each(|age| put_duration(out, age));
@@ -454,9 +455,9 @@ fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
     let others = rest.try_get_u16_le()?;
     let (busy_percent, extra_percent) = (rest.try_get_u8()?, rest.try_get_u8()?);
     let bits = get_unless_unused(rest, version)?;
-    let [takes_reservations, is_on_cores, reports_changes, stops, holds_ours] =
-        [1, 2, 4, 8, 16].map(|bit| bits & bit != 0);
-    if bits >= 32 || !is_on_cores && (reports_changes || stops) {
+    let [takes_reservations, is_on_cores, reports_changes, stops, holds_ours, has_backend] =
+        [1, 2, 4, 8, 16, 32].map(|bit| bits & bit != 0);
+    if bits >= 64 || !is_on_cores && (reports_changes || stops) {
         return Err(LinkError::Malformed);
     }
     let would_stop = stops.then(|| get_duration(rest)).transpose()?;
@@ -476,6 +477,7 @@ fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
         cores,
         takes_reservations,
         holds_ours,
+        has_backend,
     })
 }
 

@@ -152,6 +152,7 @@ fn reply() -> impl Strategy<Value = Reply> {
                 cores,
                 takes_reservations: others % 2 == 0,
                 holds_ours: others % 3 == 0,
+                has_backend: others % 5 == 0,
             }
         });
     (load, update).prop_map(|(load, update)| ToFrontend { load, update })

@@ -25,7 +25,10 @@ impl World<'_> {
     pub fn boot_server(&mut self, index: usize) {
         let (node, service) = (&mut self.servers[index], &self.workload.service);
         let server = if service.batches { Server::with_batches } else { Server::new };
-        node.core = Some(server(service.lanes).on_cores(self.settings.on_cores));
+        let has_backend =
+            self.settings.poison.is_some_and(|it| it.harm.report().0 == DropReason::Lost);
+        let server = server(service.lanes).on_cores(self.settings.on_cores);
+        node.core = Some(server.behind_backend(has_backend));
         node.lanes = (0..service.lanes).map(|_| None).collect();
     }
 

@@ -88,21 +88,16 @@ fn check_cost(of: Harm, most_at_first: usize, most_later: usize) {
 fn an_input_that_is_sent_every_second_harms_a_few_lanes_at_first_and_then_once_a_minute() {
     check_cost(Harm::CrashesWorker, 4, 4);
     check_cost(Harm::CrashesBackend, 4, 4);
-    // These only keep the two known issues below from growing.
-    check_cost(Harm::HangsWorker, 12, 8);
-    check_cost(Harm::HangsBackend, 12, 8);
 }
 
-/// A hang is reported only after a second, by when the next query has left.
+/// A hang is reported only after a second, by when the next query has reached another frontend.
 #[test]
-#[should_panic(expected = "its cost is out of bounds")]
-fn known_issue_an_input_that_hangs_workers_costs_four_jobs_at_first_and_four_later() {
+fn an_input_that_hangs_workers_costs_four_jobs_at_first_and_four_later() {
     check_cost(Harm::HangsWorker, 4, 4);
 }
 
 #[test]
-#[should_panic(expected = "its cost is out of bounds")]
-fn known_issue_an_input_that_hangs_backends_costs_four_jobs_at_first_and_four_later() {
+fn an_input_that_hangs_backends_costs_four_jobs_at_first_and_four_later() {
     check_cost(Harm::HangsBackend, 4, 4);
 }
 

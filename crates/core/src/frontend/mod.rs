@@ -11,6 +11,7 @@
 //! | [`groups`] | Queries that share a parity query, and how a lost one is rebuilt. |
 //! | [`plan`] | How long jobs take, what redundancy may cost, and so what each query gets. |
 //! | [`admission`] | Holds a tenant to its share of the servers. |
+//! | [`isolation`] | Keeps a request or a tenant from crashing every outside backend. |
 //! | [`quarantine`] | Inputs that crash the model, or that it fails on. |
 //! | [`servers`] | Which servers we talk to, how they are, and which one gets a job. |
 //! | [`pauses`] | When this frontend was not running. |
@@ -21,6 +22,7 @@ mod checks;
 mod config;
 mod context;
 mod groups;
+mod isolation;
 mod pauses;
 mod plan;
 mod quarantine;
@@ -50,7 +52,7 @@ use crate::collector::{self, Collector};
 pub use crate::point::ServerId;
 use crate::protocol::{JobId, ToServer, Update};
 pub use crate::protocol::{LinkId, Priority};
-use crate::{Code, Digest, Role, Time};
+use crate::{Code, Digest, Fingerprint, Role, Time};
 
 /// One frontend. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and
 /// sleep until the next event or [`next_tick`](Self::next_tick).
@@ -114,6 +116,7 @@ impl<C: Code, T> Frontend<C, T> {
         self.tasks.spoil_doubted_groups(now);
         self.share_suspects();
         self.act_for_collector(now);
+        self.tasks.dispatch_copies(now);
         self.tasks.dispatch_backlog(now);
         self.tasks.skip_stale_timers();
     }
@@ -206,6 +209,11 @@ impl<C: Code, T> Frontend<C, T> {
     /// Whether some connected server holds this bundle.
     pub fn can_serve(&self, bundle: Digest) -> bool {
         self.tasks.cx.servers.holding(bundle) > 0
+    }
+
+    /// Whether any of these inputs, whose queries have ended, may have crashed or hung the model.
+    pub fn may_be_harmful(&self, bundle: Digest, inputs: &[Fingerprint], now: Time) -> bool {
+        self.tasks.may_be_harmful(bundle, inputs, now)
     }
 
     /// How long a query for this bundle usually takes, once that has been measured.

@@ -1,38 +1,59 @@
 //! The inputs that have crashed or hung the model, and those that it fails on.
 //!
-//! Only a server's report counts against an input, and never its silence. Two reports put the input
-//! in quarantine for a minute, each later one does so again, and an exact answer clears them all.
-//! A backend cannot say which of its inputs was at fault, and many may fail at once. So there it takes
-//! three reports, and queries that were under way together count as one.
+//! Only a server's word counts against an input, and never its silence. Two reports of a crash put the
+//! input in quarantine for a minute, each later one does so again, and an exact answer clears them all.
+//! A backend cannot say which of its inputs was at fault, so its reports count half. Three of those
+//! begin a short quarantine, after which a good input has one more job to clear itself.
 //!
 //! Inputs are passed as functions, so that none is hashed while there is none to compare it with.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::servers::Flight;
-use crate::protocol::{DropReason, JobId};
+use crate::protocol::{DropReason, JobId, LinkId};
 use crate::{Fingerprint, Time};
 
-/// The blame that puts an input in quarantine.
-const FULL_BLAME: u32 = 6;
+/// The blame for a lost backend, for one that hung first, and for a worker's crash or hang.
+const LOSS: u32 = 3;
+const HANG: u32 = LOSS + 1;
+const CRASH: u32 = 2 * LOSS;
+/// This puts an input in a short quarantine, and any more in a full one.
+const FULL_BLAME: u32 = 3 * LOSS;
+const SHORT_QUARANTINE: Duration = Duration::from_secs(3);
 const QUARANTINE: Duration = Duration::from_secs(60);
 /// Counted from an input's last report.
 const MEMORY: Duration = Duration::from_secs(300);
+/// Another frontend's hanging jobs count for no longer than this, since the store may have gone quiet.
+const HEARSAY: Duration = Duration::from_secs(10);
 /// Every frontend reads every other's list.
 const MOST_SHARED: usize = 32;
 const MOST_CRASHED: usize = 4096;
 /// At least this many of the latest are remembered.
 const MOST_FAILED: usize = 32_768;
 
-/// What one frontend tells the others of an input.
+/// What one frontend tells the others of an input. Nothing at all means that it has had an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrashedInput {
     input: Fingerprint,
     blame: u32,
+    /// The part of that which is for its own jobs.
+    own: u32,
+    /// Its jobs that servers still hold, long after they were due.
+    hanging: u32,
+}
+
+/// A server's word that a job crashed, was lost or failed.
+pub struct Report<'a> {
+    pub why: DropReason,
+    pub link: LinkId,
+    pub flight: &'a Flight,
+    /// Whether its input was held to a few jobs. Otherwise one outage can bring any number of reports.
+    pub is_one_of_few: bool,
 }
 
 /// What a new query may not have, from the least to the most.
@@ -49,8 +70,10 @@ pub struct Quarantine {
     crashed: FxHashMap<Fingerprint, Record>,
     /// The newer and the older. Neither expires, since they refuse no exact answer.
     failed: [FxHashSet<Fingerprint>; 2],
-    /// The most blame that another frontend gives each input.
-    heard: FxHashMap<Fingerprint, u32>,
+    hanging: BTreeMap<Fingerprint, u32>,
+    heard: FxHashMap<Fingerprint, Heard>,
+    /// Those that we have had an answer for, and another frontend still blames.
+    answered: BTreeSet<Fingerprint>,
     shared: Vec<CrashedInput>,
     has_news: bool,
 }
@@ -58,16 +81,22 @@ pub struct Quarantine {
 #[derive(Clone, Copy, Default)]
 struct Record {
     blame: u32,
+    own: u32,
     /// The end of the minute that follows its last report.
     until: Time,
     /// The job of that report, unless we only heard of it from another frontend.
-    job: Option<JobId>,
+    job: Option<(LinkId, JobId)>,
 }
 
-impl Record {
-    fn is_quarantined(&self, now: Time) -> bool {
-        self.blame >= FULL_BLAME && now < self.until
-    }
+/// What the other frontends say of an input, together.
+#[derive(Clone, Copy, Default)]
+struct Heard {
+    /// The most that any gives it, and the sum of their own parts.
+    blame: u32,
+    sum: u32,
+    hanging: u32,
+    hanging_until: Time,
+    is_answered: bool,
 }
 
 impl Quarantine {
@@ -81,12 +110,44 @@ impl Quarantine {
         }
         let input = input();
         match [input, input.in_parity()].map(|it| self.crashed.get(&it)) {
-            [Some(record), _] if record.is_quarantined(now) => Limit::Quarantined,
+            [Some(_), _] if self.is_quarantined(input, now) => Limit::Quarantined,
             [Some(_), _] => Limit::OneServer,
-            [_, Some(in_parity)] if in_parity.is_quarantined(now) => Limit::NoParity,
+            [_, Some(it)] if it.blame >= FULL_BLAME && now < it.until => Limit::NoParity,
             _ if self.has_failed(|| input) => Limit::NoParity,
             _ => Limit::None,
         }
+    }
+
+    /// Once the model itself has been harmed, the parity model's reports count too.
+    fn blame(&self, input: Fingerprint) -> u32 {
+        let in_parity = || self.crashed.get(&input.in_parity()).map_or(0, |it| it.blame);
+        self.crashed.get(&input).map_or(0, |it| it.blame.saturating_add(in_parity()))
+    }
+
+    fn is_quarantined(&self, input: Fingerprint, now: Time) -> bool {
+        let blame = self.blame(input);
+        let length = if blame > FULL_BLAME { QUARANTINE } else { SHORT_QUARANTINE };
+        let record = self.crashed.get(&input).filter(|_| !input.is_in_parity());
+        blame >= FULL_BLAME && record.is_some_and(|it| now + (QUARANTINE - length) < it.until)
+    }
+
+    /// Whether it has been reported, or a job of it hangs.
+    pub fn suspects(&self, input: impl Fn() -> Fingerprint) -> bool {
+        !self.crashed.is_empty() && self.crashed.contains_key(&input())
+            || !self.hanging.is_empty() && self.hanging.contains_key(&input())
+            || !self.heard.is_empty() && self.heard.contains_key(&input())
+    }
+
+    /// Whether it would escape a quarantine, were our `jobs` of it and those that hang elsewhere all lost.
+    pub fn allows_one_more(&self, input: Fingerprint, jobs: usize, now: Time) -> bool {
+        let elsewhere = self.heard.get(&input).filter(|it| now < it.hanging_until);
+        let jobs = jobs + elsewhere.map_or(0, |it| it.hanging as usize);
+        jobs == 0 || jobs * (LOSS as usize) < FULL_BLAME.saturating_sub(self.blame(input)) as usize
+    }
+
+    /// Replaces the counts of our own jobs that hang.
+    pub fn set_hanging(&mut self, hanging: BTreeMap<Fingerprint, u32>) {
+        self.hanging = hanging;
     }
 
     pub fn has_failed(&self, input: impl Fn() -> Fingerprint) -> bool {
@@ -95,12 +156,11 @@ impl Quarantine {
 
     /// How many inputs are being refused.
     pub fn count(&self, now: Time) -> usize {
-        let records = self.crashed.iter().filter(|(input, _)| !input.is_in_parity());
-        records.filter(|(_, record)| record.is_quarantined(now)).count()
+        self.crashed.keys().filter(|&&input| self.is_quarantined(input, now)).count()
     }
 
-    /// Takes a server's word that a job with this input crashed, was lost or failed.
-    pub fn report(&mut self, input: Fingerprint, why: DropReason, flight: &Flight, now: Time) {
+    pub fn report(&mut self, input: Fingerprint, report: &Report, now: Time) {
+        let Report { why, link, flight, is_one_of_few } = *report;
         if why == DropReason::Failed {
             if self.failed[0].len() >= MOST_FAILED {
                 self.failed[1] = std::mem::take(&mut self.failed[0]);
@@ -109,43 +169,64 @@ impl Quarantine {
             return;
         }
         let record = self.crashed.entry(input).or_default();
-        let is_same_fault =
-            flight.sent_at + QUARANTINE < record.until && record.job != Some(flight.job);
+        // Queries that were under way together may have met the same fault.
+        let is_same_fault = flight.sent_at + QUARANTINE < record.until
+            && record.job.is_none_or(|(_, job)| job != flight.job)
+            && (!is_one_of_few || record.job.is_some_and(|(at, _)| at == link));
         if why == DropReason::Lost && is_same_fault {
             return;
         }
-        let reports_needed = if why == DropReason::Crashed { 2 } else { 3 };
-        let blame = record.blame.saturating_add(FULL_BLAME / reports_needed);
-        *record = Record { blame, until: now + QUARANTINE, job: Some(flight.job) };
+        let more = match why {
+            DropReason::Crashed => CRASH,
+            _ if now >= flight.hangs_at => HANG,
+            _ => LOSS,
+        };
+        let [blame, own] = [record.blame, record.own].map(|it| it.saturating_add(more));
+        *record = Record { blame, own, until: now + QUARANTINE, job: Some((link, flight.job)) };
+        self.answered.remove(&input);
         self.has_news = true;
     }
 
     /// A job with this input has given an output.
     pub fn clear(&mut self, input: Fingerprint) {
-        self.crashed.remove(&input);
+        if self.crashed.remove(&input).is_some() && self.heard.contains_key(&input) {
+            self.has_news |= self.answered.insert(input);
+        }
         self.failed.iter_mut().for_each(|failed| _ = failed.remove(&input));
     }
 
     /// Replaces what the other frontends have shared. Each adds its own reports to the most that it
-    /// has heard of, so reports add up however they are spread.
+    /// has heard of, and those that crossed in the store are summed here.
     pub fn hear(&mut self, inputs: impl Iterator<Item = CrashedInput>, now: Time) {
         let before = std::mem::take(&mut self.heard);
-        for CrashedInput { input, blame } in inputs {
-            let most = self.heard.entry(input).or_default();
-            *most = blame.max(*most);
+        for CrashedInput { input, blame, own, hanging } in inputs {
+            let all = self.heard.entry(input).or_default();
+            (all.blame, all.hanging) = (all.blame.max(blame), all.hanging.saturating_add(hanging));
+            all.sum = all.sum.saturating_add(own);
+            all.is_answered |= (blame, hanging) == (0, 0);
         }
-        for (&input, &blame) in self.heard.iter().filter(|it| before.get(it.0) != Some(it.1)) {
-            let record = self.crashed.entry(input).or_default();
-            if blame > record.blame {
-                *record = Record { blame, until: now + QUARANTINE, job: None };
+        for (input, new) in &mut self.heard {
+            let old = before.get(input).copied().unwrap_or_default();
+            new.hanging_until =
+                if new.hanging > old.hanging { now + HEARSAY } else { old.hanging_until };
+            let ours = self.crashed.get(input).copied().unwrap_or_default();
+            let blame = new.blame.max(new.sum.saturating_add(ours.own));
+            if new.is_answered && !old.is_answered {
+                self.crashed.remove(input);
+            } else if (new.blame > old.blame || new.sum > old.sum) && blame > ours.blame {
+                self.crashed.insert(*input, Record { blame, until: now + QUARANTINE, ..ours });
             }
         }
         // The frontend that knew of it has had an answer, or has seen the minute out.
-        for input in before.keys().filter(|it| !self.heard.contains_key(it)) {
+        let is_blamed = |heard: Option<&Heard>| heard.is_some_and(|it| it.blame > 0);
+        for (input, _) in
+            before.iter().filter(|it| it.1.blame > 0 && !is_blamed(self.heard.get(it.0)))
+        {
             if let Some(record) = self.crashed.get_mut(input).filter(|it| it.job.is_none()) {
                 record.until = record.until.min(now);
             }
         }
+        self.answered.retain(|input| is_blamed(self.heard.get(input)));
     }
 
     /// Whether a [`review`](Self::review) would change nothing for the other frontends.
@@ -163,11 +244,19 @@ impl Quarantine {
         self.crashed.retain(|_, record| now - record.until < MEMORY - QUARANTINE);
         let mut ranked = Vec::from_iter(self.crashed.iter().map(|(&input, &it)| (input, it)));
         ranked.sort_unstable_by_key(|(input, it)| {
-            (Reverse((it.is_quarantined(now), it.until)), *input)
+            (Reverse((it.blame >= FULL_BLAME && now < it.until, it.until)), *input)
         });
         ranked.iter().skip(MOST_CRASHED).for_each(|(input, _)| _ = self.crashed.remove(input));
         let own = ranked.into_iter().filter(|(_, it)| it.job.is_some() && now < it.until);
-        let shared = own.map(|(input, Record { blame, .. })| CrashedInput { input, blame });
+        let blameless = |(&input, &hanging)| CrashedInput { input, blame: 0, own: 0, hanging };
+        let brief = self.answered.iter().map(|it| (it, &0)).chain(&self.hanging).map(blameless);
+        let own = own.map(|(input, Record { blame, own, .. })| CrashedInput {
+            input,
+            blame,
+            own,
+            hanging: 0,
+        });
+        let shared = brief.take(MOST_SHARED / 2).chain(own);
         (self.shared, self.has_news) = (shared.take(MOST_SHARED).collect(), false);
     }
 }

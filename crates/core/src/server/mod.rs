@@ -46,6 +46,7 @@ pub struct Server<I, O> {
     class: Option<Class>,
     tolerance: Option<f32>,
     is_on_cores: bool,
+    has_backend: bool,
     lanes: Lanes,
     reservations: Reservations,
     retained: Retained<O>,
@@ -122,6 +123,7 @@ impl<I, O: Clone> Server<I, O> {
             class: None,
             tolerance: None,
             is_on_cores: false,
+            has_backend: false,
             lanes,
             reservations: Reservations::default(),
             retained: Retained::new(),
@@ -154,6 +156,11 @@ impl<I, O: Clone> Server<I, O> {
     /// Says whether its jobs are computed on its machine's own [`Cores`].
     pub fn on_cores(self, is_on_cores: bool) -> Self {
         Self { is_on_cores: is_on_cores && !self.lanes.batches, ..self }
+    }
+
+    /// See [`Load::has_backend`].
+    pub fn behind_backend(self, has_backend: bool) -> Self {
+        Self { has_backend, ..self }
     }
 
     /// `now` must never go backwards.
@@ -559,7 +566,8 @@ impl<I, O: Clone> Server<I, O> {
         let load = self.lanes.load(others.count(), queue, self.is_on_cores, now);
         let cores = Cores { reports_changes, would_stop: self.lanes.would_stop(now) };
         let holds_ours = held().any(|job| job.peer == to);
-        let load = Load { cores: self.is_on_cores.then_some(cores), holds_ours, ..load };
+        let (cores, has_backend) = (self.is_on_cores.then_some(cores), self.has_backend);
+        let load = Load { cores, holds_ours, has_backend, ..load };
         self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, update } });
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailcut_core::Role;
 use tailcut_core::frontend::{Event, Policy};
 
-use crate::harness::{Harness, Outcome};
+use crate::harness::{Harness, Multiply, Outcome};
 
 const INPUT: i64 = 7;
 
@@ -36,11 +36,19 @@ fn one_query_reaches_three_servers_and_a_fourth_in_parity() {
     }
 }
 
-fn check_a_batch_of_equal_good_rows(rows: i64) {
+fn own_jobs(h: &Harness) -> usize {
+    h.sent.iter().filter(|it| it.job.role == Role::Model).count()
+}
+
+fn check_equal_good_rows(
+    rows: i64,
+    fleet: fn(Policy, usize, usize) -> Harness,
+    batch: Option<u64>,
+) {
     for policy in Policy::ALL {
-        let h = &mut Harness::new(policy, 16, 4);
+        let h = &mut fleet(policy, 16, 4);
         let start = h.warm_up(32);
-        ask(h, 0..rows, 0);
+        (0..rows).for_each(|row| h.query_with(row, |it| (it.input, it.batch) = (INPUT, batch)));
         h.run_until(start + 32, &[]);
         h.sent.clone().iter().filter(|it| it.job.role == Role::Model).for_each(|it| h.complete(it));
         let exact = (0..rows).filter(|&it| h.outcome(it) == Some(&Outcome::Exact(INPUT))).count();
@@ -50,14 +58,74 @@ fn check_a_batch_of_equal_good_rows(rows: i64) {
 
 #[test]
 fn a_batch_of_equal_good_rows_is_answered_like_any_other() {
-    check_a_batch_of_equal_good_rows(128);
+    check_equal_good_rows(128, Harness::new, None);
 }
 
-/// Each row takes a lane of its own, and these servers have 160.
+/// These servers have 160 lanes.
 #[test]
-#[should_panic(expected = "some rows had no exact answer")]
-fn known_issue_more_equal_rows_than_lanes_are_answered_in_the_time_of_one() {
-    check_a_batch_of_equal_good_rows(256);
+fn more_equal_rows_than_lanes_are_answered_in_the_time_of_one() {
+    check_equal_good_rows(256, Harness::new, Some(1));
+    check_equal_good_rows(256, Harness::with_backends, None);
+}
+
+#[test]
+fn each_copy_gets_a_draw_of_its_own_from_a_random_model() {
+    let h = &mut Harness::with_backends(Policy::Plain, 16, 4);
+    h.versions[0] = Multiply { is_random: true, ..Multiply::new(1) }.into();
+    ask(h, 0..20, 0);
+    (0..20).for_each(|job| h.complete(&h.sent[job].clone()));
+    assert!((0..20).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT))));
+}
+
+#[test]
+fn copies_of_an_input_that_has_just_been_answered_do_not_wait() {
+    let h = &mut Harness::with_backends(Policy::Plain, 16, 4);
+    for (clients, later_ms, jobs) in [(0..20, 0, 3), (20..40, 4000, 20), (40..60, 11_000, 3)] {
+        h.run_until(h.now_ms() + later_ms, &[]);
+        ask(h, clients, 0);
+        assert_eq!(own_jobs(h), jobs);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    }
+}
+
+#[test]
+fn a_copy_takes_the_place_of_a_job_that_has_ended_without_an_output() {
+    let h = &mut Harness::with_backends(Policy::Plain, 3, 3);
+    ask(h, 0..4, 5);
+    h.handle(Event::ClientsGone(Box::new(|&client| client < 3)));
+    std::mem::take(&mut h.sent).iter().for_each(|sent| h.turn_away(sent));
+    h.answer(INPUT);
+    assert_eq!(h.outcome(3), Some(&Outcome::Exact(INPUT)));
+}
+
+#[test]
+fn copies_do_not_wait_for_jobs_on_frozen_servers() {
+    let h = &mut Harness::with_backends(Policy::Resend, 8, 4);
+    let start = h.warm_up(10);
+    ask(h, 0..16, 0);
+    let frozen = Vec::from_iter(h.sent.drain(..).map(|it| it.link));
+    h.run_until(start + 30, &frozen);
+    h.answer(INPUT);
+    assert!((3..16).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT))));
+}
+
+#[test]
+fn a_slow_models_servers_are_counted_when_they_take_an_input_at_any_frontend() {
+    let frontends = &mut [(); 3].map(|()| Harness::new(Policy::Auto, 12, 6));
+    let start = frontends.each_mut().map(|h| h.warm_up(500))[0];
+    for half_second in 0..18 {
+        let lists = frontends.each_ref().map(|h| h.shared.clone());
+        for (index, h) in frontends.iter_mut().enumerate() {
+            h.load.holds_ours = true;
+            h.handle(Event::Suspects([1, 2].map(|it| lists[(index + it) % 3].clone()).concat()));
+            if half_second % 6 == 2 * index as i64 {
+                ask(h, half_second..half_second + 1, 15);
+            }
+            h.run_until(start + 500 * (half_second as u64 + 1), &[]);
+        }
+    }
+    let jobs: usize = frontends.iter().map(own_jobs).sum();
+    assert!(jobs <= 4, "{jobs} servers took it");
 }
 
 #[test]

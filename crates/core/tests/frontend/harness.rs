@@ -161,6 +161,13 @@ impl Harness {
         Self::among(&["f"], policy, servers, racks)
     }
 
+    pub fn with_backends(policy: Policy, servers: usize, racks: usize) -> Self {
+        let mut harness = Self::new(policy, servers, racks);
+        harness.load.has_backend = true;
+        harness.servers.clone().into_keys().for_each(|link| harness.offer(link));
+        harness
+    }
+
     /// The same in a fleet of these `frontends`, of which it is "f".
     pub fn among(frontends: &[&str], policy: Policy, servers: usize, racks: usize) -> Self {
         Self::seeded(1, frontends, policy, servers, racks)

@@ -1,5 +1,4 @@
-//! How many outside backends a client can crash. No worker contains a crash there, and a
-//! quarantine begins only after the reports, so these bounds are open bugs.
+//! How many outside backends a client can crash. No worker contains a crash there.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -14,7 +13,7 @@ use crate::harness::{Harness, Outcome, Sent};
 const POISON: i64 = 7;
 
 fn warm_fleet() -> Harness {
-    let mut h = Harness::new(Policy::Auto, 16, 4);
+    let mut h = Harness::with_backends(Policy::Auto, 16, 4);
     h.warm_up(10);
     h
 }
@@ -79,7 +78,7 @@ fn send_one_a_second(h: &mut Harness, tenant: u64, inputs: Range<i64>) {
 
 /// All 16 servers went down under the jobs of tenant 1.
 fn after_an_outage() -> Harness {
-    let mut h = Harness::new(Policy::Resend, 16, 4);
+    let mut h = Harness::with_backends(Policy::Resend, 16, 4);
     h.warm_up_with(100, 10);
     ask(&mut h, 1, 100..132);
     h.sent.clone().iter().for_each(|sent| crash(&mut h, sent));
@@ -91,10 +90,9 @@ fn after_an_outage() -> Harness {
 }
 
 #[test]
-#[should_panic(expected = "its copies left together")]
-fn known_issue_copies_in_one_request_harm_three_servers_between_them() {
+fn copies_in_one_request_harm_three_servers_between_them() {
     for policy in Policy::ALL {
-        let h = &mut Harness::new(policy, 16, 4);
+        let h = &mut Harness::with_backends(policy, 16, 4);
         h.warm_up(32);
         ask_copies(h, 0..32, 5);
         let mut harmed = 0;
@@ -111,7 +109,7 @@ fn known_issue_copies_in_one_request_harm_three_servers_between_them() {
 #[test]
 #[should_panic(expected = "each frontend counted for itself")]
 fn known_issue_copies_that_reach_several_frontends_at_once_share_their_servers() {
-    let frontends = &mut [(); 5].map(|()| Harness::new(Policy::Auto, 16, 4));
+    let frontends = &mut [(); 5].map(|()| Harness::with_backends(Policy::Auto, 16, 4));
     frontends.iter_mut().for_each(|h| ask_copies(h, 0..8, 5));
     let jobs: usize = frontends.iter().map(own_jobs).sum();
     assert!(jobs <= 4, "each frontend counted for itself");
@@ -120,7 +118,7 @@ fn known_issue_copies_that_reach_several_frontends_at_once_share_their_servers()
 #[test]
 #[should_panic(expected = "its copies left together")]
 fn known_issue_a_burst_of_an_input_that_has_just_turned_harmful_reaches_four_servers_at_most() {
-    let h = &mut Harness::new(Policy::Resend, 16, 4);
+    let h = &mut Harness::with_backends(Policy::Resend, 16, 4);
     h.query(POISON);
     h.answer(POISON);
     h.sent.clear();
@@ -129,8 +127,7 @@ fn known_issue_a_burst_of_an_input_that_has_just_turned_harmful_reaches_four_ser
 }
 
 #[test]
-#[should_panic(expected = "backends were lost")]
-fn known_issue_the_rows_of_one_request_never_reach_every_server() {
+fn the_rows_of_one_request_never_reach_every_server() {
     let h = &mut warm_fleet();
     ask_in_one_request(h, 0, 0..128);
     let lost = crash_all_reached(h);
@@ -138,8 +135,7 @@ fn known_issue_the_rows_of_one_request_never_reach_every_server() {
 }
 
 #[test]
-#[should_panic(expected = "none is left for the others")]
-fn known_issue_nor_do_their_resends() {
+fn nor_do_their_resends() {
     for tenant in 0..8 {
         let h = &mut warm_fleet();
         answer_one_of(h, 100);
@@ -150,8 +146,7 @@ fn known_issue_nor_do_their_resends() {
 }
 
 #[test]
-#[should_panic(expected = "none is left for the others")]
-fn known_issue_nor_do_its_later_rows_after_anothers_request() {
+fn nor_do_its_later_rows_after_anothers_request() {
     for tenant in 0..8 {
         let h = &mut warm_fleet();
         for (input, rows) in [(1000, 1..65), (1001, 65..129)] {
@@ -171,21 +166,19 @@ fn reached_by_a_batch_of(tenant: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "too few are left for the others")]
-fn known_issue_one_batch_of_a_small_tenant_cannot_reach_every_server() {
+fn one_batch_of_a_small_tenant_cannot_reach_every_server() {
     assert!(reached_by_a_batch_of(1) <= 14, "too few are left for the others");
 }
 
 #[test]
-#[should_panic(expected = "none is left for the others")]
-fn known_issue_one_batch_of_the_largest_tenant_cannot_reach_every_server() {
+fn one_batch_of_the_largest_tenant_cannot_reach_every_server() {
     assert!(reached_by_a_batch_of(0) < 16, "none is left for the others");
 }
 
 #[test]
 #[should_panic(expected = "none is left for the others")]
 fn known_issue_many_requests_of_the_largest_tenant_cannot_reach_every_busy_server() {
-    let h = &mut Harness::new(Policy::Auto, 16, 4);
+    let h = &mut Harness::with_backends(Policy::Auto, 16, 4);
     h.load.busy_percent = 80;
     answer_one_of(h, 1);
     h.warm_up_with(100, 10);
@@ -194,8 +187,7 @@ fn known_issue_many_requests_of_the_largest_tenant_cannot_reach_every_busy_serve
 }
 
 #[test]
-#[should_panic(expected = "backends were lost")]
-fn known_issue_a_tenant_that_keeps_finding_harmful_inputs_leaves_the_others_served() {
+fn a_tenant_that_keeps_finding_harmful_inputs_leaves_the_others_served() {
     let h = &mut warm_fleet();
     send_one_a_second(h, 1, 1..21);
     assert!(h.dead.len() <= 6, "{} backends were lost", h.dead.len());
@@ -210,9 +202,8 @@ fn known_issue_a_tenant_that_keeps_finding_harmful_inputs_leaves_the_others_serv
 }
 
 #[test]
-#[should_panic(expected = "none is left for the others")]
-fn known_issue_that_holds_though_the_others_have_lost_backends_too() {
-    let h = &mut Harness::new(Policy::Auto, 19, 4);
+fn that_holds_though_the_others_have_lost_backends_too() {
+    let h = &mut Harness::with_backends(Policy::Auto, 19, 4);
     h.warm_up(10);
     send_one_a_second(h, 0, 1..2);
     send_one_a_second(h, 1, 2..21);
@@ -221,8 +212,7 @@ fn known_issue_that_holds_though_the_others_have_lost_backends_too() {
 }
 
 #[test]
-#[should_panic(expected = "backends were lost")]
-fn known_issue_a_tenant_cannot_end_each_server_as_it_comes_back_alone() {
+fn a_tenant_cannot_end_each_server_as_it_comes_back_alone() {
     let h = &mut after_an_outage();
     for server in 0..16 {
         h.dead.retain(|&it| it != server);
@@ -245,4 +235,49 @@ fn known_issue_nor_where_each_is_the_only_one_that_is_listed() {
         crash(h, &sent);
     }
     panic!("it ended every one");
+}
+
+#[test]
+fn an_input_that_turns_harmful_just_after_an_answer_harms_four_servers_at_most() {
+    let h = &mut Harness::with_backends(Policy::Resend, 16, 4);
+    h.query(POISON);
+    h.answer(POISON);
+    h.sent.clear();
+    for second in 0..9 {
+        ask_copies(h, 100 + second..101 + second, 0);
+        crash_all_reached(h);
+        h.run_until(h.now_ms() + 1000, &[]);
+    }
+    assert!(h.dead.len() <= 4, "its answer was trusted, and it harmed {}", h.dead.len());
+}
+
+#[test]
+fn the_only_tenant_is_kept_from_no_server() {
+    let h = &mut warm_fleet();
+    send_one_a_second(h, 0, 1..3);
+    ask(h, 0, 100..200);
+    assert_eq!(h.dead.len() + reached(h), 16);
+}
+
+#[test]
+fn a_tenant_that_is_blamed_for_an_outage_has_the_servers_as_they_come_back() {
+    for first_back in 0..8 {
+        let h = &mut Harness::with_backends(Policy::Resend, 16, 4);
+        answer_one_of(h, 1);
+        h.warm_up_with(100, 10);
+        ask(h, 0, 100..132);
+        h.sent.clone().iter().for_each(|sent| crash(h, sent));
+        h.dead = Vec::from_iter(0..16);
+        h.servers.clone().into_keys().for_each(|link| h.handle(Event::LinkDown(link)));
+        h.run_until(h.now_ms() + 51_000, &[]);
+        h.dead.retain(|server| server / 2 != first_back);
+        h.run_until(h.now_ms() + 3000, &[]);
+        ask(h, 0, 200..201);
+        h.answer(200);
+        h.dead.clear();
+        h.run_until(h.now_ms() + 3000, &[]);
+        h.sent.clear();
+        ask(h, 0, 300..400);
+        assert!(reached(h) >= 14, "it does nearly all of the work, and has {}", reached(h));
+    }
 }

@@ -171,10 +171,8 @@ fn an_answer_at_the_frontend_that_began_a_quarantine_ends_it_at_the_others() {
     assert_eq!(send(second, POISON, Harness::complete), 1);
 }
 
-/// Frontends share their reports, and not their answers.
 #[test]
-#[should_panic(expected = "it is still refused")]
-fn known_issue_an_answer_at_any_frontend_ends_the_quarantine_at_the_others() {
+fn an_answer_at_any_frontend_ends_the_quarantine_at_the_others() {
     let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Resend, 10, 5));
     second.query_with(-1, |query| query.input = POISON);
     let slow = second.sent.remove(0);
@@ -193,13 +191,39 @@ fn known_issue_an_answer_at_any_frontend_ends_the_quarantine_at_the_others() {
 }
 
 #[test]
-#[should_panic(expected = "it is still refused")]
-fn known_issue_a_good_input_that_was_on_three_lost_backends_is_answered_after_ten_seconds() {
+fn a_good_input_that_was_on_three_lost_backends_is_answered_after_ten_seconds() {
     let h = &mut Harness::new(Policy::Resend, 10, 5);
     send(h, POISON, |h, sent| end(h, sent, DropReason::Lost));
     wait_until(h, 10_000);
     send(h, POISON, Harness::complete);
     assert_eq!(last_outcome(h), &Outcome::Exact(POISON), "it is still refused");
+}
+
+#[test]
+fn after_a_wait_repeats_are_let_through_one_at_a_time() {
+    for (why, wait_ms) in [(DropReason::Lost, 10_000), (DropReason::Crashed, 60_000)] {
+        let h = &mut Harness::new(Policy::Resend, 10, 5);
+        send(h, POISON, |h, sent| end(h, sent, why));
+        wait_until(h, wait_ms);
+        (1..20).for_each(|client| h.query_with(client, |query| query.input = POISON));
+        assert_eq!(h.sent.len(), 1);
+        h.answer(POISON);
+        assert!((1..20).all(|client| h.outcome(client) == Some(&Outcome::Exact(POISON))));
+    }
+}
+
+#[test]
+fn jobs_that_hang_at_a_frontend_that_is_heard_no_more_hold_up_no_input_for_long() {
+    let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Plain, 10, 5));
+    (0..3).for_each(|client| first.query_with(client, |query| query.input = POISON));
+    first.load.holds_ours = true;
+    first.run_until(500, &[]);
+    second.handle(Event::Suspects(first.shared.clone()));
+    second.query_with(POISON, |query| query.deadline = query.deadline + Duration::from_secs(20));
+    assert!(second.sent.is_empty());
+    second.run_until(10_200, &[]);
+    second.answer(POISON);
+    assert_eq!(last_outcome(second), &Outcome::Exact(POISON));
 }
 
 #[test]

@@ -116,3 +116,23 @@ fn a_pause_of_its_own_that_is_shorter_than_the_deadline_does_not_pass_for_a_slow
     std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
     assert_eq!(h.frontend.status().versions[0].service_time, Some(Duration::from_millis(10)));
 }
+
+/// No alarm watches a job that went to a suspect, since it was never counted on.
+#[test]
+fn a_query_whose_last_resort_was_a_frozen_server_asks_the_others_again() {
+    let mut h = Harness::new(Policy::Resend, 3, 3);
+    let began = h.warm_up(SERVICE_MS);
+    h.query(1);
+    let frozen = h.sent.remove(0).link;
+    h.run_until(began + 30, &[frozen]);
+    h.answer(1);
+    h.sent.clear();
+
+    h.query_with(2, |query| query.deadline = query.deadline + Duration::from_secs(20));
+    while let Some(sent) = h.sent.pop().filter(|it| it.link != frozen) {
+        h.turn_away(&sent);
+    }
+    h.run_until(began + 500, &[frozen]);
+    std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    assert_eq!(h.outcome(2), Some(&Outcome::Exact(2)));
+}

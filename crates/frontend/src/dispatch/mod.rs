@@ -28,7 +28,7 @@ use tailcut_core::frontend::{
     Shares, Suspect, Tenant,
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
-use tailcut_core::{Digest, Output};
+use tailcut_core::{Digest, Fingerprint, Output};
 use tailcut_fleet::{Announcement, Partners};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
@@ -208,6 +208,11 @@ impl Dispatcher {
 
     pub async fn best_guess_of_times(&self, bundle: Digest) -> Option<LeastTimes> {
         self.ask(move |it| it.core.best_guess_of_times(bundle)).await?
+    }
+
+    pub async fn may_be_harmful(&self, bundle: Digest, inputs: Arc<[Fingerprint]>) -> bool {
+        let any = self.ask(move |it| it.core.may_be_harmful(bundle, &inputs, tailcut_wire::now()));
+        any.await.unwrap_or(true)
     }
 
     /// All that has been counted so far, unless the task has failed.

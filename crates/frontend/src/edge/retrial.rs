@@ -5,13 +5,13 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
 use tailcut_bundle::{Bundle, Input};
-use tailcut_core::Digest;
 use tailcut_core::frontend::{Cause, Miss, Priority, Refusal, Tenant};
+use tailcut_core::{Code, Digest};
 use tailcut_fleet::rollout::Trial;
 
 use crate::dispatch::Dispatcher;
@@ -23,6 +23,9 @@ const TRIES: usize = 6;
 const AMPLE: f64 = 2.0;
 /// For an old version that has had no query here yet, to show how long it takes.
 const TO_BE_TIMED: Duration = Duration::from_secs(5);
+/// An input that the canary's servers have not answered this long after its miss may have hung them.
+const TO_BE_CLEARED: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 const ROWS_TO_TIME: usize = 32;
 /// Times are alike to within one of this many steps in each doubling.
 const STEPS: f64 = 8.0;
@@ -32,7 +35,7 @@ const STEPS: f64 = 8.0;
 pub struct Case {
     pub trial: Arc<Trial>,
     pub old: Arc<Bundle>,
-    pub new: Digest,
+    pub new: Arc<Bundle>,
     pub rows: Vec<Bytes>,
     pub tenant: Tenant,
     pub priority: Priority,
@@ -111,11 +114,12 @@ impl Retrials {
         }
         let this = self.clone();
         self.runtime.spawn(async move {
-            if case.is_stand_in {
+            if case.is_stand_in || !this.turns_out_harmless(&case).await {
                 case.disarm();
             }
             let verdict = this.hear(&case, refusal).await;
-            let is_too_slow = this.runs_of(case.new, &case).await.is_some_and(|runs| runs < 1.0);
+            let is_too_slow =
+                this.runs_of(case.new.digest(), &case).await.is_some_and(|runs| runs < 1.0);
             for trial in this.open.lock().unwrap().remove(&likeness).unwrap_or_default() {
                 match verdict {
                     Verdict::Counts if is_too_slow => trial.count_too_slow(refusal),
@@ -125,6 +129,25 @@ impl Retrials {
                 }
             }
         });
+    }
+
+    /// Waits for the jobs that the request left running. Both versions may hang on the same input.
+    async fn turns_out_harmless(&self, case: &Case) -> bool {
+        let (mut inputs, began) = (Vec::new(), Instant::now());
+        for row in &case.rows {
+            inputs.push(case.new.fingerprint(&row.clone().into()));
+            tokio::task::yield_now().await;
+        }
+        let inputs = Arc::<[_]>::from(inputs);
+        while self.dispatcher.may_be_harmful(case.new.digest(), inputs.clone()).await {
+            if began.elapsed() > TO_BE_CLEARED {
+                return false;
+            }
+            // Later, the canary may have taken the cores that the old version is to be timed on.
+            self.runs_allowed(case).await;
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        true
     }
 
     async fn hear(&self, case: &Case, refusal: Refusal) -> Verdict {

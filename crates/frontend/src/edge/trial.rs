@@ -137,7 +137,7 @@ impl Edge {
             let case = Case {
                 trial: on_trial.trial.clone(),
                 old: on_trial.old.clone(),
-                new: on_trial.new.digest(),
+                new: on_trial.new.clone(),
                 rows: batch.rows.clone(),
                 tenant,
                 priority: batch.options.priority,

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::frontend::api::{Action, Tenant};
 use crate::frontend::context::{CHECK_TIME, Context};
 use crate::frontend::servers::{Flight, Needs};
+use crate::point::ServerId;
 use crate::protocol::JobId;
 use crate::{Code, Role, Time};
 
@@ -27,10 +28,11 @@ pub struct Reconstructions<C: Code>(FxHashMap<JobId, Unchecked<C>>);
 
 impl<C: Code> Unchecked<C> {
     /// Counts it as served, and now and then sends a job to check it, if its `input` may be run again.
+    /// That comes with the servers that it is kept from.
     pub fn served<T>(
         &self,
         cx: &mut Context<C, T>,
-        input: Option<&C::Input>,
+        input: Option<(&C::Input, &[ServerId])>,
         takes: Duration,
         now: Time,
     ) -> Option<JobId> {
@@ -42,7 +44,9 @@ impl<C: Code> Unchecked<C> {
         if !is_due {
             return None;
         }
-        let needs = Needs { safe_wait: CHECK_TIME, ..Needs::any_server(bundle, takes) };
+        let (input, kept_back) = input.unzip();
+        let kept_back = kept_back.unwrap_or_default();
+        let needs = Needs { kept_back, safe_wait: CHECK_TIME, ..Needs::any_server(bundle, takes) };
         let Some((input, route)) = input.zip(cx.servers.route(&needs, &mut cx.rng, now)) else {
             cx.versions.get_or_add(&self.code).tenants.stream(self.tenant).agreement.check_failed();
             return None;

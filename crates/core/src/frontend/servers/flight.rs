@@ -18,6 +18,8 @@ pub struct Flight {
     pub sent_at: Time,
     /// When its output stops being of use.
     pub expires: Time,
+    /// If its server still holds it then, its input may have hung the model.
+    pub hangs_at: Time,
     pub watch: Option<Watch>,
     /// We no longer count on it, though its output is welcome if it comes.
     pub written_off: bool,
@@ -36,6 +38,7 @@ impl Flight {
             had_lane: false,
             sent_at: job.sent_at,
             expires,
+            hangs_at: expires,
             watch: None,
             written_off: false,
             stalled: false,

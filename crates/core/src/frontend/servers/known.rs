@@ -1,9 +1,9 @@
 //! What is known of the servers: which hold a bundle, how they are, and how full.
 
 use super::link::{Link, State};
-use super::{Flight, Health, ServerInfo, Servers};
-use crate::protocol::{LinkId, Load};
-use crate::{Digest, Time};
+use super::{Flight, Health, Place, ServerInfo, Servers};
+use crate::protocol::{JobId, LinkId, Load};
+use crate::{Digest, Role, Time};
 
 /// Stalls are too rare to be sure of having seen one, so this share of jobs is always expected to meet one.
 const LEAST_STALL_RISK: f32 = 0.003;
@@ -37,6 +37,33 @@ impl Servers {
     /// How many connected servers hold this bundle.
     pub fn holding(&self, bundle: Digest) -> usize {
         self.links.iter().filter(|link| link.serves(bundle)).count()
+    }
+
+    pub fn in_service(&self) -> usize {
+        self.links.iter().filter(|link| link.health() < Health::Out).count()
+    }
+
+    /// The servers that hold this bundle.
+    pub fn places(&self, bundle: Digest) -> Vec<Place> {
+        self.links.iter().filter(|link| link.serves(bundle)).map(Link::place).collect()
+    }
+
+    /// The same, and those that may hold it once they are back.
+    pub fn places_or_out(&self, bundle: Digest) -> Vec<Place> {
+        self.links.iter().filter(|it| it.serves(bundle) || it.is_out()).map(Link::place).collect()
+    }
+
+    pub fn have_backends(&self, bundle: Digest) -> bool {
+        self.has_met_backends && self.links.iter().any(|it| it.has_backend() && it.serves(bundle))
+    }
+
+    pub fn jobs_on(&self, id: LinkId) -> impl Iterator<Item = JobId> {
+        self.link(id).into_iter().flat_map(Link::flights).map(|it| it.job)
+    }
+
+    /// The jobs that [hang](Link::hanging).
+    pub fn hanging_jobs(&self) -> impl Iterator<Item = (JobId, Role)> {
+        self.links.iter().flat_map(Link::hanging).map(|it| (it.job, it.role))
     }
 
     /// How many a group can spread over. It stays in our zone, if that has a server for its parity.

@@ -352,6 +352,16 @@ impl Link {
         self.load.cores?.would_stop
     }
 
+    pub fn has_backend(&self) -> bool {
+        self.load.has_backend
+    }
+
+    /// The jobs that its server has said it holds, long after they were due.
+    pub fn hanging(&self) -> impl Iterator<Item = &Flight> {
+        let speaks = self.state == State::Up && self.load.holds_ours;
+        self.flights.iter().filter(move |it| speaks && self.last_heard >= it.hangs_at)
+    }
+
     pub fn takes_reservations(&self) -> bool {
         self.load.takes_reservations
     }

@@ -74,6 +74,8 @@ pub struct Servers {
     peak_flights: f32,
     /// Whether it is short of servers, and has more to try.
     is_searching: bool,
+    /// It spares most fleets a look at every link for every query.
+    has_met_backends: bool,
     last_link: u64,
     next_upkeep: Time,
     /// Within our zone, and to others.
@@ -294,6 +296,7 @@ impl Servers {
     pub fn serving(&mut self, id: LinkId, lanes: u16, bundles: Vec<Digest>) {
         let Some(link) = self.index.get(&id).map(|&at| &mut self.links[at]) else { return };
         (link.state, link.lanes, link.offered) = (State::Up, lanes.max(1), bundles.into());
+        self.has_met_backends |= link.has_backend();
         link.notices.take_offer();
         link.take_offer(&self.excluded);
     }

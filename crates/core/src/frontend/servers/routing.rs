@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::link::{Link, Place};
+use crate::point::ServerId;
 use crate::protocol::{LinkId, Priority};
 use crate::{Digest, Time};
 
@@ -30,6 +31,8 @@ pub struct Needs<'a> {
     pub apart_from: &'a [Place],
     /// Servers that have had this job already.
     pub tried: &'a [LinkId],
+    /// Servers that it may never use.
+    pub kept_back: &'a [ServerId],
     /// If set, only a healthy server that has a lane for it will do.
     pub lane: Option<LaneNeeds>,
     /// Whether to ignore the servers' load.
@@ -52,13 +55,23 @@ pub struct LaneNeeds {
 impl Needs<'_> {
     pub fn any_server(bundle: Digest, turn: Duration) -> Self {
         let safe_wait = Duration::ZERO;
-        Self { bundle, turn, safe_wait, apart_from: &[], tried: &[], lane: None, blind: false }
+        Self {
+            bundle,
+            turn,
+            safe_wait,
+            apart_from: &[],
+            tried: &[],
+            kept_back: &[],
+            lane: None,
+            blind: false,
+        }
     }
 
     pub(super) fn allow(&self, link: &Link) -> bool {
         link.serves(self.bundle)
             && !link.is_full()
             && !self.tried.contains(&link.id)
+            && !self.kept_back.contains(&link.server_id)
             && !self.apart_from.iter().any(|place| place.server == link.server_id)
             && self.lane.is_none_or(|it| {
                 link.lag_for(self.turn) <= it.most_lag + allowance(link)

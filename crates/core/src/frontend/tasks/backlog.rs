@@ -221,10 +221,14 @@ impl<C: Code, T> Tasks<C, T> {
         let round_trip = self.table[&most_urgent].schedule.timing.round_trip;
         let first = self.backlog.first().into_iter().map(|(.., id)| (id, self.lane_needs(id, now)));
         let first = SmallVec::<[_; 8]>::from_iter(first).into_iter().map(|(id, lane)| {
-            let Task { code, tried, schedule, .. } = &self.table[&id];
+            let task @ Task { code, tried, schedule, .. } = &self.table[&id];
             let Schedule { timing, expires, .. } = *schedule;
-            let needs =
-                Needs { tried, lane: Some(lane), ..Needs::any_server(code.digest(), timing.turn) };
+            let needs = Needs {
+                tried,
+                kept_back: task.kept_back(),
+                lane: Some(lane),
+                ..Needs::any_server(code.digest(), timing.turn)
+            };
             let (slack, hold) = ((expires - timing.median) - now, timing.round_trip + timing.grace);
             (needs, Reservation { priority: lane.priority, slack, hold, may_stop: lane.may_stop })
         });

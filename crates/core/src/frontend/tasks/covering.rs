@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::Tasks;
@@ -54,11 +55,18 @@ impl<C: Code, T> Tasks<C, T> {
         let task = &self.table[&id];
         let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
         // Parity needs a server of its own.
-        let room = self.cx.servers.holding_nearby(code.digest()).saturating_sub(1);
+        let room = self
+            .cx
+            .servers
+            .holding_nearby(code.digest())
+            .saturating_sub(1 + task.kept_back().len());
         let expires = task.schedule.expires;
         let Some(tenant) = task.tenant.filter(|_| room > 0 && task.servers_left > 0) else {
             return;
         };
+        if self.waits_for_copy(id) || !self.claim_a_job(id, now) {
+            return;
+        }
 
         // A group that must be full takes whoever comes, though they share a server.
         let must_fill = self.rules.is_blind;
@@ -166,6 +174,11 @@ impl<C: Code, T> Tasks<C, T> {
             (group.code().clone(), Role::Parity(size), most_patient.schedule.expires);
         let plan = Plan { backup_after: None, seat: None, ..most_patient.plan };
         let batch = most_patient.batch;
+        let isolation = most_patient.isolation.as_ref();
+        let isolation = isolation.map(|_| {
+            let all = FxHashSet::from_iter(members().flat_map(Task::kept_back));
+            all.into_iter().copied().collect()
+        });
         let priority = members().map(|task| task.priority).min().unwrap_or_default();
         let version = self.cx.versions.get_or_add(&code);
         let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);
@@ -179,6 +192,7 @@ impl<C: Code, T> Tasks<C, T> {
             members: inputs,
             owner,
             batch,
+            isolation,
             servers_left: SERVERS_FOR_PARITY,
             ..task
         });

@@ -171,6 +171,7 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 return;
             }
+            _ if self.waits_for_copy(id) => return,
             _ => {}
         }
         self.refuse(id, refusal, now);
@@ -229,7 +230,8 @@ impl<C: Code, T> Tasks<C, T> {
         // Its input may have caused the trouble, so the check is one of its query's servers.
         let is_barred = task.had_trouble() && task.servers_left == 0
             || self.limit_of(id, now) == Limit::Quarantined;
-        let (input, takes) = ((!is_barred).then_some(&task.input), task.schedule.timing.median);
+        let (input, takes) =
+            ((!is_barred).then_some((&task.input, task.kept_back())), task.schedule.timing.median);
         let check =
             outcome.as_ref().ok().and_then(|_| unchecked.served(&mut self.cx, input, takes, now));
         if let Some(job) = check.or(is_running.then_some(id)) {
@@ -242,6 +244,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn finish(&mut self, id: JobId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
         self.cancel(id);
         self.leave_backlog(id);
+        self.stop_waiting_for_copy(id);
         self.check_later(id, &outcome, now);
         let has_jobs = self.flights_of(id).next().is_some();
         let mut task = self.table.remove(&id).expect("only a task that we have can end");

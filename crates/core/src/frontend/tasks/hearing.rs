@@ -5,6 +5,7 @@ use super::task::{Cover, Setback, Task, Why};
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::checks::Case;
 use crate::frontend::plan::Sample;
+use crate::frontend::quarantine::Report;
 use crate::frontend::servers::{Disconnect, FailedRecheck, Flight};
 use crate::protocol::{DropReason, JobId, LinkId, ToFrontend, Update};
 use crate::{Code, Digest, Fingerprint, Role, SizeId, Time};
@@ -37,6 +38,10 @@ impl<C: Code, T> Tasks<C, T> {
                     return self.cut_off(link, fault, now);
                 }
                 let flight = self.cx.servers.land(link, job, now).expect("it has been checked");
+                self.note_for_copies(job);
+                if let Some(task) = self.table.get(&job).filter(|it| it.isolation.is_some()) {
+                    self.isolation.answered(task.owner, ran.min(now - flight.sent_at));
+                }
                 self.time_job(
                     link,
                     &flight,
@@ -113,10 +118,16 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn job_done(&mut self, link: LinkId, flight: &Flight, output: C::Output, now: Time) {
         let id = flight.job;
+        if let Some(task) = self.any_task_mut(id) {
+            task.has_run |= flight.role == Role::Model;
+        }
         if !self.quarantine.is_empty() {
             self.inputs_of(flight).for_each(|input| self.quarantine.clear(input));
         }
         self.checks.job_done(&mut self.cx, (link, flight), &output, now);
+        if flight.role == Role::Model {
+            self.answer_copies(id, &output, now);
+        }
 
         let Some(task) = self.table.get_mut(&id) else { return };
         if let (Role::Model, Role::Parity(size)) = (task.role, flight.role) {
@@ -170,9 +181,21 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn job_dropped(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
         let id = flight.job;
-        if matches!(why, DropReason::Crashed | DropReason::Lost | DropReason::Failed) {
-            self.inputs_of(flight)
-                .for_each(|input| self.quarantine.report(input, why, flight, now));
+        // A backend's timeout often comes after another server's answer.
+        let is_cleared =
+            flight.role == Role::Model && self.any_task(id).is_some_and(|it| it.has_run);
+        if matches!(why, DropReason::Crashed | DropReason::Lost | DropReason::Failed) && !is_cleared
+        {
+            let is_one_of_few = self.any_task(id).is_some_and(|it| it.copy_key.is_some());
+            let report = Report { why, link, flight, is_one_of_few };
+            self.inputs_of(flight).for_each(|input| self.quarantine.report(input, &report, now));
+        }
+        if why == DropReason::Lost {
+            let tasks =
+                self.cx.servers.jobs_on(link).chain([id]).filter_map(|it| self.any_task(it));
+            let tenants =
+                Vec::from_iter(tasks.filter(|it| it.isolation.is_some()).map(|it| it.owner));
+            self.isolation.blame(link, tenants.into_iter(), now);
         }
         if matches!(why, DropReason::Lost | DropReason::Crashed) {
             // Nobody's parity is worth a second crash.
@@ -276,11 +299,11 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// The inputs of a job that has just ended.
     fn inputs_of(&self, flight: &Flight) -> impl Iterator<Item = Fingerprint> + use<C, T> {
-        let task = self.table.get(&flight.job).or_else(|| self.ended.get(&flight.job));
-        task.map(|it| it.fingerprints(flight.role)).into_iter().flatten()
+        self.any_task(flight.job).map(|it| it.fingerprints(flight.role)).into_iter().flatten()
     }
 
     fn gave_no_output(&mut self, flight: &Flight, is_lost: bool, now: Time) {
+        self.note_for_copies(flight.job);
         self.checks.job_dropped(&mut self.cx, flight, is_lost, now);
         // A lost link's other jobs are about to turn to their groups.
         self.spoil_doubted_groups(now);

@@ -3,7 +3,7 @@
 //! 1. It is admitted here, becomes a [`task`], and gets its [plan](super::plan).
 //! 2. Each of its jobs is [sent](sending) by one rule: the most faithful job that can still be in
 //!    time, on the server where that can start soonest. On CPUs it waits in the [backlog] until a
-//!    server has a lane for it.
+//!    server has a lane for it. Many [copies] of one input wait for the first.
 //! 3. If it is still unanswered at the time planned, it gets a second job, or a seat in a
 //!    [group](covering), whose parity query is a task too.
 //! 4. We [hear](hearing) of each job's end, or of its server's silence, and send another if need be.
@@ -11,6 +11,7 @@
 //!    with a refusal. A reconstruction is [checked](super::checks) afterwards.
 
 mod backlog;
+mod copies;
 mod covering;
 mod ending;
 mod hearing;
@@ -22,6 +23,7 @@ use std::cell::OnceCell;
 use std::time::Duration;
 
 use backlog::Backlog;
+use copies::Copies;
 use rustc_hash::FxHashMap;
 use task::{Task, Waiting, Why};
 use timers::{Timer, Timers};
@@ -31,6 +33,7 @@ use super::checks::Checks;
 use super::config::Config;
 use super::context::Context;
 use super::groups::{Group, Groups};
+use super::isolation::Isolation;
 use super::pauses::Pauses;
 use super::plan::{Rules, Schedule, Use};
 use super::quarantine::{Limit, Quarantine};
@@ -38,7 +41,7 @@ use super::servers::{Chore, Disconnect, Flight, Place};
 use super::status::{JobStatus, Stats, Status};
 use super::versions::Occasion;
 use crate::protocol::{JobId, LinkId, ToServer};
-use crate::{Code, Role, Time};
+use crate::{Code, Digest, Fingerprint, Role, Time};
 
 /// No more than this run one query, since its input may be what ends a backend.
 const MOST_SERVERS: usize = 3;
@@ -57,6 +60,8 @@ pub struct Tasks<C: Code, T> {
     ended: FxHashMap<JobId, Task<C, T>>,
     groups: Groups<C>,
     backlog: Backlog,
+    copies: Copies,
+    isolation: Isolation,
     /// The request whose rows are coming, and when the last is taken to have come.
     arriving: Option<(u64, Time)>,
     timers: Timers,
@@ -76,6 +81,8 @@ impl<C: Code, T> Tasks<C, T> {
             ended: FxHashMap::default(),
             groups: Groups::new(rules.parity == Use::Always),
             backlog: Backlog::default(),
+            copies: Copies::default(),
+            isolation: Isolation::default(),
             arriving: None,
             timers: Timers::default(),
             pauses: Pauses::default(),
@@ -117,7 +124,17 @@ impl<C: Code, T> Tasks<C, T> {
         if let Some(batch) = query.batch.filter(|_| !self.rules.is_blind) {
             self.arriving = Some((batch, now + BETWEEN_ROWS.min(schedule.slack / 8)));
         }
+        let (bundle, servers) = (code.digest(), &self.cx.servers);
+        let isolation = servers.have_backends(bundle).then(|| {
+            self.isolation.admit(
+                (tenant, query.batch),
+                bundle,
+                (servers, version.budget.busy()),
+                now,
+            )
+        });
         let id = self.add(Task {
+            isolation,
             owner: tenant,
             priority: query.priority,
             batch: query.batch,
@@ -140,6 +157,18 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
+    /// Whether the input has been reported, or has had no output though a job of it outlives its query.
+    pub fn may_be_harmful(&self, bundle: Digest, inputs: &[Fingerprint], now: Time) -> bool {
+        let is_open = |(&id, task): (&JobId, &Task<C, T>)| {
+            (task.code.digest(), task.role, task.has_run) == (bundle, Role::Model, false)
+                && self.flights_of_any(id).next().is_some()
+                && inputs.contains(&task.fingerprint())
+                && !self.copies.was_answered(task.owner, task.fingerprint())
+        };
+        inputs.iter().any(|&it| self.quarantine.limit(|| it, now) >= Limit::OneServer)
+            || self.ended.iter().any(is_open)
+    }
+
     fn add(&mut self, task: Task<C, T>) -> JobId {
         let id = self.cx.fresh_id();
         self.timers.set(task.schedule.expires, Timer::Expire(id));
@@ -150,6 +179,20 @@ impl<C: Code, T> Tasks<C, T> {
     /// The task's jobs that no server has ended yet.
     fn flights_of(&self, id: JobId) -> impl Iterator<Item = (Place, &Flight)> {
         let tried = self.table.get(&id).into_iter().flat_map(|task| &task.tried);
+        tried.filter_map(move |&link| self.cx.servers.flight(link, id))
+    }
+
+    /// It may have ended before its jobs.
+    fn any_task(&self, id: JobId) -> Option<&Task<C, T>> {
+        self.table.get(&id).or_else(|| self.ended.get(&id))
+    }
+
+    fn any_task_mut(&mut self, id: JobId) -> Option<&mut Task<C, T>> {
+        self.table.get_mut(&id).or_else(|| self.ended.get_mut(&id))
+    }
+
+    fn flights_of_any(&self, id: JobId) -> impl Iterator<Item = (Place, &Flight)> {
+        let tried = self.any_task(id).into_iter().flat_map(|task| &task.tried);
         tried.filter_map(move |&link| self.cx.servers.flight(link, id))
     }
 
@@ -178,6 +221,7 @@ impl<C: Code, T> Tasks<C, T> {
             && self.quarantine.is_settled()
             && self.checks.rechecks.is_settled()
             && self.ended.is_empty()
+            && self.copies.is_empty()
             && self.backlog.is_empty();
         let upkeep = (!is_settled).then(|| self.cx.servers.next_upkeep());
         [timer, self.cx.servers.next_alarm(), upkeep].into_iter().flatten().min()
@@ -237,6 +281,7 @@ impl<C: Code, T> Tasks<C, T> {
             task.tried.iter().any(|&link| self.cx.servers.flight(link, id).is_some())
         });
         self.backlog.review();
+        self.review_copies(now);
         self.quarantine.review(now);
         self.checks.rechecks.review(&mut self.cx, now);
         self.cx.versions.review(missed, |bundle| self.cx.servers.usage(bundle, now));

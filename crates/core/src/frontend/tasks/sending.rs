@@ -21,6 +21,9 @@ const MOST_TRIES: usize = 10;
 /// The last of those are kept for a query that has nothing else running, and may go to a smaller job.
 const TRIES_KEPT: usize = 2;
 
+/// A job that is this much later than any should be may never end.
+const HANGS_AFTER: Duration = Duration::from_millis(300);
+
 /// One job, as far as it differs from its task.
 pub(super) struct Attempt {
     role: Role,
@@ -36,7 +39,7 @@ pub(super) struct Attempt {
 impl<C: Code, T> Tasks<C, T> {
     /// Sends one more job for the task, has it wait for a lane, or says why there is none.
     pub(super) fn next_job(&mut self, id: JobId, why: Why, now: Time) -> Result<(), Refusal> {
-        let why = match self.leave_backlog(id) {
+        let why = match self.leave_backlog(id).or_else(|| self.stop_waiting_for_copy(id)) {
             Some(waited_for) if why == Why::Precaution => waited_for,
             _ => why,
         };
@@ -45,6 +48,13 @@ impl<C: Code, T> Tasks<C, T> {
             || self.limit_of(id, now) == Limit::Quarantined
         {
             return Err(Refusal::Unavailable);
+        }
+        if !self.claim_a_job(id, now) {
+            if why == Why::Precaution {
+                return Err(Refusal::Unavailable);
+            }
+            self.wait_for_copy(id, why);
+            return Ok(());
         }
         let Some((route, attempt)) = self.place(id, why, now)? else { return Ok(()) };
         if now >= attempt.start_by {
@@ -57,6 +67,10 @@ impl<C: Code, T> Tasks<C, T> {
         }
         self.pay_for(id, why, attempt.role)?;
         self.send(id, route, attempt, now);
+        // No alarm watches a job on a suspect, since it was never counted on.
+        if route.is_suspect {
+            self.retry_later(id, now);
+        }
         Ok(())
     }
 
@@ -212,12 +226,13 @@ impl<C: Code, T> Tasks<C, T> {
         // A job that we have written off still takes up a lane, so its replacement is extra work.
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
         let tries = task.tried.len() + 1;
-        let patience = if tries < self.cx.servers.holding(task.code.digest()) {
-            // Each server that turns it away makes a free lane elsewhere less likely.
-            (wait + schedule.patience() * (tries as u32 + 1) / 2).min(longest_wait)
-        } else {
-            longest_wait
-        };
+        let patience =
+            if tries + task.kept_back().len() < self.cx.servers.holding(task.code.digest()) {
+                // Each server that turns it away makes a free lane elsewhere less likely.
+                (wait + schedule.patience() * (tries as u32 + 1) / 2).min(longest_wait)
+            } else {
+                longest_wait
+            };
 
         let overdue_at = now + schedule.overdue_after(patience);
         // With no idea of the queues, a query is as well off in this one as in any other.
@@ -270,7 +285,8 @@ impl<C: Code, T> Tasks<C, T> {
             quiet,
             overdue_at,
         });
-        let flight = Flight { had_lane: has_lane, watch, ..Flight::of(&job, expires) };
+        let hangs_at = now + wait + timing.overdue * timing.measured.into() + HANGS_AFTER;
+        let flight = Flight { had_lane: has_lane, hangs_at, watch, ..Flight::of(&job, expires) };
         self.cx.launch(
             route.place.link,
             job,
@@ -299,16 +315,18 @@ impl<C: Code, T> Tasks<C, T> {
             why == Why::Begun && task.plan.seat.is_some_and(|it| it.join_after.is_zero());
         let filling =
             task.tenant.filter(|_| joins_now).and_then(|it| self.groups.filling(bundle, it));
-        let apart_from = match task.group().or(filling) {
+        let mut apart_from = match task.group().or(filling) {
             Some(group) => self.places_of(group),
             None => self.flights_of(id).map(|(place, _)| place).collect(),
         };
+        apart_from.extend(self.places_of_copies(id));
         let anywhere = Needs {
             bundle,
             turn: schedule.timing.turn,
             safe_wait: schedule.safe_wait(),
             apart_from: &[],
             tried: &task.tried,
+            kept_back: task.kept_back(),
             lane: needs_a_lane.then(|| self.lane_needs(id, now)),
             blind: self.rules.is_blind,
         };

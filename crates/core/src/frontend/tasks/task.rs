@@ -8,7 +8,9 @@ use smallvec::SmallVec;
 
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
+use crate::frontend::isolation::KeptBack;
 use crate::frontend::plan::{Plan, Schedule};
+use crate::point::ServerId;
 use crate::protocol::{Keep, LinkId, Priority, Tag};
 use crate::{Code, Digest, Fingerprint, Role, Time};
 
@@ -30,6 +32,10 @@ pub struct Task<C: Code, T> {
     /// Whose groups it may join. `None` if it takes no reconstruction.
     pub tenant: Option<Tenant>,
     pub cover: Cover,
+    /// Set if its servers have outside backends.
+    pub isolation: Option<KeptBack>,
+    /// Set while it shares its jobs with its [copies](super::copies).
+    pub copy_key: Option<CopyKey>,
     /// Where its jobs have been sent.
     pub tried: SmallVec<[LinkId; 2]>,
     /// How many more may take it. One that turns it away has not.
@@ -42,6 +48,8 @@ pub struct Task<C: Code, T> {
     pub retry_at: Time,
     /// Those whose model failed on it.
     pub failed_on: Vec<LinkId>,
+    /// Whether the model has given an output for it, which shows that its input is harmless.
+    pub has_run: bool,
     /// The worst that has befallen its jobs so far.
     pub setback: Setback,
     /// For how long in all we had been paused when it began.
@@ -60,6 +68,14 @@ pub enum Why {
     TurnedAway,
     /// Its job is overdue, or came to nothing.
     Trouble,
+}
+
+/// What the queries that share their jobs have in common.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct CopyKey {
+    pub tenant: Tenant,
+    pub input: Fingerprint,
+    pub request: Option<u64>,
 }
 
 /// Jobs that can use the same servers: by priority and bundle.
@@ -108,12 +124,15 @@ impl<C: Code, T> Task<C, T> {
             batch: None,
             tenant: None,
             cover: Cover::None,
+            isolation: None,
+            copy_key: None,
             tried: SmallVec::new(),
             servers_left: 1,
             awaits_a_lane: None,
             collisions: 0,
             retry_at: Time::ZERO,
             failed_on: Vec::new(),
+            has_run: false,
             setback: Setback::None,
             paused_before: Duration::ZERO,
             waiting: None,
@@ -129,6 +148,10 @@ impl<C: Code, T> Task<C, T> {
         let own = (self.role == Role::Model).then(|| self.fingerprint());
         let all = self.members.iter().map(|it| self.code.fingerprint(it)).chain(own);
         all.map(|it| if role.is_parity() { it.in_parity() } else { it }).collect()
+    }
+
+    pub fn kept_back(&self) -> &[ServerId] {
+        self.isolation.as_deref().unwrap_or_default()
     }
 
     pub fn group(&self) -> Option<GroupId> {

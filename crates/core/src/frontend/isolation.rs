@@ -1,0 +1,204 @@
+//! Keeps each request and each tenant from some of the outside backends, where no worker contains a crash.
+//!
+//! A quarantine does nothing against a new harmful input each time, and one request can bring such an
+//! input for every backend. So some are always kept back, and most of them from a tenant under whose
+//! jobs several have been lost. That blame is a guess. A wrong one costs little, since a tenant keeps
+//! as many as its share of the work calls for.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::api::Tenant;
+use super::servers::{Place, Servers};
+use crate::point::ServerId;
+use crate::protocol::LinkId;
+use crate::{Digest, Time};
+
+/// A tenant is confined while it is blamed for this many losses in living [`MEMORY`].
+const LOSSES: usize = 3;
+/// For both a loss and a tenant's last query.
+const MEMORY: Duration = Duration::from_secs(600);
+/// The jobs that one backend loses this close together are one loss.
+const ONE_LOSS: Duration = Duration::from_millis(500);
+/// A choice of servers stands for this long, so that it does not follow a shrinking fleet.
+const STANDS_FOR: Duration = Duration::from_secs(50);
+/// Confined tenants have this many times the share of all servers that they have of the work.
+const HEADROOM: f32 = 1.25;
+/// The least and the most that they have of those that hold their model.
+const CONFINED_TO: (f32, f32) = (0.25, 0.94);
+/// One server in this many is kept from a small tenant or one request, and half as many from the largest.
+const ONE_IN: usize = 8;
+/// Beyond this share of lanes in use, the largest tenant would miss any server.
+const BUSY: f32 = 0.5;
+const LEAST_WORK: Duration = Duration::from_micros(1);
+const WORK_HALVES_EVERY: Duration = Duration::from_secs(30);
+
+/// The servers that a query may not use.
+pub type KeptBack = Arc<[ServerId]>;
+
+#[derive(Default)]
+pub struct Isolation {
+    tenants: FxHashMap<Tenant, Record>,
+    latest_losses: Vec<(LinkId, Time)>,
+    /// All tenants' together.
+    work: Duration,
+    halved_at: Time,
+}
+
+#[derive(Default)]
+struct Record {
+    asked_at: Time,
+    /// The time that its recent answers took to compute.
+    work: Duration,
+    losses: VecDeque<Time>,
+    choices: FxHashMap<Digest, Choice>,
+    /// Its request whose rows are coming. Others' may come between them.
+    request: Option<(u64, KeptBack)>,
+}
+
+struct Choice {
+    kept: KeptBack,
+    standing: Standing,
+    made_at: Time,
+    /// How many servers there were. It does follow a fleet that grows, as one does after an outage.
+    among: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Free,
+    Largest,
+    Small,
+    Confined,
+}
+
+impl Record {
+    fn is_blamed(&self, now: Time) -> bool {
+        self.losses.len() == LOSSES && now - self.losses[0] < MEMORY
+    }
+}
+
+impl Isolation {
+    /// For a new query, which may be a row of a larger `request`.
+    pub fn admit(
+        &mut self,
+        (tenant, request): (Tenant, Option<u64>),
+        bundle: Digest,
+        (servers, busy): (&Servers, f32),
+        now: Time,
+    ) -> KeptBack {
+        self.age(now);
+        let record = self.tenants.entry(tenant).or_default();
+        record.asked_at = now;
+        if let Some((_, kept)) = record.request.as_ref().filter(|it| Some(it.0) == request) {
+            return kept.clone();
+        }
+        let mut kept = self.kept_from(tenant, bundle, (servers, busy), now);
+        if let Some(request) = request {
+            if kept.is_empty() {
+                let all = in_order(servers.places(bundle), request);
+                kept = all[..all.len() / ONE_IN].into();
+            }
+            self.tenants.entry(tenant).or_default().request = Some((request, kept.clone()));
+        }
+        kept
+    }
+
+    fn kept_from(
+        &mut self,
+        tenant: Tenant,
+        bundle: Digest,
+        (servers, busy): (&Servers, f32),
+        now: Time,
+    ) -> KeptBack {
+        let (record, among) = (&self.tenants[&tenant], servers.holding(bundle));
+        let standing =
+            if record.is_blamed(now) && self.tenants.values().any(|it| !it.is_blamed(now)) {
+                Standing::Confined
+            } else if 2 * record.work < self.work {
+                Standing::Small
+            } else if self.tenants.len() > 1 && busy < BUSY {
+                Standing::Largest
+            } else {
+                Standing::Free
+            };
+        let stands = |it: &&Choice| {
+            it.standing == standing && now - it.made_at < STANDS_FOR && among <= it.among
+        };
+        if let Some(choice) = record.choices.get(&bundle).filter(stands) {
+            return choice.kept.clone();
+        }
+        let first = |count| KeptBack::from(&in_order(servers.places(bundle), tenant.0)[..count]);
+        let kept = match standing {
+            Standing::Free => first(0),
+            Standing::Largest => first((among / ONE_IN).div_ceil(2)),
+            Standing::Small => first(among / ONE_IN),
+            Standing::Confined => self.kept_from_the_blamed(bundle, servers, now),
+        };
+        let choice = Choice { kept: kept.clone(), standing, made_at: now, among };
+        self.tenants.entry(tenant).or_default().choices.insert(bundle, choice);
+        kept
+    }
+
+    /// They all share one part of the fleet.
+    fn kept_from_the_blamed(&self, bundle: Digest, servers: &Servers, now: Time) -> KeptBack {
+        // Those that are out count too, or each that came back would be theirs, and none would last.
+        let listed = servers.places_or_out(bundle);
+        let all = if servers.holding(bundle) > 1 { servers.places(bundle) } else { listed.clone() };
+        let (holding, all) = (all.len() as f32, in_order(all, 0));
+        let work: Duration =
+            self.tenants.values().filter(|it| it.is_blamed(now)).map(|it| it.work).sum();
+        let share = work.div_duration_f32(self.work.max(LEAST_WORK));
+        let needed = HEADROOM * share * holding.max(servers.in_service() as f32);
+        let left = needed.clamp(CONFINED_TO.0 * holding, CONFINED_TO.1 * holding) as usize;
+        let theirs = &all[all.len().saturating_sub(left.max(1))..];
+        listed.iter().map(|it| it.server).filter(|it| !theirs.contains(it)).collect()
+    }
+
+    pub fn answered(&mut self, tenant: Tenant, ran: Duration) {
+        self.tenants.entry(tenant).or_default().work += ran.max(LEAST_WORK);
+        self.work += ran.max(LEAST_WORK);
+    }
+
+    /// A backend has been lost with jobs of these `tenants`. The one with the least work is the least
+    /// likely to have been there by chance.
+    pub fn blame(&mut self, link: LinkId, tenants: impl Iterator<Item = Tenant>, now: Time) {
+        self.latest_losses.retain(|&(_, at)| now - at < ONE_LOSS);
+        let is_new = self.latest_losses.iter().all(|&(lost, _)| lost != link);
+        let likeliest =
+            tenants.min_by_key(|it| self.tenants.get(it).map(|it| (!it.is_blamed(now), it.work)));
+        if let Some(tenant) = likeliest.filter(|_| is_new) {
+            self.latest_losses.push((link, now));
+            let losses = &mut self.tenants.entry(tenant).or_default().losses;
+            losses.push_back(now);
+            if losses.len() > LOSSES {
+                losses.pop_front();
+            }
+        }
+    }
+
+    fn age(&mut self, now: Time) {
+        if now - self.halved_at >= WORK_HALVES_EVERY {
+            self.halved_at = now;
+            self.tenants.retain(|_, it| {
+                it.work /= 2;
+                it.choices.retain(|_, choice| now - choice.made_at < STANDS_FOR);
+                now - it.asked_at < MEMORY
+            });
+            self.work = self.tenants.values().map(|it| it.work).sum();
+        }
+    }
+}
+
+/// The order in which servers are kept back, which is another for each `salt` and much the same at every
+/// frontend. Each rack's last comes last, as a group needs its racks.
+fn in_order(mut places: Vec<Place>, salt: u64) -> Vec<ServerId> {
+    let salt = ServerId(salt).point().0;
+    places.sort_unstable_by_key(|it| ServerId(it.server.point().0 ^ salt).point().0);
+    let mut racks = BTreeSet::new();
+    let (last, first): (Vec<_>, Vec<_>) = places.into_iter().partition(|it| racks.insert(it.rack));
+    first.into_iter().chain(last).map(|it| it.server).collect()
+}

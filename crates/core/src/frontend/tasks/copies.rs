@@ -1,0 +1,214 @@
+//! Queries of one input share its three jobs, until it has had an answer.
+//!
+//! Reports come too late for copies that leave together, or while a job hangs. So jobs that are under
+//! way count like reports, and further copies wait: for the first output, which is theirs too, or for
+//! a job to end without one. That takes a hash, so it holds only for the rows of one request, for
+//! backends, and for an input that is under suspicion.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use super::Tasks;
+use super::task::{CopyKey, Why};
+use crate::frontend::api::Tenant;
+use crate::frontend::quarantine::Limit;
+use crate::frontend::servers::Place;
+use crate::protocol::{JobId, LinkId};
+use crate::{Code, Fingerprint, Role, Time};
+
+/// An answer shows an input to be harmless for this long, or up to twice that.
+const TRUSTED_FOR: Duration = Duration::from_secs(5);
+/// In overload every job may be late, and each of these is hashed.
+const MOST_HANGING: usize = 16;
+
+#[derive(Default)]
+pub struct Copies {
+    by_input: FxHashMap<CopyKey, Queries>,
+    /// Those whose waiting queries may be able to leave.
+    changed: Vec<CopyKey>,
+    /// The newer and the older. Each tenant has its own, or its timing would show what others have sent.
+    answered: [FxHashSet<(Tenant, Fingerprint)>; 2],
+    newer_since: Time,
+}
+
+#[derive(Default)]
+struct Queries {
+    sent: SmallVec<[JobId; 2]>,
+    waiting: BTreeMap<JobId, Why>,
+}
+
+impl Copies {
+    pub fn is_empty(&self) -> bool {
+        self.by_input.is_empty()
+    }
+
+    fn forget_old_answers(&mut self, now: Time) {
+        for _ in 0..((now - self.newer_since).div_duration_f32(TRUSTED_FOR) as usize).min(2) {
+            self.answered.swap(0, 1);
+            self.answered[0].clear();
+            self.newer_since = now;
+        }
+    }
+
+    pub fn was_answered(&self, tenant: Tenant, input: Fingerprint) -> bool {
+        self.answered.iter().any(|it| it.contains(&(tenant, input)))
+    }
+}
+
+impl<C: Code, T> Tasks<C, T> {
+    /// Whether the task's input may reach one more server. If so, that is counted from now on.
+    pub(super) fn claim_a_job(&mut self, id: JobId, now: Time) -> bool {
+        let key = self.copy_key(id, now);
+        self.table.get_mut(&id).expect("it needs a job").copy_key = key;
+        let Some(key) = key else { return true };
+        let is_allowed = self.quarantine.allows_one_more(key.input, self.jobs_with(key), now);
+        if is_allowed {
+            self.count_among_copies(id, key);
+        }
+        is_allowed
+    }
+
+    /// `None` if the task need not heed its copies.
+    fn copy_key(&mut self, id: JobId, now: Time) -> Option<CopyKey> {
+        let task = Some(&self.table[&id]).filter(|it| it.role == Role::Model)?;
+        let spans_requests =
+            task.isolation.is_some() || self.quarantine.suspects(|| task.fingerprint());
+        let request = if spans_requests { None } else { Some(task.batch?) };
+        let (tenant, input) = (task.owner, task.fingerprint());
+        self.copies.forget_old_answers(now);
+        let is_trusted =
+            self.copies.was_answered(tenant, input) && self.limit_of(id, now) < Limit::OneServer;
+        (!is_trusted).then_some(CopyKey { tenant, input, request })
+    }
+
+    fn count_among_copies(&mut self, id: JobId, key: CopyKey) {
+        let mut queries = self.copies.by_input.remove(&key).unwrap_or_default();
+        queries.sent.retain(|it| *it != id && self.flights_of_any(*it).next().is_some());
+        queries.sent.push(id);
+        self.copies.by_input.insert(key, queries);
+    }
+
+    /// A seat counts as one. A silent server's jobs count as none, and a slow one's as one, so that no
+    /// single server can hold up an input.
+    fn jobs_with(&self, key: CopyKey) -> usize {
+        let (mut jobs, mut slow) = (0, BTreeSet::<LinkId>::new());
+        for &id in self.copies.by_input.get(&key).iter().flat_map(|it| &it.sent) {
+            jobs +=
+                usize::from(self.group_of(id).is_some() && self.flights_of(id).next().is_some());
+            for (place, flight) in self.flights_of_any(id) {
+                if self.cx.servers.is_silent(place.link) {
+                    continue;
+                } else if flight.written_off || !self.table.contains_key(&id) {
+                    slow.insert(place.link);
+                } else {
+                    jobs += 1;
+                }
+            }
+        }
+        jobs + slow.len()
+    }
+
+    /// For a task that was [refused](Self::claim_a_job) a job.
+    pub(super) fn wait_for_copy(&mut self, id: JobId, why: Why) {
+        let key = self.table[&id].copy_key.expect("it has copies");
+        self.copies.by_input.entry(key).or_default().waiting.insert(id, why);
+    }
+
+    pub(super) fn waits_for_copy(&self, id: JobId) -> bool {
+        let queries = self.table[&id].copy_key.and_then(|key| self.copies.by_input.get(&key));
+        queries.is_some_and(|it| it.waiting.contains_key(&id))
+    }
+
+    /// Returns why the task needed a job, if it was waiting.
+    pub(super) fn stop_waiting_for_copy(&mut self, id: JobId) -> Option<Why> {
+        self.copies.by_input.get_mut(&self.table.get(&id)?.copy_key?)?.waiting.remove(&id)
+    }
+
+    /// One of the task's jobs has ended, in any way.
+    pub(super) fn note_for_copies(&mut self, id: JobId) {
+        if !self.copies.is_empty() {
+            self.copies.changed.extend(self.any_task(id).and_then(|it| it.copy_key));
+        }
+    }
+
+    /// The model has given this output for the task, and so for the queries that wait with its input.
+    pub(super) fn answer_copies(&mut self, id: JobId, output: &C::Output, now: Time) {
+        let task = self.table.get(&id).or_else(|| self.ended.get(&id));
+        let Some((task, &input)) = task.and_then(|it| Some((it, it.fingerprint.get()?))) else {
+            return;
+        };
+        self.copies.forget_old_answers(now);
+        self.copies.answered[0].insert((task.owner, input));
+        // Each query of a model that draws random numbers is owed a draw of its own.
+        let key = task.copy_key.filter(|_| !task.code.is_random(Role::Model));
+        let queries = key.and_then(|it| self.copies.by_input.get(&it));
+        let waiting = queries.into_iter().flat_map(|it| it.waiting.keys().copied());
+        for copy in
+            Vec::from_iter(waiting.filter(|it| *it != id && self.table[it].input == task.input))
+        {
+            if self.table.contains_key(&copy) {
+                self.take_output(copy, output.clone(), now);
+            }
+        }
+    }
+
+    /// Where the other queries of its input run.
+    pub(super) fn places_of_copies(&self, id: JobId) -> impl Iterator<Item = Place> {
+        let queries = self.table[&id].copy_key.and_then(|key| self.copies.by_input.get(&key));
+        let others = queries.into_iter().flat_map(|it| &it.sent).filter(move |&&it| it != id);
+        others.flat_map(|&it| self.flights_of_any(it)).map(|(place, _)| place)
+    }
+
+    /// To follow every event. It sends or refuses the queries that need wait no longer.
+    pub fn dispatch_copies(&mut self, now: Time) {
+        while let Some(key) = self.copies.changed.pop() {
+            let first = |it: &Self| {
+                it.copies.by_input.get(&key)?.waiting.first_key_value().map(|(&id, &why)| (id, why))
+            };
+            let mut last = None;
+            while let Some((id, why)) = first(self).filter(|it| last.replace(it.0) != Some(it.0)) {
+                if let Err(refusal) = self.next_job(id, why, now) {
+                    self.retry_later(id, now);
+                    self.give_up_if_hopeless(id, refusal, now);
+                }
+            }
+            let has_jobs = |&id: &JobId| self.flights_of_any(id).next().is_some();
+            let is_over = |it: &Queries| it.waiting.is_empty() && !it.sent.iter().any(has_jobs);
+            if self.copies.by_input.get(&key).is_some_and(is_over) {
+                self.copies.by_input.remove(&key);
+            }
+        }
+    }
+
+    /// Tells the quarantine of the jobs that hang, and has every waiting query looked at again.
+    pub(super) fn review_copies(&mut self, now: Time) {
+        self.copies.forget_old_answers(now);
+        let is_open = |it: &(JobId, Role)| self.any_task(it.0).is_some_and(|it| !it.has_run);
+        let jobs = self.cx.servers.hanging_jobs().filter(is_open).take(MOST_HANGING);
+        let (own, parity): (Vec<_>, Vec<_>) = jobs.partition(|it| it.1 == Role::Model);
+        let mut hanging = BTreeMap::new();
+        for (id, _) in own {
+            let task = self.any_task_mut(id).expect("it was just there");
+            let key = CopyKey { tenant: task.owner, input: task.fingerprint(), request: None };
+            task.copy_key.get_or_insert(key);
+            if !self.copies.was_answered(key.tenant, key.input) {
+                *hanging.entry(key.input).or_default() += 1;
+                self.count_among_copies(id, key);
+            }
+        }
+        for task in parity.iter().filter_map(|it| self.any_task(it.0)) {
+            for member in task.fingerprints(Role::Model) {
+                if hanging.contains_key(&member)
+                    || self.quarantine.limit(|| member, now) >= Limit::OneServer
+                {
+                    *hanging.entry(member).or_default() += 1;
+                }
+            }
+        }
+        self.quarantine.set_hanging(hanging);
+        self.copies.changed.extend(self.copies.by_input.keys());
+    }
+}
