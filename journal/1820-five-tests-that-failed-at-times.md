@@ -6,7 +6,7 @@ Each was repeated six at a time on five cores, beside five busy loops.
 |---|--:|--:|---|
 | `test_no_majority_that_is_wrong_alike_lets_a_server_back` | 3 of 24 failed | 0 of 36 | A job on a suspect had no alarm. |
 | `test_other_weights_under_the_right_name_are_found_out`, as a new test that mends the backend sooner | 15 of 24 | 0 of 36 | A fault was logged before it was judged. |
-| `test_a_backend_that_crosses_responses_is_never_believed_or_let_straight_back` | 4 of 60 | CROSSED | A crossed query only brought a probe forward. |
+| `test_a_backend_that_crosses_responses_is_never_believed_or_let_straight_back` | 4 of 60 | 0 of 60 | A crossed query only brought a probe forward. |
 
 ## A query waited 20 s for a frozen server
 When every healthy server had turned a job away, it went to a frozen one as a last resort. Such a job is written off as it leaves, so no alarm watches it. And since it had been sent, no retry was set. It now gets the retry that a query with no server gets.

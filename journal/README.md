@@ -38,6 +38,8 @@ The rest of this index lists every entry: first [the latest](#the-latest-entries
 ## The latest entries
 Entries from 1800 go here, in order.
 
+- [1820](1820-five-tests-that-failed-at-times.md) Five tests that failed at times
+- [1821](1821-jobs-under-way-count-like-reports.md) Jobs under way count like reports
 - [1880](1880-a-manual-of-tasks.md) A manual of tasks
 
 ## The job
