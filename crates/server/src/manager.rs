@@ -46,6 +46,8 @@ struct Held {
     fallbacks: BTreeSet<String>,
     /// Those of them that are loaded and not offered, and until when.
     standby: Vec<(Arc<Model>, Instant)>,
+    /// The share of the cores that queries had, before the last load that waited for its turn.
+    busy: f64,
 }
 
 impl Held {
@@ -81,7 +83,7 @@ impl ModelManager {
 
     /// Stops serving the bundles whose time is up, and says when to look again.
     fn remove_unwanted(&self, now: Instant) -> Option<Instant> {
-        let Held { models, wanted, elsewhere, leaving, fallbacks, standby } =
+        let Held { models, wanted, elsewhere, leaving, fallbacks, standby, .. } =
             &mut *self.held.lock().unwrap();
         let (before, count) = (std::mem::take(leaving), models.len());
         models.retain(|model| {
@@ -138,18 +140,21 @@ impl Host for ModelManager {
     fn wait_for_turn(&self, turn: Option<f64>) -> bool {
         // The new bundle has not been fetched, and is likely to be as large as one that we hold.
         let largest = self.held.lock().unwrap().models.iter().map(|it| it.file_bytes).max();
-        if let Some((turn, bytes)) = turn.zip(largest) {
-            let runtime = tokio::runtime::Handle::current();
-            turns::wait(turn, bytes, || runtime.block_on(self.server.snapshot()));
-        }
-        largest.is_some() && turns::has_idle_time(turn.is_none())
+        let Some((turn, bytes)) = turn.zip(largest) else {
+            return largest.is_some() && turns::has_room();
+        };
+        let runtime = tokio::runtime::Handle::current();
+        let busy = turns::wait(turn, bytes, || runtime.block_on(self.server.snapshot()));
+        self.held.lock().unwrap().busy = busy;
+        turns::gives_way(busy)
     }
 
     fn load(&self, bundle: &Arc<Bundle>, gives_way: bool) -> anyhow::Result<()> {
         let lacks =
             |held: &Held| held.models.iter().all(|model| model.bundle.digest() != bundle.digest());
         if lacks(&self.held.lock().unwrap()) {
-            let priority = if gives_way { Priority::low() } else { Priority::normal() };
+            let busy = self.held.lock().unwrap().busy;
+            let priority = if gives_way { Priority::low_beside(busy) } else { Priority::normal() };
             let standby = self.held.lock().unwrap().take_standby(bundle);
             let model = standby.map_or_else(|| self.server.load(bundle, priority), Ok)?;
             let mut held = self.held.lock().unwrap();
@@ -164,7 +169,7 @@ impl Host for ModelManager {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::{Open, Settings};
 
@@ -174,15 +179,21 @@ mod tests {
         crate::run_loader(drop).unwrap();
     }
 
-    /// It holds the demo's two versions.
-    fn manager() -> (ModelManager, [Arc<Bundle>; 2]) {
+    pub fn settings() -> Settings {
         let args = <Settings as clap::Args>::augment_args(clap::Command::new("server"));
         let settings = clap::FromArgMatches::from_arg_matches(&args.get_matches_from(["server"]));
-        let settings =
-            Settings { loader_arguments: &["--ignored", "as_loader"], ..settings.unwrap() };
-        let manager = ModelManager::new(crate::start(&settings, Open::new(false)).unwrap().0);
-        let demo = |version| format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
-        let bundles = [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
+        Settings { loader_arguments: &["--ignored", "as_loader"], ..settings.unwrap() }
+    }
+
+    pub fn demo(version: u32) -> Arc<Bundle> {
+        let dir = format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"));
+        Bundle::open(dir).unwrap().into()
+    }
+
+    /// It holds the demo's two versions.
+    fn manager() -> (ModelManager, [Arc<Bundle>; 2]) {
+        let manager = ModelManager::new(crate::start(&settings(), Open::new(false)).unwrap().0);
+        let bundles = [1, 2].map(demo);
         manager.keep(bundles.iter().map(|it| it.digest().to_string()).collect(), [].into());
         bundles.iter().for_each(|bundle| manager.load(bundle, false).unwrap());
         (manager, bundles)

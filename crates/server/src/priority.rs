@@ -11,29 +11,36 @@ use rustix::time::{ClockId, clock_gettime};
 /// A server that is never idle must still be able to change its version. Each gives up at its own
 /// time within these, or all would slow down together.
 const PATIENCE: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
-/// Patience grows by this many times the CPU time that the work gets, so it lasts on a tenth of a core.
-const PATIENCE_PER_CPU: u32 = 10;
+/// The least share of a core that work stays in idle time for.
+const LEAST_SHARE: f64 = 0.1;
 
 /// The priority of one piece of work, which is done in steps.
 #[derive(Clone, Copy)]
 pub struct Priority {
     low_until: Option<Instant>,
-    patience_per_cpu: u32,
+    patience_per_cpu: f64,
 }
 
 impl Priority {
     pub fn normal() -> Self {
-        Self { low_until: None, patience_per_cpu: 0 }
+        Self { low_until: None, patience_per_cpu: 0.0 }
     }
 
     /// For as long as it gets anywhere.
     pub fn low() -> Self {
-        Self { patience_per_cpu: PATIENCE_PER_CPU, ..Self::low_for(rand::random_range(PATIENCE)) }
+        Self::low_beside(1.0)
+    }
+
+    /// For as long as it gets half of what queries leave, which keep that share of the cores `busy`.
+    /// With less, it would be giving way to other programs.
+    pub(crate) fn low_beside(busy: f64) -> Self {
+        let patience_per_cpu = ((1.0 - busy) / 2.0).max(LEAST_SHARE).recip();
+        Self { patience_per_cpu, ..Self::low_for(rand::random_range(PATIENCE)) }
     }
 
     /// It waits for a core for this long in all.
     pub(crate) fn low_for(time: Duration) -> Self {
-        Self { low_until: Some(Instant::now() + time), patience_per_cpu: 1 }
+        Self { low_until: Some(Instant::now() + time), patience_per_cpu: 1.0 }
     }
 
     pub(crate) fn is_low(self) -> bool {
@@ -41,7 +48,7 @@ impl Priority {
     }
 
     pub(crate) fn count(&mut self, cpu: Duration) {
-        self.low_until = self.low_until.map(|until| until + cpu * self.patience_per_cpu);
+        self.low_until = self.low_until.map(|until| until + cpu.mul_f64(self.patience_per_cpu));
     }
 
     /// Returns whether its patience has just ended.
@@ -66,5 +73,15 @@ mod tests {
         assert!(!fed.raise_if_due() && fed.is_low());
         assert_eq!(fed.low_until, starved.low_until.map(|it| it + Duration::from_secs(600)));
         assert!(starved.raise_if_due() && !starved.is_low());
+    }
+
+    #[test]
+    fn a_fifth_of_a_core_will_do_only_if_queries_have_the_rest() {
+        let lasts = |busy| {
+            let (mut priority, minute) = (Priority::low_beside(busy), Duration::from_secs(60));
+            priority.count(minute);
+            priority.low_until > Some(Instant::now() + 5 * minute)
+        };
+        assert_eq!([0.0, 0.8].map(lasts), [false, true]);
     }
 }

@@ -15,8 +15,9 @@ use crate::process::enter_idle_class;
 /// There is room if an idle thread gets this much CPU time within a window.
 const SAMPLE: Duration = Duration::from_millis(15);
 const WINDOW: Duration = Duration::from_millis(200);
-/// A server that is 80% busy has no idle time in some windows.
+/// Even a server with few queries has no idle time in some windows.
 const WINDOWS: usize = 5;
+const FULL_OF_QUERIES: f64 = 0.5;
 /// About what a load takes of a core, for each MiB of the model.
 const CPU_PER_MIB: Duration = Duration::from_millis(80);
 /// The share of a busy fleet's idle lanes that loads may take.
@@ -31,26 +32,29 @@ fn spread(model_bytes: u64, lanes: u16, busy: f64) -> Duration {
     Duration::from_secs_f64(busy.powi(2) * cpu_s / (SHARE_OF_ROOM * idle_lanes)).min(LONGEST_SPREAD)
 }
 
-/// `turn` runs from 0 for the fleet's first server to 1 for its last.
-pub fn wait(turn: f64, model_bytes: u64, snapshot: impl Fn() -> Option<ServerSnapshot>) {
-    let (began, Some(before)) = (Instant::now(), snapshot()) else { return };
+/// `turn` runs from 0 for the fleet's first server to 1 for its last. It returns the share of the
+/// server's cores that queries have kept busy meanwhile.
+pub fn wait(turn: f64, model_bytes: u64, snapshot: impl Fn() -> Option<ServerSnapshot>) -> f64 {
+    let (began, Some(before)) = (Instant::now(), snapshot()) else { return 0.0 };
     loop {
         std::thread::sleep(WINDOW);
-        let Some(now) = snapshot() else { return };
+        let Some(now) = snapshot() else { return 0.0 };
         let busy = (now.demand_s - before.demand_s) / began.elapsed().as_secs_f64();
         if began.elapsed() >= spread(model_bytes, now.lanes, busy.min(1.0)).mul_f64(turn) {
-            return;
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            return (busy * f64::from(now.lanes) / cores as f64).min(1.0);
         }
     }
 }
 
-/// Whether a load would get anywhere at a low priority.
-pub fn has_idle_time(is_urgent: bool) -> bool {
-    (0..if is_urgent { 1 } else { WINDOWS }).any(|_| has_room())
+/// Whether a load that can wait should begin in idle time. If it is queries that leave none, that is
+/// the worst moment to compete with them (journal 1802).
+pub fn gives_way(busy: f64) -> bool {
+    busy >= FULL_OF_QUERIES || (0..WINDOWS).any(|_| has_room())
 }
 
 /// Where there can be no idle thread to tell, there is taken to be room.
-fn has_room() -> bool {
+pub fn has_room() -> bool {
     let ((report, result), until) = (mpsc::channel(), Instant::now() + WINDOW);
     _ = std::thread::Builder::new().name("idle-time".into()).spawn(move || {
         if enter_idle_class(None) {

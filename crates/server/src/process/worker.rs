@@ -210,3 +210,37 @@ impl Drop for Worker {
         self.signal(Signal::KILL);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tailcut_runtime::{Device, Runtime};
+
+    use super::*;
+    use crate::manager::tests::{demo, settings};
+    use crate::process::Runner;
+    use crate::process::messages::Ending;
+
+    #[test]
+    fn a_cancellation_stops_its_own_job_and_no_later_one() {
+        let (bundle, priority) = (Arc::new(demo(1).held_open().unwrap()), &mut Priority::normal());
+        let runner =
+            Runner::load(&bundle, Device::ONE_CORE, &settings().into(), *priority).unwrap();
+        let (mut worker, limits) = (runner.worker.unwrap(), runner.limits);
+        let input = vec![1; bundle.input_bytes(Role::Model)];
+        let right = Runtime::load(&bundle).unwrap().run(Role::Model, &input).unwrap();
+
+        kill_process(worker.pid, Signal::STOP).unwrap();
+        worker.start(Role::Model, &input, limits).unwrap();
+        worker.cancel();
+        kill_process(worker.pid, Signal::CONT).unwrap();
+        assert!(matches!(worker.receive().unwrap().ending, Ending::Stopped));
+
+        for _ in 0..2 {
+            let reply = worker.run((Role::Model, &input), limits, priority).unwrap();
+            assert_eq!(reply.ending.output().as_ref(), Some(&right));
+            // As if its job had ended just too soon.
+            worker.cancel();
+            kill_process(worker.pid, Signal::USR1).unwrap();
+        }
+    }
+}
