@@ -26,6 +26,7 @@ A job is suspected once its server says that it still holds it, 300 ms after it 
 ## The short quarantine
 Four more jobs in five minutes need waits of over a minute if the first is 10 s, and good inputs must be free within a minute. Release 0.3 doubled its waits, and needed an exception for outages.
 But three lost backends leave one of the first four jobs unspent. It is now let through after 3 s, and only its loss begins the minute. Three hangs get no such chance. A frontend that has an answer tells the others.
+The minute counts from the job's sending. Counted from the report, a backend's timeout made it end 65 s after the fault.
 
 ## Many different inputs
 No rule about one input helps there, so servers are again kept back from each request and tenant, in 0.3's shares. That now holds only for backends, and only a report blames a tenant.

@@ -26,6 +26,9 @@ const CRASH: u32 = 2 * LOSS;
 const FULL_BLAME: u32 = 3 * LOSS;
 const SHORT_QUARANTINE: Duration = Duration::from_secs(3);
 const QUARANTINE: Duration = Duration::from_secs(60);
+/// The minute counts from the job's sending, so that it is over a minute after the fault is. A slow
+/// model's hang must leave most of it, though.
+const MOST_SERVED: Duration = Duration::from_secs(10);
 /// Counted from an input's last report.
 const MEMORY: Duration = Duration::from_secs(300);
 /// Another frontend's hanging jobs count for no longer than this, since the store may have gone quiet.
@@ -82,7 +85,8 @@ pub struct Quarantine {
 struct Record {
     blame: u32,
     own: u32,
-    /// The end of the minute that follows its last report.
+    reported_at: Time,
+    /// The end of the minute that its last report began.
     until: Time,
     /// The job of that report, unless we only heard of it from another frontend.
     job: Option<(LinkId, JobId)>,
@@ -128,7 +132,7 @@ impl Quarantine {
         let blame = self.blame(input);
         let length = if blame > FULL_BLAME { QUARANTINE } else { SHORT_QUARANTINE };
         let record = self.crashed.get(&input).filter(|_| !input.is_in_parity());
-        blame >= FULL_BLAME && record.is_some_and(|it| now + (QUARANTINE - length) < it.until)
+        blame >= FULL_BLAME && record.is_some_and(|it| now < it.until.min(it.reported_at + length))
     }
 
     /// Whether it has been reported, or a job of it hangs.
@@ -170,7 +174,7 @@ impl Quarantine {
         }
         let record = self.crashed.entry(input).or_default();
         // Queries that were under way together may have met the same fault.
-        let is_same_fault = flight.sent_at + QUARANTINE < record.until
+        let is_same_fault = flight.sent_at < record.reported_at
             && record.job.is_none_or(|(_, job)| job != flight.job)
             && (!is_one_of_few || record.job.is_some_and(|(at, _)| at == link));
         if why == DropReason::Lost && is_same_fault {
@@ -182,7 +186,8 @@ impl Quarantine {
             _ => LOSS,
         };
         let [blame, own] = [record.blame, record.own].map(|it| it.saturating_add(more));
-        *record = Record { blame, own, until: now + QUARANTINE, job: Some((link, flight.job)) };
+        let until = now + (QUARANTINE - (now - flight.sent_at).min(MOST_SERVED));
+        *record = Record { blame, own, reported_at: now, until, job: Some((link, flight.job)) };
         self.answered.remove(&input);
         self.has_news = true;
     }
@@ -214,7 +219,10 @@ impl Quarantine {
             if new.is_answered && !old.is_answered {
                 self.crashed.remove(input);
             } else if (new.blame > old.blame || new.sum > old.sum) && blame > ours.blame {
-                self.crashed.insert(*input, Record { blame, until: now + QUARANTINE, ..ours });
+                // Ours stays on our list only if it crossed theirs, and so is not in their count.
+                let job = ours.job.filter(|_| blame > new.blame && now < ours.until);
+                let until = if job.is_some() { ours.until } else { now + QUARANTINE };
+                self.crashed.insert(*input, Record { blame, reported_at: now, until, job, ..ours });
             }
         }
         // The frontend that knew of it has had an answer, or has seen the minute out.

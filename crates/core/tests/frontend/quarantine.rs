@@ -200,6 +200,24 @@ fn a_good_input_that_was_on_three_lost_backends_is_answered_after_ten_seconds() 
 }
 
 #[test]
+fn a_good_input_is_free_a_minute_after_its_jobs_hung_though_that_was_reported_later() {
+    let [first, second] = &mut [(); 2].map(|()| Harness::with_backends(Policy::Plain, 10, 5));
+    send(second, POISON, |h, sent| end(h, sent, DropReason::Lost));
+    second.run_until(100, &[]);
+    first.handle(Event::Suspects(second.shared.clone()));
+    (0..2).for_each(|client| first.query_with(client, |query| query.input = POISON));
+    first.load.holds_ours = true;
+    first.run_until(5000, &[]);
+    std::mem::take(&mut first.sent).iter().for_each(|sent| end(first, sent, DropReason::Lost));
+    for (ms, jobs) in [(5100, 0), (59_000, 0), (60_200, 1)] {
+        wait_until(first, ms);
+        wait_until(second, ms);
+        second.handle(Event::Suspects(first.shared.clone()));
+        assert_eq!([&mut *first, second].map(|h| send(h, POISON, Harness::complete)), [jobs; 2]);
+    }
+}
+
+#[test]
 fn after_a_wait_repeats_are_let_through_one_at_a_time() {
     for (why, wait_ms) in [(DropReason::Lost, 10_000), (DropReason::Crashed, 60_000)] {
         let h = &mut Harness::new(Policy::Resend, 10, 5);
