@@ -1,8 +1,6 @@
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
-use crate::{Digest, Output, Role, SizeId};
+use crate::{Digest, Fingerprint, Output, Role, SizeId};
 
 /// As a [distance](Code::distance): what rounding, in any order and at half precision, stays within.
 pub const ROUNDING: f32 = 0.02;
@@ -99,33 +97,6 @@ pub trait Code {
 
 /// A job that takes less than this share of a query's time is worth running in its place, or ahead of it.
 pub(crate) const SMALLER: f32 = 0.8;
-
-/// Tells one version's query from every other, but for chance.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Fingerprint(u128);
-
-impl Fingerprint {
-    pub fn new(hash: impl Into<u128>) -> Self {
-        Self(hash.into() << 1)
-    }
-
-    pub fn to_bits(self) -> u128 {
-        self.0
-    }
-
-    pub fn from_bits(bits: u128) -> Self {
-        Self(bits)
-    }
-
-    /// The same query as the parity model gets it, which can be harmed where the model is not.
-    pub(crate) fn in_parity(self) -> Self {
-        Self(self.0 | 1)
-    }
-
-    pub(crate) fn is_in_parity(self) -> bool {
-        self == self.in_parity()
-    }
-}
 
 /// One way to run the parity model. With fewer members, or more time, each can have more pixels.
 #[derive(Clone, Copy, Debug, PartialEq)]

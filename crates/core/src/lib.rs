@@ -18,7 +18,7 @@ mod time;
 
 pub use clock::PeerClock;
 use code::SMALLER;
-pub use code::{Code, Fingerprint, ParitySize, ROUNDING, Rebuilt};
+pub use code::{Code, ParitySize, ROUNDING, Rebuilt};
 pub use point::Point;
-pub use protocol::{Digest, Output, Role, SizeId};
+pub use protocol::{Digest, Fingerprint, Output, Role, SizeId};
 pub use time::Time;

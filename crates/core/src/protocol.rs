@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fingerprint, Time};
+use crate::Time;
 
 /// A server queues no more jobs than this. Only very long deadlines let a queue come near it.
 pub const QUEUED_PER_LANE: usize = 256;
@@ -43,6 +43,33 @@ impl fmt::Display for Digest {
 impl fmt::Debug for Digest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
+    }
+}
+
+/// Tells one version's query from every other, but for chance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fingerprint(u128);
+
+impl Fingerprint {
+    pub fn new(hash: impl Into<u128>) -> Self {
+        Self(hash.into() << 1)
+    }
+
+    pub fn to_bits(self) -> u128 {
+        self.0
+    }
+
+    pub fn from_bits(bits: u128) -> Self {
+        Self(bits)
+    }
+
+    /// The same query as the parity model gets it, which can be harmed where the model is not.
+    pub(crate) fn in_parity(self) -> Self {
+        Self(self.0 | 1)
+    }
+
+    pub(crate) fn is_in_parity(self) -> bool {
+        self == self.in_parity()
     }
 }
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use super::MOST_TRIES;
 use crate::Time;
 
+/// A call goes to no more frontends than this.
+pub const MOST_TRIES: usize = 4;
 /// In the long run, one call in this many may be sent again.
 const PRICE: usize = 10;
 /// What can be saved up for moves, besides one for each call that is open. A congested path makes

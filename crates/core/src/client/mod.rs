@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 pub use api::{Action, CallId, Event, FromClient, FromFrontend, Payload, Reply, Stats, Status};
-use budget::Budget;
+use budget::{Budget, MOST_TRIES};
 use calls::{Call, Calls};
 use frontends::{Frontends, Health};
 use round_trip::RoundTrip;
@@ -25,8 +25,6 @@ use crate::Time;
 use crate::frontend::Refusal;
 use crate::protocol::LinkId;
 
-/// A call goes to no more frontends than this.
-const MOST_TRIES: usize = 4;
 /// Any less, and the scheduler's hiccups would pass for stalls.
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 const MOST_PATIENCE: Duration = Duration::from_millis(250);

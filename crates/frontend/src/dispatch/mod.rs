@@ -11,6 +11,7 @@ mod meter;
 mod offers;
 mod pacer;
 mod placement;
+mod prediction;
 mod report;
 mod shift;
 mod tracer;
@@ -22,13 +23,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, Input};
-use tailcut_core::Point;
 use tailcut_core::frontend::{
     Cause, Claim, Config, Event, FailedRecheck, LeastTimes, Priority, Query, Ring, ServerId,
     Shares, Suspect, Tenant,
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
-use tailcut_core::{Digest, Fingerprint, Output};
+use tailcut_core::{Digest, Fingerprint, Point};
 use tailcut_fleet::{Announcement, Partners};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
@@ -41,6 +41,7 @@ use self::audit::Audit;
 pub use self::delay::Delay;
 use self::driver::{Client, Command, Driver, Response};
 pub use self::meter::{Entry, Meter, RowCounts};
+pub use self::prediction::{Prediction, Reconstructed};
 use self::tracer::{Ticket, Tracer};
 
 pub struct Request {
@@ -66,20 +67,6 @@ pub struct Tracking {
     pub claim: Claim,
     /// Called for each job, once it has been written to its server.
     pub on_sent: Box<dyn Fn(ServerId) + Send>,
-}
-
-#[derive(Clone, Debug)]
-pub struct Prediction {
-    pub scores: Output,
-    /// `None` for an exact answer.
-    pub reconstructed: Option<Reconstructed>,
-}
-
-#[derive(Clone, Debug)]
-pub struct Reconstructed {
-    /// Names its line in the audit log.
-    pub group: String,
-    pub confidence: f32,
 }
 
 #[derive(Clone)]

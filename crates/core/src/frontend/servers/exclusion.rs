@@ -20,22 +20,6 @@ pub struct Witness {
     pub numerics: Numerics,
 }
 
-/// What one link's server says of its rechecks, and what it has been told.
-#[derive(Default)]
-pub struct Notices {
-    /// The bundles that it was contradicted on, each with its recheck if that has failed.
-    current: Vec<(Digest, Option<RecheckId>)>,
-    /// The same, for the offer that is coming.
-    next: Vec<(Digest, Option<RecheckId>)>,
-    fences_sent: Vec<(Digest, RecheckId)>,
-}
-
-impl Notices {
-    pub fn take_offer(&mut self) {
-        self.current = std::mem::take(&mut self.next);
-    }
-}
-
 impl Servers {
     pub fn fences(&self) -> &Fences {
         &self.ring.fences

@@ -55,3 +55,19 @@ impl Fences {
         })
     }
 }
+
+/// What one link's server says of its rechecks, and what it has been told.
+#[derive(Default)]
+pub struct Notices {
+    /// The bundles that it was contradicted on, each with its recheck if that has failed.
+    pub current: Vec<(Digest, Option<RecheckId>)>,
+    /// The same, for the offer that is coming.
+    pub next: Vec<(Digest, Option<RecheckId>)>,
+    pub fences_sent: Vec<(Digest, RecheckId)>,
+}
+
+impl Notices {
+    pub fn take_offer(&mut self) {
+        self.current = std::mem::take(&mut self.next);
+    }
+}

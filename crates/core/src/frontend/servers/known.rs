@@ -1,5 +1,8 @@
 //! What is known of the servers: which hold a bundle, how they are, and how full.
 
+use std::time::Duration;
+
+use super::lag::{self, Compared};
 use super::link::{Link, State};
 use super::{Flight, Health, Place, ServerInfo, Servers};
 use crate::protocol::{JobId, LinkId, Load};
@@ -122,6 +125,28 @@ impl Servers {
     pub fn is_typical(&self, id: LinkId, &Flight { bundle, extra, .. }: &Flight) -> bool {
         self.link(id).is_some_and(|link| !(link.is_suspect() || link.lag.is_gray() && extra))
             || self.healthy(bundle).count() * 2 < self.holding(bundle)
+    }
+
+    /// A query's job `took` so long, less its queueing.
+    pub fn time_answer(
+        &mut self,
+        id: LinkId,
+        flight: &Flight,
+        took: Duration,
+        usual: Duration,
+        now: Time,
+    ) {
+        if let Some(link) = self.link_mut(id) {
+            let late_s = took.as_secs_f32() - (usual + link.detour()).as_secs_f32();
+            link.lag.record(late_s, usual, flight.sent_at, now);
+        }
+    }
+
+    pub(super) fn compare_lags(&mut self, upkeeps_missed: usize, now: Time) {
+        let links = self.links.iter_mut();
+        let servers =
+            links.map(|it| Compared { rack: it.rack, is_up: it.is_up(), lag: &mut it.lag });
+        lag::compare(servers.collect(), self.racks.len(), upkeeps_missed, now);
     }
 
     pub fn usage(&self, bundle: Digest, now: Time) -> Usage {

@@ -6,10 +6,7 @@
 
 use std::time::Duration;
 
-use super::Servers;
-use super::flight::Flight;
 use crate::Time;
-use crate::protocol::LinkId;
 
 /// A server is gray if its jobs take this share longer than the median server's.
 const GRAY: f32 = 0.2;
@@ -53,7 +50,9 @@ impl Lag {
         (self.share - CHANCE).max(0.0)
     }
 
-    fn record(&mut self, excess: f32, sent_at: Time, now: Time) {
+    /// An answer took `late_s` longer than its server's distance and the `usual` time explain.
+    pub fn record(&mut self, late_s: f32, usual: Duration, sent_at: Time, now: Time) {
+        let excess = late_s / usual.max(SHORTEST_JOB).as_secs_f32();
         if excess > GRAY {
             // One stall holds up all of a server's jobs, and counts once.
             if sent_at < self.last_late {
@@ -69,42 +68,32 @@ impl Lag {
     }
 }
 
-impl Servers {
-    /// A query's job `took` so long, less its queueing.
-    pub fn time_answer(
-        &mut self,
-        id: LinkId,
-        flight: &Flight,
-        took: Duration,
-        usual: Duration,
-        now: Time,
-    ) {
-        if let Some(link) = self.link_mut(id) {
-            let excess = took.as_secs_f32() - (usual + link.detour()).as_secs_f32();
-            link.lag.record(excess / usual.max(SHORTEST_JOB).as_secs_f32(), flight.sent_at, now);
-        }
-    }
+/// One of the servers to [`compare`].
+pub struct Compared<'a> {
+    pub rack: u32,
+    pub is_up: bool,
+    pub lag: &'a mut Lag,
+}
 
-    /// A rack shares a machine, a switch or a neighbour, so its servers' answers count for each other.
-    pub(super) fn compare_lags(&mut self, upkeeps_missed: usize, now: Time) {
-        let timed = || self.links.iter().filter(|link| link.is_up() && link.lag.answers > 0.0);
-        let mut means = Vec::from_iter(timed().map(|link| link.lag.mean));
-        let Some(middle) = means.len().checked_sub(1).map(|last| last / 2) else { return };
-        let median = *means.select_nth_unstable_by(middle, f32::total_cmp).1;
-        let mut racks = vec![(0.0, 0.0); self.racks.len()];
-        for link in timed() {
-            let (sum, count) = &mut racks[link.rack as usize];
-            (*sum, *count) = (*sum + link.lag.mean, *count + 1.0);
+/// A rack shares a machine, a switch or a neighbour, so its servers' answers count for each other.
+pub fn compare(servers: Vec<Compared>, racks: usize, upkeeps_missed: usize, now: Time) {
+    let timed = || servers.iter().filter(|it| it.is_up && it.lag.answers > 0.0);
+    let mut means = Vec::from_iter(timed().map(|it| it.lag.mean));
+    let Some(middle) = means.len().checked_sub(1).map(|last| last / 2) else { return };
+    let median = *means.select_nth_unstable_by(middle, f32::total_cmp).1;
+    let mut racks = vec![(0.0, 0.0); racks];
+    for server in timed() {
+        let (sum, count) = &mut racks[server.rack as usize];
+        (*sum, *count) = (*sum + server.lag.mean, *count + 1.0);
+    }
+    let faded = 1.0 - (1.0 - FADING).powf(1.0 + upkeeps_missed as f32);
+    for Compared { rack, lag, .. } in servers {
+        if !lag.is_gray() && now - lag.last_answer > MEMORY {
+            lag.mean += (median - lag.mean) * faded;
         }
-        let faded = 1.0 - (1.0 - FADING).powf(1.0 + upkeeps_missed as f32);
-        for link in &mut self.links {
-            if !link.lag.is_gray() && now - link.lag.last_answer > MEMORY {
-                link.lag.mean += (median - link.lag.mean) * faded;
-            }
-            let (sum, count) = racks[link.rack as usize];
-            let rack = if count > 0.0 { sum / count } else { median };
-            let own = if link.lag.answers > 0.0 { link.lag.mean } else { rack };
-            link.lag.share = (own.midpoint(rack) - median).max(0.0);
-        }
+        let (sum, count) = racks[rack as usize];
+        let rack = if count > 0.0 { sum / count } else { median };
+        let own = if lag.answers > 0.0 { lag.mean } else { rack };
+        lag.share = (own.midpoint(rack) - median).max(0.0);
     }
 }

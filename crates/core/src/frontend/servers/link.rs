@@ -6,16 +6,14 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::exclusion::Notices;
-use super::fences::Culprit;
+use super::fences::{Culprit, Notices};
 use super::flight::{Flight, Watch};
 use super::lag::Lag;
 use super::queue::{Pace, Queue};
-use super::reserving::Reserved;
-use super::zones::Remote;
+use super::remote::Remote;
 use crate::numerics::Numerics;
 use crate::point::{ServerId, ServerInfo};
-use crate::protocol::{JobId, LinkId, Load, QUEUED_PER_LANE};
+use crate::protocol::{JobId, LinkId, Load, Priority, QUEUED_PER_LANE, Reservation};
 use crate::{Digest, Time};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
@@ -84,6 +82,14 @@ pub struct Link {
     pace: Pace,
     /// What its flights come to. Every event reads this for every link.
     alarm: Option<Time>,
+}
+
+/// What we have asked of one server, and what it has granted.
+#[derive(Default)]
+pub struct Reserved {
+    pub standing: Option<Reservation>,
+    /// The priority that a lane is kept for. It is used or released before the next event.
+    pub granted: Option<Priority>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -273,7 +279,7 @@ impl Link {
     /// A job on a server that is under suspicion is never counted on.
     pub fn launch(&mut self, flight: Flight, pace: Option<Pace>) {
         self.pace = pace.unwrap_or(self.pace);
-        self.reserved.use_grant();
+        self.reserved.granted = None;
         let turn = self.pace.turn;
         if self.runs_batches() {
             self.queue.add_to_batch(self.lanes, turn, flight.sent_at);

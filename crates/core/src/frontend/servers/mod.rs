@@ -8,6 +8,7 @@ mod known;
 mod lag;
 mod link;
 mod queue;
+mod remote;
 mod reserving;
 mod ring;
 mod routing;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::link::Link;
+use super::link::{Link, Reserved};
 use super::{Needs, Servers};
 use crate::protocol::{LinkId, Priority, Reservation};
 use crate::{Digest, Time};
@@ -15,20 +15,6 @@ const ENOUGH_LANES: (f32, f32) = (2.0, 32.0);
 const RISK_BORNE: f32 = 0.02;
 /// A reservation is sent again when its slack is out by this share of a job's time, or of itself.
 const TOLERANCE: f32 = 0.25;
-
-/// What we have asked of one server, and what it has granted.
-#[derive(Default)]
-pub struct Reserved {
-    standing: Option<Reservation>,
-    /// The priority that a lane is kept for. It is used or released before the next event.
-    granted: Option<Priority>,
-}
-
-impl Reserved {
-    pub fn use_grant(&mut self) {
-        self.granted = None;
-    }
-}
 
 impl Link {
     /// A server that we have a reservation with will grant us any lane that it has free. Jobs that

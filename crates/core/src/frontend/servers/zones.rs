@@ -24,22 +24,6 @@ const LEEWAY: f32 = 0.1;
 const PING_EVERY: Duration = Duration::from_millis(800);
 const PING_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// What we know of the way to a server in another zone.
-#[derive(Default)]
-pub struct Remote {
-    pub round_trip: Duration,
-    pinged_at: Option<Time>,
-}
-
-impl Remote {
-    pub fn heard(&mut self, now: Time) {
-        let Some(took) = self.pinged_at.take().map(|at| now - at) else { return };
-        // Any much slower, and it was a pause at either end.
-        let usual = if self.round_trip.is_zero() { took } else { self.round_trip };
-        self.round_trip = (usual + took.min(usual * 3 / 2)) / 2;
-    }
-}
-
 impl Servers {
     /// The links to other zones that have had nothing to say for a while.
     pub(super) fn due_a_ping(&mut self, now: Time) -> Vec<LinkId> {

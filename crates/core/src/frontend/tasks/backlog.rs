@@ -3,13 +3,13 @@
 //! So its row crosses the network once, it never waits behind a slow or frozen job while another lane
 //! is free, and what to run is chosen when the time left is known. The most urgent goes first.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
 use super::Tasks;
-use super::task::{QueueId, Setback, Task, Ticket, Why};
+use super::task::{Setback, Task, Ticket, Why};
 use super::timers::Timer;
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::Schedule;
@@ -17,39 +17,10 @@ use crate::frontend::servers::{LaneNeeds, Needs};
 use crate::protocol::{JobId, LinkId, Priority, QUEUED_PER_LANE, Reservation, ToServer};
 use crate::{Code, Time};
 
-/// A job cannot go where its task has another, so a free lane is tried on this many of each queue.
-const LOOK_AHEAD: usize = 3;
 /// After this many, a query takes its place in a server's queue, so that it is not turned away for ever.
 const MOST_COLLISIONS: usize = 6;
 /// A query yields only while it has time for this many of its jobs.
 const JOBS_TO_SPARE: u32 = 3;
-
-#[derive(Default)]
-pub struct Backlog {
-    /// By when each expires. None is empty.
-    queues: BTreeMap<QueueId, BTreeSet<(Time, JobId)>>,
-    is_due_a_review: bool,
-}
-
-impl Backlog {
-    pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
-    }
-
-    /// Has its jobs routed afresh, in case their servers have gone.
-    pub fn review(&mut self) {
-        self.is_due_a_review = !self.is_empty();
-    }
-
-    /// The first few of each queue, the most urgent first.
-    fn first(&self) -> SmallVec<[(Priority, Time, JobId); 8]> {
-        let mut first = SmallVec::from_iter(self.queues.iter().flat_map(|(queue, jobs)| {
-            jobs.iter().take(LOOK_AHEAD).map(|&(expires, id)| (queue.0, expires, id))
-        }));
-        first.sort_unstable();
-        first
-    }
-}
 
 impl<C: Code, T> Tasks<C, T> {
     /// Work that yields does so on any hardware, since it must never stand in a server's queue.

@@ -6,57 +6,17 @@
 //! backends, and for an input that is under suspicion.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
-use rustc_hash::{FxHashMap, FxHashSet};
-use smallvec::SmallVec;
 
 use super::Tasks;
+use super::queues::Queries;
 use super::task::{CopyKey, Why};
-use crate::frontend::api::Tenant;
 use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::Place;
 use crate::protocol::{JobId, LinkId};
-use crate::{Code, Fingerprint, Role, Time};
+use crate::{Code, Role, Time};
 
-/// An answer shows an input to be harmless for this long, or up to twice that.
-const TRUSTED_FOR: Duration = Duration::from_secs(5);
 /// In overload every job may be late, and each of these is hashed.
 const MOST_HANGING: usize = 16;
-
-#[derive(Default)]
-pub struct Copies {
-    by_input: FxHashMap<CopyKey, Queries>,
-    /// Those whose waiting queries may be able to leave.
-    changed: Vec<CopyKey>,
-    /// The newer and the older. Each tenant has its own, or its timing would show what others have sent.
-    answered: [FxHashSet<(Tenant, Fingerprint)>; 2],
-    newer_since: Time,
-}
-
-#[derive(Default)]
-struct Queries {
-    sent: SmallVec<[JobId; 2]>,
-    waiting: BTreeMap<JobId, Why>,
-}
-
-impl Copies {
-    pub fn is_empty(&self) -> bool {
-        self.by_input.is_empty()
-    }
-
-    fn forget_old_answers(&mut self, now: Time) {
-        for _ in 0..((now - self.newer_since).div_duration_f32(TRUSTED_FOR) as usize).min(2) {
-            self.answered.swap(0, 1);
-            self.answered[0].clear();
-            self.newer_since = now;
-        }
-    }
-
-    pub fn was_answered(&self, tenant: Tenant, input: Fingerprint) -> bool {
-        self.answered.iter().any(|it| it.contains(&(tenant, input)))
-    }
-}
 
 impl<C: Code, T> Tasks<C, T> {
     /// Whether the task's input may reach one more server. If so, that is counted from now on.

@@ -15,6 +15,7 @@ mod copies;
 mod covering;
 mod ending;
 mod hearing;
+mod queues;
 mod sending;
 mod task;
 mod timers;
@@ -22,8 +23,7 @@ mod timers;
 use std::cell::OnceCell;
 use std::time::Duration;
 
-use backlog::Backlog;
-use copies::Copies;
+use queues::{Backlog, Copies};
 use rustc_hash::FxHashMap;
 use task::{Task, Waiting, Why};
 use timers::{Timer, Timers};

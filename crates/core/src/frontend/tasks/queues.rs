@@ -1,0 +1,78 @@
+//! Where tasks wait: for a lane in the [backlog](super::backlog), or for their [copies](super::copies).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use super::task::{CopyKey, QueueId, Why};
+use crate::frontend::api::Tenant;
+use crate::protocol::{JobId, Priority};
+use crate::{Fingerprint, Time};
+
+/// A job cannot go where its task has another, so a free lane is tried on this many of each queue.
+const LOOK_AHEAD: usize = 3;
+/// An answer shows an input to be harmless for this long, or up to twice that.
+const TRUSTED_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Backlog {
+    /// By when each expires. None is empty.
+    pub queues: BTreeMap<QueueId, BTreeSet<(Time, JobId)>>,
+    pub is_due_a_review: bool,
+}
+
+impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    /// Has its jobs routed afresh, in case their servers have gone.
+    pub fn review(&mut self) {
+        self.is_due_a_review = !self.is_empty();
+    }
+
+    /// The first few of each queue, the most urgent first.
+    pub fn first(&self) -> SmallVec<[(Priority, Time, JobId); 8]> {
+        let mut first = SmallVec::from_iter(self.queues.iter().flat_map(|(queue, jobs)| {
+            jobs.iter().take(LOOK_AHEAD).map(|&(expires, id)| (queue.0, expires, id))
+        }));
+        first.sort_unstable();
+        first
+    }
+}
+
+#[derive(Default)]
+pub struct Copies {
+    pub by_input: FxHashMap<CopyKey, Queries>,
+    /// Those whose waiting queries may be able to leave.
+    pub changed: Vec<CopyKey>,
+    /// The newer and the older. Each tenant has its own, or its timing would show what others have sent.
+    pub answered: [FxHashSet<(Tenant, Fingerprint)>; 2],
+    newer_since: Time,
+}
+
+#[derive(Default)]
+pub struct Queries {
+    pub sent: SmallVec<[JobId; 2]>,
+    pub waiting: BTreeMap<JobId, Why>,
+}
+
+impl Copies {
+    pub fn is_empty(&self) -> bool {
+        self.by_input.is_empty()
+    }
+
+    pub fn forget_old_answers(&mut self, now: Time) {
+        for _ in 0..((now - self.newer_since).div_duration_f32(TRUSTED_FOR) as usize).min(2) {
+            self.answered.swap(0, 1);
+            self.answered[0].clear();
+            self.newer_since = now;
+        }
+    }
+
+    pub fn was_answered(&self, tenant: Tenant, input: Fingerprint) -> bool {
+        self.answered.iter().any(|it| it.contains(&(tenant, input)))
+    }
+}
