@@ -1,4 +1,4 @@
-//! Two reasons to refuse a query before any server is asked: this frontend's [`Lag`], and its
+//! Two reasons to refuse a query before any server is asked: this frontend's [`LoopLag`], and its
 //! tenant's [`Shares`].
 
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::api::{Refusal, Tenant};
-use super::servers::Room;
+use super::servers::Capacity;
 use crate::Time;
 
 /// A pause makes one round slow, and is over. Only a wait that this many in a row have is a queue.
@@ -23,13 +23,13 @@ const NEGLIGIBLE: u32 = 64;
 /// A query goes through that thread's queue four times: to be read, sent, heard of and answered. A
 /// proxy's calls cannot be left unread to keep the queue short, but they are cheap to refuse.
 #[derive(Default)]
-pub struct Lag {
+pub struct LoopLag {
     /// The longest that a query waited for the dispatch task in each of the last rounds, newest first.
     waits: [Duration; ROUNDS],
     is_in_round: bool,
 }
 
-impl Lag {
+impl LoopLag {
     pub fn record(&mut self, waited: Duration) {
         if !std::mem::replace(&mut self.is_in_round, true) {
             self.waits.rotate_right(1);
@@ -103,7 +103,7 @@ impl Shares {
         &mut self,
         tenant: Tenant,
         rows: Option<usize>,
-        outlook: impl FnOnce() -> (Option<Room>, Time),
+        outlook: impl FnOnce() -> (Option<Capacity>, Time),
         now: Time,
     ) -> Result<Option<Admitted>, Refusal> {
         let Some(Share { share, running, promised, is_alone }) = self.0.get_mut(&tenant) else {
@@ -118,7 +118,7 @@ impl Shares {
             *promised = if running.is_empty() && fits { rows } else { 0 };
         }
         let is_over =
-            |it: Room| running.len() as f32 >= *share * it.lanes && it.in_use >= LENT_UP_TO;
+            |it: Capacity| running.len() as f32 >= *share * it.lanes && it.in_use >= LENT_UP_TO;
         if *promised == 0 && room.is_some_and(is_over) {
             return Err(Refusal::Overloaded);
         }
@@ -145,12 +145,12 @@ mod tests {
         Time::ZERO + Duration::from_millis(ms)
     }
 
-    fn room(lanes: f32, in_use: f32) -> Option<Room> {
-        Some(Room { lanes, reached: lanes, in_use })
+    fn room(lanes: f32, in_use: f32) -> Option<Capacity> {
+        Some(Capacity { lanes, reached: lanes, in_use })
     }
 
     fn sheds(waits_us: &[u64], left_ms: u64) -> bool {
-        let mut lag = Lag::default();
+        let mut lag = LoopLag::default();
         for &wait in waits_us {
             lag.record(Duration::from_micros(wait));
             lag.record(Duration::ZERO);

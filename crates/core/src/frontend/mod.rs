@@ -33,17 +33,17 @@ mod versions;
 
 use std::time::Duration;
 
-pub use admission::{Admitted, Lag, Shares};
+pub use admission::{Admitted, LoopLag, Shares};
 pub use api::{
     Action, Answer, Cause, Event, Finding, Miss, Query, Reconstruction, Refusal, Suspect, Tenant,
 };
 use checks::Case;
 pub use config::Config;
 pub use plan::{Policy, UnknownPolicy};
-use servers::{Culprit, Witness};
 pub use servers::{
-    Disconnect, FailedRecheck, FencedServer, Fences, Health, Ring, Room, ServerInfo,
+    Capacity, Disconnect, FailedRecheck, FencedServer, Fences, Health, Ring, ServerInfo,
 };
+use servers::{Culprit, Witness};
 pub use status::{Checks, JobStatus, LeastTimes, Stats, Status, VersionStatus};
 use tasks::Tasks;
 
@@ -233,11 +233,11 @@ impl<C: Code, T> Frontend<C, T> {
     }
 
     /// `None` if no healthy server holds this bundle.
-    pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
+    pub fn room(&self, bundle: Digest, now: Time) -> Option<Capacity> {
         // Any query that is being collected may be handed back and run. If those took no room, a
         // tenant with made-up receipts would always find the servers idle.
         let (room, held) = (self.tasks.cx.servers.room(bundle, now)?, self.collector.held() as f32);
-        Some(Room { in_use: room.in_use + held / room.reached, ..room })
+        Some(Capacity { in_use: room.in_use + held / room.reached, ..room })
     }
 
     /// `None` once its output is no longer wanted.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Time;
 use tailcut_core::frontend::{
-    Action, Admitted, Answer, Cause, Config, Event, FailedRecheck, Frontend, Lag, LinkId, Miss,
+    Action, Admitted, Answer, Cause, Config, Event, FailedRecheck, Frontend, LinkId, LoopLag, Miss,
     Query, Refusal, ServerId, Shares, Suspect, Tenant,
 };
 use tailcut_core::protocol::{Job, JobId, ToServer};
@@ -99,7 +99,7 @@ pub struct Driver {
     dialer: Dialer,
     /// Jobs of this turn whose clients want to hear that they have left.
     tracked: Vec<(LinkId, JobId)>,
-    lag: Lag,
+    lag: LoopLag,
     shift: Shift,
     pub shares: Shares,
     /// The most pressing first.
@@ -139,7 +139,7 @@ impl Driver {
             peers: HashMap::new(),
             dialer,
             tracked: Vec::new(),
-            lag: Lag::default(),
+            lag: LoopLag::default(),
             shift: Shift::new(),
             shares: Shares::default(),
             over_share: HashMap::new(),
@@ -203,7 +203,7 @@ impl Driver {
                 self.lag.record(now - submitted);
                 self.admit(query, opens_batch, now);
             }
-            Command::Run(errand) => errand(self),
+            Command::Run(work) => work(self),
         }
         Ok(())
     }
@@ -493,9 +493,9 @@ impl Driver {
 
 fn report_back(
     commands: &mpsc::WeakUnboundedSender<Command>,
-    errand: impl FnOnce(&mut Driver) + Send + 'static,
+    work: impl FnOnce(&mut Driver) + Send + 'static,
 ) {
-    commands.upgrade().map(|it| it.send(Command::Run(Box::new(errand))).is_ok());
+    commands.upgrade().map(|it| it.send(Command::Run(Box::new(work))).is_ok());
 }
 
 async fn dial(dialer: Dialer, address: Arc<str>) -> io::Result<Stream> {

@@ -249,8 +249,8 @@ impl Dispatcher {
         self.tell(|it| it.handle(Event::Fleet(ring), tailcut_wire::now()));
     }
 
-    fn tell(&self, errand: impl FnOnce(&mut Driver) + Send + 'static) {
-        _ = self.commands.send(Command::Run(Box::new(errand)));
+    fn tell(&self, work: impl FnOnce(&mut Driver) + Send + 'static) {
+        _ = self.commands.send(Command::Run(Box::new(work)));
     }
 
     /// Gives `None` if the task has failed.

@@ -2,7 +2,7 @@
 //!
 //! A request passes through these modules in order:
 //!
-//! 1. It comes in by `tailcut_transport`'s door, or by a proxy's [`relay`] with a [`receipt`].
+//! 1. It comes in by `tailcut_transport`, or by a proxy's [`relay`] with a [`receipt`].
 //!    [`access`] holds the keys for TLS, and checks its token.
 //! 2. [`body`] reads its bytes, within its tenant's memory.
 //! 3. [`http`] or [`grpc`] parses them, or [`photo`] decodes them, on one of the [`workers`] if that

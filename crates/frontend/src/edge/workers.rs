@@ -185,7 +185,7 @@ struct Job {
 }
 
 /// A job's place in its queue. Dropping it frees the job, and so its body, unless it has started.
-struct Place<'a> {
+struct QueuedJob<'a> {
     queue: &'a Queue,
     job: Arc<Job>,
     is_behind_others: bool,
@@ -209,7 +209,7 @@ impl Queue {
     }
 
     /// Gives `None` if too many wait.
-    fn push(self: &Arc<Self>, run: Run, stale_at: Instant) -> Option<Place<'_>> {
+    fn push(self: &Arc<Self>, run: Run, stale_at: Instant) -> Option<QueuedJob<'_>> {
         let others = self.waiting.load(SeqCst) + self.running.load(SeqCst);
         // Two jobs that shared a core could both be late, where one by one the first would not.
         let threads = LazyCell::new(|| self.states.len().min(cores()));
@@ -228,7 +228,7 @@ impl Queue {
         } else if let Some(index) = (0..*threads).find(|&index| self.change(index, ABSENT, BUSY)) {
             handles[index] = self.spawn(index, *threads);
         }
-        Some(Place { queue: self, job, is_behind_others: idle.is_none() && others >= *threads })
+        Some(QueuedJob { queue: self, job, is_behind_others: idle.is_none() && others >= *threads })
     }
 
     fn change(&self, worker: usize, from: u8, to: u8) -> bool {
@@ -316,7 +316,7 @@ impl Queue {
     }
 }
 
-impl Place<'_> {
+impl QueuedJob<'_> {
     /// One that found a thread free may have lost it to a newer job.
     fn has_waited(&self) -> bool {
         self.is_behind_others || self.queue.newest_started.load(SeqCst) > self.job.number
@@ -328,7 +328,7 @@ impl Place<'_> {
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for QueuedJob<'_> {
     fn drop(&mut self) {
         self.leave();
     }

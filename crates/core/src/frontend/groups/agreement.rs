@@ -30,7 +30,7 @@ const REST: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(
 
 /// What to do about parity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stance {
+pub enum ParityMode {
     Serve,
     /// Send it, but only to check it.
     Try,
@@ -117,11 +117,11 @@ impl Agreement {
         !matches!(self.state, State::Good)
     }
 
-    pub fn stance(&self, now: Time) -> Stance {
+    pub fn mode(&self, now: Time) -> ParityMode {
         match self.state {
-            State::Good => Stance::Serve,
-            State::Drifted { trial_at, .. } if now >= trial_at => Stance::Try,
-            _ => Stance::Withhold,
+            State::Good => ParityMode::Serve,
+            State::Drifted { trial_at, .. } if now >= trial_at => ParityMode::Try,
+            _ => ParityMode::Withhold,
         }
     }
 
@@ -145,17 +145,18 @@ impl Agreement {
 
     /// Takes a group that has ended, and spends its outputs on checks.
     pub fn sample<C: Code>(&mut self, mut group: Group<C>, now: Time) {
-        let stance = self.stance(now);
-        if !group.is_complete() || stance == Stance::Withhold {
+        let mode = self.mode(now);
+        if !group.is_complete() || mode == ParityMode::Withhold {
             return;
         }
         self.complete_groups += 1;
         let code = group.code().clone();
-        let is_sampled = stance == Stance::Try || self.complete_groups.is_multiple_of(SAMPLE_EVERY);
+        let is_sampled =
+            mode == ParityMode::Try || self.complete_groups.is_multiple_of(SAMPLE_EVERY);
         // Members take turns for the average, which must not favour any class. Between those checks,
         // the rarest class has one of its own.
         let turn = is_sampled.then(|| self.checks as usize % group.members().len());
-        if turn.is_none() || stance == Stance::Try {
+        if turn.is_none() || mode == ParityMode::Try {
             let rarity = |output| self.classes.least_checks(&code.classes(output));
             let rarest = group.outputs().map(|(slot, output)| (rarity(output), slot)).min();
             let rarest = rarest.filter(|&(checks, slot)| checks < u64::MAX && Some(slot) != turn);
@@ -177,7 +178,7 @@ impl Agreement {
         is_check: bool,
         now: Time,
     ) {
-        if self.stance(now) == Stance::Withhold {
+        if self.mode(now) == ParityMode::Withhold {
             return;
         }
         self.is_spurned = false;
@@ -202,10 +203,10 @@ impl Agreement {
     }
 
     fn compare<C: Code>(&mut self, code: &C, exact: &C::Output, rebuilt: &C::Output, now: Time) {
-        if self.stance(now) != Stance::Withhold {
+        if self.mode(now) != ParityMode::Withhold {
             self.count_classes(code, exact, rebuilt, now);
         }
-        if self.stance(now) != Stance::Withhold {
+        if self.mode(now) != ParityMode::Withhold {
             self.count(code.same_label(exact, rebuilt), now);
         }
     }

@@ -5,7 +5,7 @@ mod classes;
 
 use std::sync::Arc;
 
-pub use agreement::{Agreement, Stance};
+pub use agreement::{Agreement, ParityMode};
 use rustc_hash::FxHashMap;
 
 use super::api::{Answer, Reconstruction, Tenant};

@@ -23,7 +23,7 @@ pub struct Budget {
 
 /// What a plan needs to know of the room that there is.
 #[derive(Clone, Copy)]
-pub struct Room {
+pub struct Headroom {
     /// The extra inferences that a query may cost, and that it does cost at present.
     pub allowance: f32,
     pub spent: f32,
@@ -99,10 +99,10 @@ impl Budget {
 
     /// Our own timers have lately been late by this share of a query's slack, and there have been so
     /// many `false_alarms` for each stall.
-    pub fn room(&self, lateness: f32, false_alarms: f32, binds_late: bool) -> Room {
+    pub fn room(&self, lateness: f32, false_alarms: f32, binds_late: bool) -> Headroom {
         // Slower jobs hold their lanes for longer, which slows them again.
         let crowding = self.usage.crowding.clamp(0.0, 0.8);
-        Room {
+        Headroom {
             allowance: self.allowance,
             spent: self.spent,
             alarms_per_stall: 1.0 + false_alarms,

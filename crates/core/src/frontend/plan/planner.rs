@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::budget::Room;
+use super::budget::Headroom;
 use super::latency::Schedule;
 use super::policy::{Rules, Use};
 use super::tools::{Tool, Tools};
@@ -21,7 +21,7 @@ pub struct Arrivals {
 }
 
 #[derive(Clone, Copy)]
-struct Draft {
+struct Candidate {
     cover: Cover,
     heartbeat: Option<f32>,
 }
@@ -43,7 +43,7 @@ struct Grouping {
 pub struct Planner<'a> {
     tools: Tools<'a>,
     arrivals: Arrivals,
-    room: Room,
+    room: Headroom,
     rules: Rules,
     /// The chance that a job's server stalls under it.
     stall_risk: f32,
@@ -59,7 +59,7 @@ impl<'a> Planner<'a> {
         tools: Tools<'a>,
         schedule: &Schedule,
         arrivals: Arrivals,
-        room: Room,
+        room: Headroom,
         stall_risk: f32,
         rules: Rules,
     ) -> Self {
@@ -83,13 +83,13 @@ impl<'a> Planner<'a> {
         let heartbeats =
             HEARTBEATS.map(|share| rules.resends.then_some((slack * share).max(grace)));
         let covers = self.covers();
-        let drafts = |heartbeat| covers.iter().map(move |&cover| Draft { cover, heartbeat });
+        let drafts = |heartbeat| covers.iter().map(move |&cover| Candidate { cover, heartbeat });
         let [slowest, .., quickest] = heartbeats;
         let finalists = [quickest, slowest].map(|heartbeat| self.best(drafts(heartbeat)).cover);
         let draft = self.best(
             finalists
                 .iter()
-                .flat_map(|&cover| heartbeats.map(|heartbeat| Draft { cover, heartbeat })),
+                .flat_map(|&cover| heartbeats.map(|heartbeat| Candidate { cover, heartbeat })),
         );
 
         let time = Duration::from_secs_f32;
@@ -124,13 +124,13 @@ impl<'a> Planner<'a> {
     }
 
     /// Whether it would be, if the servers had room for it.
-    fn is_clearly_better(&self, draft: Draft, than: Draft) -> bool {
+    fn is_clearly_better(&self, draft: Candidate, than: Candidate) -> bool {
         self.misses(draft, 1.0) + PRICE_OF_WORK * (1.0 + self.cost(draft.cover))
             < self.misses(than, 1.0)
     }
 
     /// The first of those with the least regret.
-    fn best(&self, drafts: impl Iterator<Item = Draft>) -> Draft {
+    fn best(&self, drafts: impl Iterator<Item = Candidate>) -> Candidate {
         let rated = drafts.map(|draft| (self.regret(draft), draft));
         let best = rated.reduce(|best, next| if next.0 < best.0 { next } else { best });
         best.expect("there is always a plan").1
@@ -202,15 +202,15 @@ impl<'a> Planner<'a> {
     }
 
     /// What the plan loses, as a share of queries: its misses and its price.
-    fn regret(&self, draft: Draft) -> f32 {
-        let Room { allowance, spent, crowding, .. } = self.room;
+    fn regret(&self, draft: Candidate) -> f32 {
+        let Headroom { allowance, spent, crowding, .. } = self.room;
         let cost = self.cost(draft.cover);
         let spend = cost.min(allowance);
         let growth = (spend - spent) / (1.0 + spent);
         let pace = (1.0 + crowding * growth).max(0.5);
         let mut misses = self.misses(draft, pace);
         if spend < cost {
-            let bare = self.misses(Draft { cover: Cover::Bare, ..draft }, pace);
+            let bare = self.misses(Candidate { cover: Cover::Bare, ..draft }, pace);
             misses = bare + (misses - bare) * spend / cost;
         }
         let heartbeats = draft.heartbeat.map_or(0.0, |every| self.tools.query.median / every);
@@ -262,7 +262,7 @@ impl<'a> Planner<'a> {
     }
 
     /// The expected share of queries missed, if every job takes `pace` times as long as now.
-    fn misses(&self, draft: Draft, pace: f32) -> f32 {
+    fn misses(&self, draft: Candidate, pace: f32) -> f32 {
         let Self { allowed, overdue, grace, stall_risk, .. } = *self;
         let too_slow = self.tools.query.unfinished(allowed / pace);
         let resend = |age| self.failure(self.tools.copy(), age, pace);
@@ -327,7 +327,7 @@ mod tests {
     use super::*;
     use crate::{ParitySize, Role, Time};
 
-    const ROOMY: Room = Room {
+    const ROOMY: Headroom = Headroom {
         allowance: 0.5,
         spent: 0.0,
         overflow: 0.0,
@@ -341,7 +341,7 @@ mod tests {
     const STEADY: Arrivals = Arrivals { rate: 600.0, companions: 0.0 };
 
     /// How many share a parity query within 60 ms, where that takes as long as a query.
-    fn members(query_ms: u64, arrivals: Arrivals, room: Room) -> Option<usize> {
+    fn members(query_ms: u64, arrivals: Arrivals, room: Headroom) -> Option<usize> {
         let sizes = [1, 2, 3, 4].map(|members| ParitySize { members, time: 1.0, agreement: 0.9 });
         let (mut latency, ran) = (Latency::new(&sizes), Duration::from_millis(query_ms));
         for _ in 0..4096 {
@@ -363,13 +363,13 @@ mod tests {
 
     #[test]
     fn parity_stops_where_it_would_crowd_out_queries() {
-        assert_eq!(members(32, STEADY, Room { overflow: 0.002, ..ROOMY }), None);
+        assert_eq!(members(32, STEADY, Headroom { overflow: 0.002, ..ROOMY }), None);
     }
 
     #[test]
     fn an_album_fills_a_group_however_seldom_one_comes() {
         let rare = |companions| {
-            members(32, Arrivals { rate: 1.0, companions }, Room { allowance: 2.0, ..ROOMY })
+            members(32, Arrivals { rate: 1.0, companions }, Headroom { allowance: 2.0, ..ROOMY })
         };
         assert_eq!((rare(0.0).unwrap_or(1) > 1, rare(4.0)), (false, Some(4)));
     }

@@ -13,7 +13,7 @@ const LEAST_STALL_RISK: f32 = 0.003;
 
 /// The lanes that can run one bundle.
 #[derive(Clone, Copy, Debug)]
-pub struct Room {
+pub struct Capacity {
     /// This frontend's part of them, if all frontends had equal parts.
     pub lanes: f32,
     /// Those of the servers that we use, which other frontends may use too.
@@ -167,7 +167,7 @@ impl Servers {
         }
     }
 
-    pub fn room(&self, bundle: Digest, now: Time) -> Option<Room> {
+    pub fn room(&self, bundle: Digest, now: Time) -> Option<Capacity> {
         let (mut lanes, mut jobs) = (0.0, 0.0);
         for link in self.sample(bundle, now) {
             let others = link.recent_load(now).map_or(0, |load| load.others);
@@ -177,7 +177,7 @@ impl Servers {
         // Our servers are a sample of the fleet's.
         let ours = self.ring.servers_per_frontend() / self.links.len() as f32;
         let reached = self.healthy(bundle).map(|link| f32::from(link.lanes)).sum::<f32>();
-        (reached > 0.0).then(|| Room {
+        (reached > 0.0).then(|| Capacity {
             lanes: reached * ours,
             reached,
             in_use: jobs / f32::max(lanes, 1.0),

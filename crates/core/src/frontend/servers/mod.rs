@@ -20,13 +20,13 @@ use std::time::Duration;
 pub use exclusion::Witness;
 pub use fences::{Culprit, FailedRecheck, FencedServer, Fences};
 pub use flight::{Flight, Watch};
-pub use known::{Room, Usage};
+pub use known::{Capacity, Usage};
 pub use link::{Disconnect, Health, Place};
 use link::{Link, State};
 pub use queue::Pace;
 use rand::Rng;
-use ring::Deck;
 pub use ring::Ring;
+use ring::Subset;
 pub use routing::{LaneNeeds, Needs, Route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -64,7 +64,7 @@ pub struct Servers {
     index: FxHashMap<LinkId, usize>,
     ring: Arc<Ring>,
     /// `None` until the next upkeep after a new ring.
-    decks: Option<Vec<Deck>>,
+    subsets: Option<Vec<Subset>>,
     /// See [`Servers::spill`].
     spill: FxHashMap<Digest, f32>,
     /// The zones and names of the racks that links have used; a rack's number is its place here.
@@ -87,7 +87,7 @@ pub struct Servers {
 }
 
 /// What [`Servers::upkeep`] wants done to a link.
-pub enum Chore {
+pub enum LinkAction {
     Open(LinkId, Arc<str>),
     /// Report it to [`Servers::link_down`] once it is closed.
     Close(LinkId, Disconnect),
@@ -103,7 +103,7 @@ impl Servers {
     /// It takes effect at the next upkeep.
     pub fn set_ring(&mut self, ring: Arc<Ring>) {
         self.ring = ring;
-        self.decks = None;
+        self.subsets = None;
         for link in &mut self.links {
             let is_remote = self.ring.is_remote(&self.frontend, &link.server);
             link.remote = is_remote.then(|| link.remote.take().unwrap_or_default());
@@ -130,7 +130,7 @@ impl Servers {
     }
 
     /// Follows the ring and the load, and says which links to open, retry and close to match.
-    pub fn upkeep(&mut self, now: Time) -> Vec<Chore> {
+    pub fn upkeep(&mut self, now: Time) -> Vec<LinkAction> {
         self.compare_lags(self.upkeeps_missed(now), now);
         self.next_upkeep = now + UPKEEP_EVERY;
         if !self.ring.homes.is_empty() {
@@ -138,18 +138,18 @@ impl Servers {
         }
         self.review_spill(now);
         self.choose_servers(now);
-        let pings = self.due_a_ping(now).into_iter().map(Chore::Ping);
-        let chores = self.links.iter_mut().filter_map(|link| match link.state {
+        let pings = self.due_a_ping(now).into_iter().map(LinkAction::Ping);
+        let actions = self.links.iter_mut().filter_map(|link| match link.state {
             State::Down { retry_at } if link.wanted && now >= retry_at => {
                 link.state = State::Connecting { give_up_at: now + CONNECT_TIMEOUT };
-                Some(Chore::Open(link.id, link.server.address.clone()))
+                Some(LinkAction::Open(link.id, link.server.address.clone()))
             }
             State::Connecting { give_up_at } if now >= give_up_at => {
-                Some(Chore::Close(link.id, Disconnect::NoGreeting))
+                Some(LinkAction::Close(link.id, Disconnect::NoGreeting))
             }
-            _ => link.is_stuck(now).then_some(Chore::Close(link.id, Disconnect::Stuck)),
+            _ => link.is_stuck(now).then_some(LinkAction::Close(link.id, Disconnect::Stuck)),
         });
-        chores.chain(pings).collect()
+        actions.chain(pings).collect()
     }
 
     /// Forgets the links that are no longer wanted, and returns those of them that are open. Old
@@ -191,14 +191,14 @@ impl Servers {
     /// Marks the first servers that it is dealt as wanted, with one more for each that is out or gray.
     fn choose_servers(&mut self, now: Time) {
         let (frontend, size) = (self.frontend.clone(), self.size_needed());
-        let mut decks = self.decks.take().unwrap_or_else(|| self.ring.decks_for(&frontend));
+        let mut subsets = self.subsets.take().unwrap_or_else(|| self.ring.subsets_for(&frontend));
         self.links.iter_mut().for_each(|link| link.wanted = false);
         self.is_searching = false;
-        for deck in &mut decks {
-            let in_use = size.max(deck.covering).max(FEWEST_IN_USE);
+        for subset in &mut subsets {
+            let in_use = size.max(subset.covering).max(FEWEST_IN_USE);
             let mut needed = in_use.max(SMALLEST);
             let (spares, most) = (needed - in_use, needed + MOST_STAND_INS);
-            for server in deck.deal(&frontend, most) {
+            for server in subset.deal(&frontend, most) {
                 let link = self.link_to(server, now);
                 (link.wanted, link.is_spare) = (true, needed <= spares);
                 needed -= usize::from(!link.is_out() && !link.lag.is_gray());
@@ -206,11 +206,11 @@ impl Servers {
                     break;
                 }
             }
-            if needed > 0 && deck.size() > most {
-                self.search(&deck.deal(&frontend, usize::MAX)[most..], needed, now);
+            if needed > 0 && subset.size() > most {
+                self.search(&subset.deal(&frontend, usize::MAX)[most..], needed, now);
             }
         }
-        self.decks = Some(decks);
+        self.subsets = Some(subsets);
         self.keep_sought(now);
     }
 

@@ -22,14 +22,14 @@ const FIRST_STRETCH: usize = 8;
 const MOST_ZONES: usize = 8;
 
 /// The servers that a frontend draws one set of links from.
-pub(super) struct Deck {
+pub(super) struct Subset {
     ring: Ring,
     /// How many each frontend must use for every server to have two frontends.
     pub covering: usize,
     dealt: Vec<ServerInfo>,
 }
 
-impl Deck {
+impl Subset {
     pub fn size(&self) -> usize {
         self.ring.servers.len()
     }
@@ -116,12 +116,12 @@ impl Ring {
 
     /// A frontend takes servers from each pool, so it reaches every model. Those of its own zone are
     /// dealt among that zone's frontends, and it takes as many again from the other zones.
-    pub(super) fn decks_for(&self, frontend: &str) -> Vec<Deck> {
+    pub(super) fn subsets_for(&self, frontend: &str) -> Vec<Subset> {
         let zone = self.zones.get(frontend);
         let is_near = |it: &&Arc<str>| zone.is_none() || self.zones.get(*it) == zone;
         let neighbours = Vec::from_iter(self.frontends.iter().filter(is_near).cloned());
         let pools = if self.pools.is_empty() { std::slice::from_ref(self) } else { &self.pools };
-        let mut decks = Vec::new();
+        let mut subsets = Vec::new();
         for pool in pools {
             let (away, home): (Vec<_>, _) = (pool.servers.iter().cloned())
                 .partition(|server| zone.is_some_and(|zone| is_outside(server, zone)));
@@ -131,11 +131,11 @@ impl Ring {
                 let covering = (2 * servers.len()).div_ceil(sharers);
                 if !servers.is_empty() {
                     let ring = Self { servers, frontends: frontends.clone(), ..Self::default() };
-                    decks.push(Deck { ring, covering, dealt: Vec::new() });
+                    subsets.push(Subset { ring, covering, dealt: Vec::new() });
                 }
             }
         }
-        decks
+        subsets
     }
 
     pub(crate) fn addresses(&self) -> impl Iterator<Item = &Arc<str>> {

@@ -37,9 +37,9 @@ use super::isolation::Isolation;
 use super::pauses::Pauses;
 use super::plan::{Rules, Schedule, Use};
 use super::quarantine::{Limit, Quarantine};
-use super::servers::{Chore, Disconnect, Flight, Place};
+use super::servers::{Disconnect, Flight, LinkAction, Place};
 use super::status::{JobStatus, Stats, Status};
-use super::versions::Occasion;
+use super::versions::PlanInputs;
 use crate::protocol::{JobId, LinkId, ToServer};
 use crate::{Code, Digest, Fingerprint, Role, Time};
 
@@ -107,7 +107,7 @@ impl<C: Code, T> Tasks<C, T> {
             || rules.parity == Use::Never
             || !version.allows_parity(tenant, now)
             || limit > Limit::None;
-        let plan = version.admit(&Occasion {
+        let plan = version.admit(&PlanInputs {
             rules,
             tenant,
             exact_only,
@@ -265,13 +265,13 @@ impl<C: Code, T> Tasks<C, T> {
 
     pub fn upkeep(&mut self, now: Time) {
         let missed = self.cx.servers.upkeeps_missed(now);
-        for chore in self.cx.servers.upkeep(now) {
-            match chore {
-                Chore::Open(link, address) => {
+        for action in self.cx.servers.upkeep(now) {
+            match action {
+                LinkAction::Open(link, address) => {
                     self.cx.actions.push_back(Action::Connect { link, address })
                 }
-                Chore::Close(link, why) => self.cut_off(link, why, now),
-                Chore::Ping(link) => self.cx.send(link, ToServer::Ping),
+                LinkAction::Close(link, why) => self.cut_off(link, why, now),
+                LinkAction::Ping(link) => self.cx.send(link, ToServer::Ping),
             }
         }
         let unwanted = self.cx.servers.drop_unwanted().into_iter();

@@ -9,7 +9,7 @@ use tenants::Tenants;
 
 use super::api::{Answer, Cause, Miss, Tenant};
 use super::config::Config;
-use super::groups::{Agreement, Stance};
+use super::groups::{Agreement, ParityMode};
 use super::plan::{
     Budget, LateChoice, Latency, Plan, Planner, Policy, Rules, Schedule, Timing, Tools, Use,
 };
@@ -48,7 +48,7 @@ pub struct Version<C> {
 }
 
 /// What a query's plan depends on, besides its version.
-pub struct Occasion<'a> {
+pub struct PlanInputs<'a> {
     pub rules: Rules,
     pub tenant: Tenant,
     pub exact_only: bool,
@@ -72,8 +72,8 @@ impl<C: Code> Version<C> {
 
     /// Whether the tenant's queries may have parity at present.
     pub fn allows_parity(&self, tenant: Tenant, now: Time) -> bool {
-        let stance = self.tenants.agreement_of(tenant).stance(now);
-        !self.code.sizes().is_empty() && stance != Stance::Withhold
+        let mode = self.tenants.agreement_of(tenant).mode(now);
+        !self.code.sizes().is_empty() && mode != ParityMode::Withhold
     }
 
     /// A model that never ends in time also fills the servers, and more of them would not help.
@@ -170,25 +170,25 @@ impl<C: Code> Version<C> {
     }
 
     /// Counts a new query, and gives it its plan.
-    pub fn admit(&mut self, occasion: &Occasion) -> Plan {
-        let mut plan = self.plan(occasion);
-        let may_try = occasion.rules.chooses_sizes() && !occasion.exact_only;
-        if may_try && let Some(size) = occasion.trial.or_else(|| self.size_to_try(occasion.rules)) {
+    pub fn admit(&mut self, inputs: &PlanInputs) -> Plan {
+        let mut plan = self.plan(inputs);
+        let may_try = inputs.rules.chooses_sizes() && !inputs.exact_only;
+        if may_try && let Some(size) = inputs.trial.or_else(|| self.size_to_try(inputs.rules)) {
             plan =
-                plan.trying(size, self.code.sizes()[size.index()].members, occasion.schedule.slack);
+                plan.trying(size, self.code.sizes()[size.index()].members, inputs.schedule.slack);
         }
         self.budget.admitted(plan.cover);
-        self.tenants.stream(occasion.tenant).rebuilt.allow(occasion.most_rebuilt);
+        self.tenants.stream(inputs.tenant).rebuilt.allow(inputs.most_rebuilt);
         plan
     }
 
-    fn plan(&mut self, occasion: &Occasion) -> Plan {
-        let Occasion { mut rules, tenant, exact_only, schedule, stall_risk, .. } = *occasion;
+    fn plan(&mut self, inputs: &PlanInputs) -> Plan {
+        let PlanInputs { mut rules, tenant, exact_only, schedule, stall_risk, .. } = *inputs;
         let (now, k) = (schedule.began, self.code.group_size());
         if exact_only {
             rules.parity = Use::Never;
         }
-        let binds_late = self.binds_late(occasion.rules);
+        let binds_late = self.binds_late(inputs.rules);
         let stream = self.tenants.stream(tenant);
         stream.count_query(now);
         // On a full network every alarm is false, and every extra message makes the rest later.
@@ -197,18 +197,18 @@ impl<C: Code> Version<C> {
             return Plan { cover: 0.0, ..Plan::NONE };
         }
         // A trial of agreement needs groups, whatever they are worth.
-        let is_on_trial = stream.agreement.stance(now) == Stance::Try && !exact_only;
+        let is_on_trial = stream.agreement.mode(now) == ParityMode::Try && !exact_only;
         if !rules.is_planned() || !self.latency.knows_its_shape() || is_on_trial {
             // Where no member's output would come in time, only a group of one can be checked.
             let is_alone =
                 exact_only || is_on_trial && rules.is_planned() && schedule.slack.is_zero();
-            return Plan::standing(occasion.rules, if is_alone { 1 } else { k }, schedule);
+            return Plan::standing(inputs.rules, if is_alone { 1 } else { k }, schedule);
         }
         let arrivals = stream.arrivals();
         stream.plan(schedule.expires - now, exact_only, now, || {
             let slack = schedule.slack.max(schedule.timing.grace);
-            let lateness = occasion.lateness.div_duration_f32(slack);
-            let room = self.budget.room(lateness, occasion.false_alarms / stall_risk, binds_late);
+            let lateness = inputs.lateness.div_duration_f32(slack);
+            let room = self.budget.room(lateness, inputs.false_alarms / stall_risk, binds_late);
             let floor =
                 if rules.parity == Use::Never { f32::INFINITY } else { self.least_agreement };
             let tools =
