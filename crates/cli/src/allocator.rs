@@ -5,14 +5,16 @@
 //! which takes milliseconds, so that has a thread of its own.
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use mimalloc::MiMalloc;
+use procfs_core::FromRead;
+use procfs_core::process::StatM;
 use tailcut_photo::Metered;
 use tailcut_transport::Charging;
 
@@ -63,9 +65,10 @@ pub fn start() -> io::Result<()> {
     Ok(())
 }
 
+/// Without the pages of files.
 fn resident_kib() -> Option<usize> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse().ok()
+    let StatM { resident, shared, .. } = StatM::from_file("/proc/self/statm").ok()?;
+    Some(resident.saturating_sub(shared) as usize * (rustix::param::page_size() >> 10))
 }
 
 /// Wakes the thread that gives memory back.

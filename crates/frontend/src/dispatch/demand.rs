@@ -9,6 +9,8 @@ use std::os::unix::fs::FileExt;
 use std::thread::available_parallelism;
 use std::time::Duration;
 
+use procfs_core::FromRead;
+use procfs_core::process::Schedstat;
 use rustix::time::{ClockId, clock_gettime};
 
 #[derive(Default)]
@@ -47,8 +49,7 @@ impl SchedStat {
     pub fn ran_and_waited_s(&self) -> [f64; 2] {
         let mut bytes = [0; 64];
         let read = self.0.as_ref().and_then(|file| file.read_at(&mut bytes, 0).ok());
-        let text = String::from_utf8_lossy(&bytes[..read.unwrap_or(0)]);
-        let mut nanos = text.split(' ').map_while(|field| field.parse::<f64>().ok());
-        [(); 2].map(|()| nanos.next().unwrap_or_default() / 1e9)
+        let stat = Schedstat::from_read(&bytes[..read.unwrap_or(0)]);
+        stat.map_or([0; 2], |it| [it.sum_exec_runtime, it.run_delay]).map(|ns| ns as f64 / 1e9)
     }
 }

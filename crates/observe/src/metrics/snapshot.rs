@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use procfs_core::FromRead;
+use procfs_core::process::StatM;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -43,10 +45,9 @@ fn write_process(text: &mut Text) {
     let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     text.counter("process_cpu_seconds_total", "User and system CPU time.")
         .value(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
-    if let Some(kib) = resident.and_then(|kib| kib.trim().parse::<u64>().ok()) {
-        text.gauge("process_resident_memory_bytes", "Resident memory.").value(kib << 10);
+    if let Ok(pages) = StatM::from_file("/proc/self/statm") {
+        let bytes = pages.resident * rustix::param::page_size() as u64;
+        text.gauge("process_resident_memory_bytes", "Resident memory.").value(bytes);
     }
     text.gauge("tailcut_build_info", "Always 1, with the release as a label.")
         .with(&[("release", env!("CARGO_PKG_VERSION"))], 1);
