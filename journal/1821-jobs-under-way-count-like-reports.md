@@ -5,9 +5,9 @@
 | | Before | Now |
 |---|--:|--:|
 | Jobs for an input that hangs, sent each second, at first and in five minutes | Up to 12 and 8, or 28 and 30 | 4 and 4 |
-| Backends of 16 that copies of one input crash | 16 | 4 |
-| The same for one request of different harmful rows | 16 | 14 |
-| The same for a tenant with a new harmful input each second | 16 | 6 |
+| Backends of 16 that copies of one input crash | No bound | At most 4 |
+| The same for one request of different harmful rows | No bound | At most 14 |
+| The same for a tenant with a new harmful input each second | No bound | At most 6 in 20 s |
 | The wait of a good input that was on three lost backends | 60 s | 3 s |
 | Jobs for 256 equal rows | 256 | 3, and a parity query |
 
@@ -35,3 +35,7 @@ We considered giving each blamed tenant a quarter of its own. A rolling restart 
 ## Tests
 The bounds are those of `fcdd9149`. The servers in `lost_backends.rs` now say that they have backends, and the equal rows come in one request or go to backends. The two end-to-end tests of a request's rows run behind backends, since on workers rows may use every server.
 Four tests in `lost_backends.rs` are still expected to fail, as they were in 0.3.
+
+All 16 drills passed, in three parts on five cores. `hang` cost 3 or 4 jobs at first and 4 more, and `heavy` 3 and 4. The audit passed with every scene at the short form's rate and time limits, on 12 servers. The drills `crash` and `stall_and_kill` are not restored, since they kill the server itself, and silence does not count.
+
+In simulation `noisy` at 4 ms misses just as many queries before and after: 0.274% over seeds 101 to 112, from 0.15 to 0.40. Of those, 49% are put down to a slow model, 37% to a frontend's pause or socket, and 11% to a stalled server. The first three seconds have 24% of them, and the rest miss 0.233%.
