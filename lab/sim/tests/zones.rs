@@ -17,14 +17,19 @@ fn play(client: &str, more: &str) -> Summary {
 }
 
 fn play_apart(round_trip_ms: u32, client: &str, more: &str) -> Summary {
+    let text = format!("{WORKLOAD}\n{more}\n[network]\nzone_round_trip_ms = {round_trip_ms}");
+    play_workload(&text, client, false)
+}
+
+fn play_workload(text: &str, client: &str, on_cores: bool) -> Summary {
     #[derive(Parser)]
     struct Flags {
         #[command(flatten)]
         assumptions: Assumptions,
     }
     let flags = Flags::parse_from(["sim", "--client", client]);
-    let settings = flags.assumptions.settings(Policy::Auto).unwrap();
-    let text = format!("{WORKLOAD}\n{more}\n[network]\nzone_round_trip_ms = {round_trip_ms}");
+    let mut settings = flags.assumptions.settings(Policy::Auto).unwrap();
+    settings.on_cores = on_cores;
     let summary = simulate(&text.parse().unwrap(), &settings).summary;
     assert_eq!(summary.violations, 0);
     summary
@@ -34,6 +39,17 @@ fn play_apart(round_trip_ms: u32, client: &str, more: &str) -> Summary {
 fn rows_stay_in_their_zone_while_all_is_well() {
     let Summary { cross_zone, missed, .. } = play("tailcut", "");
     assert!(cross_zone < 0.02 && missed < 0.0005, "{cross_zone}, {missed}");
+}
+
+/// There queries often wait for a lane, and the load swings widely.
+#[test]
+fn so_they_do_in_small_zones_of_one_core_servers() {
+    let text = "seed = 1\nduration_s = 60\ndeadline_ms = 80
+        fleet = { servers = 21, spare = 0.0, frontends = 3, racks = 21, zones = 3 }
+        service = { lanes = 1, median_ms = 26, sigma = 0.1 }
+        traffic = { qps = [[0, 444]] }";
+    let Summary { cross_zone, missed, .. } = play_workload(text, "tailcut", true);
+    assert!(cross_zone < 0.003 && missed < 0.0005, "{cross_zone}, {missed}");
 }
 
 #[test]
