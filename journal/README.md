@@ -40,6 +40,10 @@ Entries from 1800 go here, in order.
 
 - [1820](1820-five-tests-that-failed-at-times.md) Five tests that failed at times
 - [1821](1821-jobs-under-way-count-like-reports.md) Jobs under way count like reports
+- [1840](1840-a-cancelled-read-crashed-etcd.md) A cancelled read crashed etcd
+- [1841](1841-why-traffic-left-its-zone.md) Why traffic left its zone
+- [1842](1842-kestrel-with-six-cores-a-rack.md) Kestrel at full size, with six cores a rack
+- [1843](1843-kestrel-with-more-cores.md) Kestrel at full size, with more cores for the racks
 - [1880](1880-a-manual-of-tasks.md) A manual of tasks
 
 ## The job
