@@ -27,7 +27,7 @@ export WITHOUT
 # PyPI's etcd 3.5.1 can lose a write when it is killed, so the tests that kill it use Debian's if they can.
 SOUND_ETCD = $(if $(filter debian,$(WITHOUT)),true,PYTHONPATH=harness $(BIN)/python -c 'import debian; print(debian.etcd())')
 
-# These crates' tests run on a simulated clock, and keep every core busy.
+# These crates' tests run on a simulated clock, so they need not wait for the builds to end.
 SIMULATED := tailcut-core tailcut-sim tailcut-survey
 RUST_TESTS := cargo test --locked --workspace $(SIMULATED:%=--exclude %)
 PRODUCTION_TESTS := $(RUST_TESTS) --no-default-features --test nodes
@@ -70,10 +70,10 @@ train-deps: build .venv/train.installed ## Add PyTorch, for `tailcut train`
 
 peer-deps: build .venv/peers/installed ## Install Envoy and Ray Serve, for benchmarks/peers.md
 
-test: test-rust test-python ## Run formatting checks, lints and all tests
+test: test-simulated test-rust test-python ## Run formatting checks, lints and all tests
 
 # All of this ends before any test with a real clock starts, so that it cannot take that test's cores.
-test-setup: lint build test-programs test-simulated
+test-setup: lint build test-programs
 test-setup: $(if $(filter previous,$(WITHOUT)),,previous)
 test-setup: $(if $(filter debian,$(WITHOUT)),,test-tools)
 test-setup: $(if $(filter backends,$(WITHOUT)),,.venv/backends/installed .venv/perf-analyzer/installed)
@@ -92,8 +92,9 @@ test-rust: test-setup
 	etcd=$$($(SOUND_ETCD)); [ -z "$$etcd" ] || export TAILCUT_ETCD="$$etcd"; $(RUST_TESTS)
 	$(PRODUCTION_TESTS)
 
+# NumPy would otherwise keep a spinning thread on every core, in each process.
 test-python: test-setup
-	$(BIN)/pytest -ra --numprocesses $(TEST_JOBS) --dist loadgroup --no-loadscope-reorder --durations 10
+	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -ra --numprocesses $(TEST_JOBS) --dist loadgroup --no-loadscope-reorder --durations 10
 
 test-kubernetes: .venv/demo.installed ## Test the chart on a real cluster of one node, as root
 	tests/kubernetes/run --check

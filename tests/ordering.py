@@ -8,6 +8,7 @@ import pytest
 LONGEST = (
     "test_the_promises_hold_and_a_breach_would_show",
     "test_a_move_does_not_strand_a_quiet_frontend_that_is_cut_off",
+    "test_a_large_model_with_its_weights_in_a_second_file",
     "test_a_rolling_upgrade_and_the_way_back_miss_nothing",
     "test_containers_are_killed_and_disconnected_under_load",
     "test_one_that_was_given_up_for_dead_serves_only_with_servers_that_have_a_lease",
