@@ -45,6 +45,9 @@ Entries from 1800 go here, in order.
 - [1842](1842-kestrel-with-six-cores-a-rack.md) Kestrel at full size, with six cores a rack
 - [1843](1843-kestrel-with-more-cores.md) Kestrel at full size, with more cores for the racks
 - [1880](1880-a-manual-of-tasks.md) A manual of tasks
+- [1920](1920-what-a-frontend-spends.md) What a frontend spends
+- [1921](1921-a-large-upload-by-grpc.md) A large upload by gRPC
+- [1922](1922-circles-copies-and-names.md) Circles, copies and names
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
