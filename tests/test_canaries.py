@@ -6,6 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from itertools import chain
 
 import numpy as np
 import onnx
@@ -13,6 +14,7 @@ import pytest
 
 from clients import INFER, connect, json_request, request
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
+from processes import named, with_descendants
 from test_commands import models
 from test_gone_clients import post
 from test_triton_api import stream
@@ -182,12 +184,14 @@ def watch_a_load_on_a_busy_core(nodes, server):
     pid, core = server.process.pid, str(min(os.sched_getaffinity(0)))
     nodes.run("-apc", core, str(pid), program="taskset")
     nodes.start("-c", core, "sh", "-c", "while :; do :; done", program="taskset")
+    old = set(named("loader", pid))
     start, lowered_at = nodes.start("rollout", "start", "2", "--manual").process, {}
     while start.poll() is None:
-        for thread in os.listdir(f"/proc/{pid}/task"):
+        for loader in set(named("loader", pid)) - old:
             with suppress(OSError):
-                if os.getpriority(os.PRIO_PROCESS, int(thread)) == 19:
-                    assert time.monotonic() - lowered_at.setdefault(thread, time.monotonic()) < 30
+                tasks = [os.listdir(f"/proc/{it}/task") for it in with_descendants(loader)]
+                if os.SCHED_IDLE in [os.sched_getscheduler(int(it)) for it in chain(*tasks)]:
+                    assert time.monotonic() - lowered_at.setdefault(loader, time.monotonic()) < 30
         time.sleep(0.2)
     assert start.returncode == 0
 
