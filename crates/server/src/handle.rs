@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::Context;
-use tailcut_bundle::{Bundle, MODEL_FILE};
+use tailcut_bundle::Bundle;
 use tailcut_core::protocol::Class;
 use tailcut_fleet::{Announcement, Findings, Partners, Pushes};
 use tailcut_observe::metrics::ServerSnapshot;
@@ -83,11 +83,9 @@ impl Handle {
         let tell = move |news| mailbox.post(Command::Examined(news));
         let examiner =
             Examiner::start(bundle, settings.tolerance(), engine.clone(), reference.clone(), tell)?;
-        let file_bytes = bundle.dir().join(MODEL_FILE).metadata().map_or(0, |it| it.len());
         let (bundle, tolerance) = (bundle.clone(), settings.tolerance());
         Ok(Arc::new(Model {
             bundle,
-            file_bytes,
             used: false.into(),
             tolerance,
             engine,

@@ -19,6 +19,7 @@ mod examiner;
 mod fences;
 mod gate;
 mod handle;
+mod idle_time;
 mod jobs;
 mod label_budget;
 mod mailbox;
@@ -33,7 +34,6 @@ mod send_queue;
 mod settings;
 mod spare_time;
 mod tolerance;
-mod turns;
 
 pub use command::{Args, run, run_with};
 pub use gate::{Gate, Open};

@@ -20,7 +20,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout_at;
 
 use crate::model::Model;
-use crate::{Handle, Priority, turns};
+use crate::{Handle, Priority, idle_time};
 
 /// A bundle that has moved to other servers goes once it has had no job for this long.
 const LINGER: Duration = Duration::from_secs(30);
@@ -46,7 +46,7 @@ struct Held {
     fallbacks: BTreeSet<String>,
     /// Those of them that are loaded and not offered, and until when.
     standby: Vec<(Arc<Model>, Instant)>,
-    /// The share of the cores that queries had, before the last load that waited for its turn.
+    /// The share of the cores that queries had, before the last load that was not urgent.
     busy: f64,
 }
 
@@ -137,16 +137,17 @@ impl Host for ModelManager {
         self.held.lock().unwrap().fallbacks = to;
     }
 
-    fn wait_for_turn(&self, turn: Option<f64>) -> bool {
-        // The new bundle has not been fetched, and is likely to be as large as one that we hold.
-        let largest = self.held.lock().unwrap().models.iter().map(|it| it.file_bytes).max();
-        let Some((turn, bytes)) = turn.zip(largest) else {
-            return largest.is_some() && turns::has_room();
-        };
+    fn gives_way(&self, is_urgent: bool) -> bool {
+        if self.held.lock().unwrap().models.is_empty() {
+            return false;
+        } else if is_urgent {
+            return idle_time::has_room();
+        }
         let runtime = tokio::runtime::Handle::current();
-        let busy = turns::wait(turn, bytes, || runtime.block_on(self.server.snapshot()));
+        let busy =
+            idle_time::busy_share(|| runtime.block_on(self.server.snapshot())).unwrap_or(0.0);
         self.held.lock().unwrap().busy = busy;
-        turns::gives_way(busy)
+        idle_time::gives_way(busy)
     }
 
     fn load(&self, bundle: &Arc<Bundle>, gives_way: bool) -> anyhow::Result<()> {

@@ -19,8 +19,6 @@ use crate::tolerance::Tolerance;
 
 pub struct Model {
     pub bundle: Arc<Bundle>,
-    /// Of the model's own file.
-    pub(crate) file_bytes: u64,
     /// Every job sets it.
     pub(crate) used: AtomicBool,
     pub(crate) tolerance: Tolerance,

@@ -27,10 +27,9 @@ pub trait Host: Send + Sync + 'static {
     /// The digests that a rollback would want again. It comes before each [`keep`](Self::keep).
     fn expect_rollbacks(&self, _to: BTreeSet<String>) {}
 
-    /// Blocks until a fetch and a load may begin, and says whether they must give way to queries.
-    /// The `turn` is from 0 for the fleet's first node to 1 for its last. An urgent load has none.
-    fn wait_for_turn(&self, turn: Option<f64>) -> bool {
-        turn.is_some()
+    /// Whether a fetch and a load that begin now must give way to queries. It may block.
+    fn gives_way(&self, is_urgent: bool) -> bool {
+        !is_urgent
     }
 
     /// Makes a verified bundle ready for queries. It may block. An error stops the rollout.

@@ -1,7 +1,6 @@
 //! Getting one version from the bundle store into a node.
 
 use std::collections::BTreeSet;
-use std::f64::consts::GOLDEN_RATIO;
 use std::future::pending;
 use std::path::Path;
 use std::sync::Arc;
@@ -18,15 +17,12 @@ use crate::backoff::{Backoff, jittered};
 use crate::bundles;
 use crate::bundles::{BadBundle, BundleStore, Cache, Pin};
 use crate::records::{Kind, Problem, Version};
-use crate::session::Session;
-use crate::store::{Address, Section};
+use crate::store::Address;
 use crate::validation::check_name;
 
 /// Every node hears of a new version at the same moment. If all loaded it then, they would slow
 /// down together, which is the one kind of fault that parity cannot cover.
 const SPREAD: Duration = Duration::from_secs(2);
-/// In a larger fleet, turns that are drawn at random are even enough.
-const MOST_RANKED: usize = 64;
 /// A bad bundle stays bad until someone deploys it again.
 const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
 /// A fetch that gives way still gets a tenth of a full core. At the lowest priority it could starve.
@@ -53,11 +49,12 @@ impl Loader {
         attempts: watch::Sender<Attempt>,
     ) {
         let _pin = self.pin(&version).await;
-        let mut turn = if urgent { None } else { Some(self.turn().await) };
-        sleep(SPREAD.mul_f64(turn.unwrap_or(0.0))).await;
+        if !urgent {
+            sleep(SPREAD.mul_f64(rand::random())).await;
+        }
         let mut backoff = Backoff::default();
         loop {
-            let error = match self.try_once(&version, turn).await {
+            let error = match self.try_once(&version, urgent).await {
                 Ok(bundle) => {
                     attempts.send_replace(Some(Ok(bundle)));
                     self.tried.notify_one();
@@ -75,21 +72,7 @@ impl Loader {
                 self.tried.notify_one();
             }
             sleep(wait).await;
-            turn = turn.map(|_| 0.0);
         }
-    }
-
-    /// This node's place among those of its kind, from 0 to 1.
-    async fn turn(&self) -> f64 {
-        let Session { store, me, .. } = &*self.context.session;
-        if !self.context.session.layout().is_large()
-            && let Ok(peers) = store.list_some(Section::Members, me.kind.keys(), MOST_RANKED).await
-            && peers.len() < MOST_RANKED
-        {
-            // This spreads any run of neighbouring names evenly, such as those of one placement.
-            return (peers.range(..me.key()).count() as f64 * GOLDEN_RATIO).fract();
-        }
-        rand::random()
     }
 
     /// `None` if the cache cannot be written, which is no matter if it has the bundle already.
@@ -147,11 +130,11 @@ impl Loader {
         fetch_apart(gives_way, fetch).await
     }
 
-    async fn try_once(&self, version: &Version, turn: Option<f64>) -> Result<Arc<Bundle>> {
+    async fn try_once(&self, version: &Version, urgent: bool) -> Result<Arc<Bundle>> {
         let digest = &version.digest;
         check_name(digest)?;
         let context = self.context.clone();
-        let gives_way = spawn_blocking(move || context.host.wait_for_turn(turn)).await?;
+        let gives_way = spawn_blocking(move || context.host.gives_way(urgent)).await?;
         let (bundle, dir) =
             (Arc::new(self.fetch(version, None, gives_way).await?), self.cache.dir(digest));
         let (context, loading) = (self.context.clone(), bundle.clone());
@@ -233,7 +216,7 @@ mod tests {
                 cache: Cache(folder.path().join("cache")),
                 tried: Notify::new(),
             };
-            let error = loader.try_once(&version, None).await.err().unwrap();
+            let error = loader.try_once(&version, true).await.err().unwrap();
             assert_eq!(error.is::<BadBundle>(), !loses_cache, "{error}");
         }
     }
