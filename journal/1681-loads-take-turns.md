@@ -1,5 +1,7 @@
 # 1681. Loads take turns
 
+*Replaced by [1802](1802-loads-give-way-and-take-no-turns.md).*
+
 **The problem.** Rollouts missed most in their first seconds ([1461](1461-rollouts-at-80-percent.md)). By reading, only a server with no idle time waited for a turn, so at 80% busy nearly all fetched and loaded within the same two seconds. Frontends hashed at the usual priority.
 
 **The choices.**

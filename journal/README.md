@@ -38,6 +38,9 @@ The rest of this index lists every entry: first [the latest](#the-latest-entries
 ## The latest entries
 Entries from 1800 go here, in order.
 
+- [1800](1800-a-starved-worker-stalled-every-fork.md) A starved worker stalled every fork
+- [1801](1801-what-workers-cost-a-quick-model.md) What workers cost a quick model
+- [1802](1802-loads-give-way-and-take-no-turns.md) Loads give way, and take no turns
 - [1820](1820-five-tests-that-failed-at-times.md) Five tests that failed at times
 - [1821](1821-jobs-under-way-count-like-reports.md) Jobs under way count like reports
 - [1840](1840-a-cancelled-read-crashed-etcd.md) A cancelled read crashed etcd
@@ -281,13 +284,13 @@ Entries from 1800 go here, in order.
 - [1601](1601-what-a-trace-of-late-binding-showed.md) What a trace of late binding showed
 - [1610](1610-the-real-job-on-our-own-kernels.md) The real job on our own kernels
 - [1620](1620-worker-processes.md) Worker processes
-- [1621](1621-a-tenants-crashes-and-hangs.md) A tenant's crashes and hangs
+- [1621](1621-a-tenants-crashes-and-hangs.md) A tenant's crashes and hangs *(partly replaced by 1800)*
 - [1640](1640-quarantine-on-reports.md) Quarantine on reports, and never on silence
 - [1641](1641-the-floor-of-noisy.md) The floor of `noisy`, and what is above it
 - [1660](1660-the-floor-of-a-frontends-cpu.md) The floor of a frontend's CPU
 - [1661](1661-a-pause-widened-every-window.md) A pause widened every gRPC window
 - [1680](1680-zones-further-apart-and-with-photos.md) Zones further apart, and with real photos
-- [1681](1681-loads-take-turns.md) Loads take turns
+- [1681](1681-loads-take-turns.md) Loads take turns *(replaced by 1802)*
 - [1682](1682-status-etcd-and-the-chart-again.md) `status`, etcd's restart and the chart, again
 - [1683](1683-a-canary-that-starves-the-old-version.md) A canary that starves the old version
 - [1700](1700-make-test-in-two-stages.md) `make test` in two stages
