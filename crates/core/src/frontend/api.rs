@@ -12,7 +12,7 @@ use crate::protocol::{LinkId, Priority, ToFrontend, ToServer};
 use crate::{Code, SizeId, Time};
 
 /// Clients that trust each other. Where nobody is told apart, all are the default one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tenant(pub u64);
 
 /// A query that has passed validation.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailcut_core::Role;
 use tailcut_core::frontend::{Event, Policy};
 
-use crate::harness::{Harness, Multiply, Outcome};
+use crate::harness::{Harness, Multiply, Outcome, Sent};
 
 const INPUT: i64 = 7;
 
@@ -107,6 +107,61 @@ fn copies_do_not_wait_for_jobs_on_frozen_servers() {
     h.run_until(start + 30, &frozen);
     h.answer(INPUT);
     assert!((3..16).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT))));
+}
+
+/// The model takes 1,600 ms of 2,400, so a job that is sent after the freeze is too late.
+#[test]
+fn one_frozen_server_costs_no_equal_row_its_answer() {
+    let mut missed = Vec::new();
+    for seed in 0..240 {
+        let h = &mut Harness::seeded(seed, &["f"], Policy::Auto, 5, 5);
+        for input in 100..100 + [0, 4, 40][seed as usize % 3] {
+            h.query_with(input, |it| it.deadline = it.deadline + Duration::from_secs(20));
+        }
+        let start = 1600;
+        h.run_until(start, &[]);
+        std::mem::take(&mut h.sent).iter().for_each(|it| h.complete(it));
+        h.load.holds_ours = seed % 2 == 0;
+        for row in 0..4 {
+            h.query_with(row, |it| {
+                (it.input, it.batch) = (INPUT, Some(1));
+                it.deadline = it.deadline + Duration::from_millis(2340);
+            });
+        }
+        h.run_until(start + 700 + 3 * seed, &[]);
+        let frozen = h.link_to(seed as usize % 5);
+        for ms in start + 1600..start + 2400 {
+            h.run_until(ms, &[frozen]);
+            let is_due = |it: &mut Sent| {
+                it.link != frozen && it.job.sent_at.as_nanos() / 1_000_000 + 1600 <= ms
+            };
+            Vec::from_iter(h.sent.extract_if(.., is_due)).iter().for_each(|it| h.complete(it));
+        }
+        if (0..4).any(|it| h.outcome(it) != Some(&Outcome::Exact(INPUT))) {
+            missed.push(seed);
+        }
+    }
+    assert!(missed.is_empty(), "{} seeds: {missed:?}", missed.len());
+}
+
+#[test]
+fn equal_rows_that_have_waited_are_not_stranded_when_another_request_has_their_input_answered() {
+    let h = &mut Harness::new(Policy::Resend, 8, 4);
+    let start = h.warm_up(40);
+    let request = |h: &mut Harness, rows: std::ops::Range<i64>| {
+        let batch = Some(rows.start as u64);
+        rows.for_each(|row| h.query_with(row, |it| (it.input, it.batch) = (INPUT, batch)));
+        std::mem::take(&mut h.sent)
+    };
+    let first = request(h, 0..8);
+    h.run_until(start + 5, &[]);
+    let second = request(h, 8..16);
+    h.run_until(start + 40, &[]);
+    h.complete(&first[0]);
+    h.turn_away(&second[0]);
+    h.run_until(start + 45, &[]);
+    h.complete(&second[1]);
+    assert!((0..16).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT))), "{:?}", h.outcomes);
 }
 
 #[test]

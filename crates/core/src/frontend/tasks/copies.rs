@@ -1,15 +1,16 @@
 //! Queries of one input share its three jobs, until it has had an answer.
 //!
 //! Reports come too late for copies that leave together, or while a job hangs. So jobs that are under
-//! way count like reports, and further copies wait: for the first output, which is theirs too, or for
-//! a job to end without one. That takes a hash, so it holds only for the rows of one request, for
-//! backends, and for an input that is under suspicion.
+//! way count like reports, and further copies wait for one to end. They cover each other in return: the
+//! first output answers them all, even those with a job of their own, and none is given up while one
+//! may come. That takes a hash, so it holds only for the rows of one request, for backends, and for an
+//! input that is under suspicion.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Tasks;
 use super::queues::Queries;
-use super::task::{CopyKey, Why};
+use super::task::{CopyKey, Task, Why};
 use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::Place;
 use crate::protocol::{JobId, LinkId};
@@ -22,8 +23,12 @@ impl<C: Code, T> Tasks<C, T> {
     /// Whether the task's input may reach one more server. If so, that is counted from now on.
     pub(super) fn claim_a_job(&mut self, id: JobId, now: Time) -> bool {
         let key = self.copy_key(id, now);
-        self.table.get_mut(&id).expect("it needs a job").copy_key = key;
+        if key != self.table[&id].copy_key {
+            self.leave_copies(id);
+            self.table.get_mut(&id).expect("it needs a job").copy_key = key;
+        }
         let Some(key) = key else { return true };
+        self.copies.by_input.entry(key).or_default().unanswered.insert(id);
         let is_allowed = self.quarantine.allows_one_more(key.input, self.jobs_with(key), now);
         if is_allowed {
             self.count_among_copies(id, key);
@@ -94,25 +99,41 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// The model has given this output for the task, and so for the queries that wait with its input.
-    pub(super) fn answer_copies(&mut self, id: JobId, output: &C::Output, now: Time) {
+    /// The task is about to end.
+    pub(super) fn leave_copies(&mut self, id: JobId) {
+        self.stop_waiting_for_copy(id);
+        if let Some(key) = self.table[&id].copy_key {
+            self.copies.by_input.entry(key).and_modify(|it| _ = it.unanswered.remove(&id));
+        }
+    }
+
+    /// The model has given an output for the task. Returns the other queries whose output that is too.
+    pub(super) fn copies_answered_with(&mut self, id: JobId, now: Time) -> Vec<JobId> {
         let task = self.table.get(&id).or_else(|| self.ended.get(&id));
         let Some((task, &input)) = task.and_then(|it| Some((it, it.fingerprint.get()?))) else {
-            return;
+            return Vec::new();
         };
         self.copies.forget_old_answers(now);
         self.copies.answered[0].insert((task.owner, input));
-        // Each query of a model that draws random numbers is owed a draw of its own.
-        let key = task.copy_key.filter(|_| !task.code.is_random(Role::Model));
-        let queries = key.and_then(|it| self.copies.by_input.get(&it));
-        let waiting = queries.into_iter().flat_map(|it| it.waiting.keys().copied());
-        for copy in
-            Vec::from_iter(waiting.filter(|it| *it != id && self.table[it].input == task.input))
-        {
-            if self.table.contains_key(&copy) {
-                self.take_output(copy, output.clone(), now);
-            }
-        }
+        let copies = self.copies_of(task).flat_map(|it| it.unanswered.iter().copied());
+        copies.filter(|it| *it != id && self.table[it].input == task.input).collect()
+    }
+
+    /// Whether another query has a job under way whose output would be this one's too.
+    pub(super) fn may_share_an_output(&self, id: JobId, now: Time) -> bool {
+        let sent = self.copies_of(&self.table[&id]).flat_map(|it| &it.sent);
+        sent.flat_map(|&it| self.flights_of_any(it)).any(|(_, it)| it.role == Role::Model)
+            && self.limit_of(id, now) < Limit::Quarantined
+    }
+
+    /// In any request of its tenant. Each query of a model that draws random numbers is owed a draw of
+    /// its own, and so has none.
+    fn copies_of(&self, task: &Task<C, T>) -> impl Iterator<Item = &Queries> {
+        let input = task.fingerprint.get().filter(|_| task.role == Role::Model);
+        input.filter(|_| !task.code.is_random(Role::Model)).into_iter().flat_map(|&input| {
+            let key = |request| CopyKey { tenant: task.owner, input, request };
+            self.copies.by_input.range(key(None)..=key(Some(u64::MAX))).map(|(_, it)| it)
+        })
     }
 
     /// Where the other queries of its input run.
@@ -136,7 +157,7 @@ impl<C: Code, T> Tasks<C, T> {
                 }
             }
             let has_jobs = |&id: &JobId| self.flights_of_any(id).next().is_some();
-            let is_over = |it: &Queries| it.waiting.is_empty() && !it.sent.iter().any(has_jobs);
+            let is_over = |it: &Queries| it.unanswered.is_empty() && !it.sent.iter().any(has_jobs);
             if self.copies.by_input.get(&key).is_some_and(is_over) {
                 self.copies.by_input.remove(&key);
             }

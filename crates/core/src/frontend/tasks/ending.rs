@@ -171,7 +171,7 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 return;
             }
-            _ if self.waits_for_copy(id) => return,
+            _ if self.waits_for_copy(id) || self.may_share_an_output(id, now) => return,
             _ => {}
         }
         self.refuse(id, refusal, now);
@@ -244,7 +244,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn finish(&mut self, id: JobId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
         self.cancel(id);
         self.leave_backlog(id);
-        self.stop_waiting_for_copy(id);
+        self.leave_copies(id);
         self.check_later(id, &outcome, now);
         let has_jobs = self.flights_of(id).next().is_some();
         let mut task = self.table.remove(&id).expect("only a task that we have can end");

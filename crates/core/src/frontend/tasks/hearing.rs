@@ -125,10 +125,19 @@ impl<C: Code, T> Tasks<C, T> {
             self.inputs_of(flight).for_each(|input| self.quarantine.clear(input));
         }
         self.checks.job_done(&mut self.cx, (link, flight), &output, now);
-        if flight.role == Role::Model {
-            self.answer_copies(id, &output, now);
+        let copies = (flight.role == Role::Model).then(|| self.copies_answered_with(id, now));
+        let copies = Vec::from_iter(copies.into_iter().flatten().map(|it| (it, output.clone())));
+        self.use_output(link, flight, output, now);
+        for (copy, output) in copies {
+            if let Some(task) = self.table.get_mut(&copy) {
+                task.has_run = true;
+                self.take_output(copy, output, now);
+            }
         }
+    }
 
+    fn use_output(&mut self, link: LinkId, flight: &Flight, output: C::Output, now: Time) {
+        let id = flight.job;
         let Some(task) = self.table.get_mut(&id) else { return };
         if let (Role::Model, Role::Parity(size)) = (task.role, flight.role) {
             return self.smaller_job_done(id, size, output, now);

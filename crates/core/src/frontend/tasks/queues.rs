@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::task::{CopyKey, QueueId, Why};
@@ -45,7 +45,7 @@ impl Backlog {
 
 #[derive(Default)]
 pub struct Copies {
-    pub by_input: FxHashMap<CopyKey, Queries>,
+    pub by_input: BTreeMap<CopyKey, Queries>,
     /// Those whose waiting queries may be able to leave.
     pub changed: Vec<CopyKey>,
     /// The newer and the older. Each tenant has its own, or its timing would show what others have sent.
@@ -56,6 +56,8 @@ pub struct Copies {
 #[derive(Default)]
 pub struct Queries {
     pub sent: SmallVec<[JobId; 2]>,
+    /// All that have asked for a job and not yet ended, and those of them that were told to wait.
+    pub unanswered: BTreeSet<JobId>,
     pub waiting: BTreeMap<JobId, Why>,
 }
 

@@ -71,7 +71,7 @@ pub enum Why {
 }
 
 /// What the queries that share their jobs have in common.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CopyKey {
     pub tenant: Tenant,
     pub input: Fingerprint,
