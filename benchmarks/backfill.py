@@ -5,8 +5,9 @@
 A backfill runs alone first, which gives the most that the servers can do. Live traffic is then
 half of that, with a deadline of 2.5 inferences and 6 ms: alone, and beside an endless backfill.
 
-With `--neighbours QUICK SLOW`, a second fleet serves one model at 60 ms, beside another at 1 s that
-takes a share of the servers.
+With `--neighbours QUICK SLOW`, a second fleet serves one model at 60 ms, beside another at 1 s.
+Each takes a stated share of the servers. `untrained:NAME` is one of timm's architectures with
+random weights, which costs as much as the real model.
 """
 
 import argparse
@@ -25,7 +26,8 @@ from typing import Any
 from urllib.error import HTTPError
 from urllib.request import urlopen
 
-from fleets import ROOT, TAILCUT, fleet_up, wait_until
+from fleets import ROOT, TAILCUT, Fleet, fleet_up, wait_until
+from monitoring import metric, metrics_addresses
 from tailcut.client import AsyncClient, Refused
 from tailcut.train.executable import find_model
 
@@ -106,18 +108,46 @@ async def beside_a_backfill(fleet: dict[str, Any], args: argparse.Namespace) -> 
             print(f"Live {name}: {misses(outcomes)}, {done / most:.1%} done")
 
 
-async def beside_a_slow_model(fleet: dict[str, Any], args: argparse.Namespace) -> None:
-    async with client_of(fleet, fleet["model"]) as first, client_of(fleet, "slow") as second:
+async def seconds_worked(fleet: Fleet) -> float:
+    # Metrics lag a little behind the work.
+    await asyncio.sleep(1.5)
+    servers = metrics_addresses(fleet, "server")
+    return sum(float(metric(it, "tailcut_server_demand_seconds_total")) for it in servers)
+
+
+async def inference_time(fleet: Fleet, upload: Upload, callers: int) -> float:
+    """By the servers' own clocks, since one client cannot fill them with a quick model."""
+    await endlessly(upload, callers, 5)
+    before = await seconds_worked(fleet)
+    answers = 0
+    for _ in range(20):
+        answers += sum(
+            it in ANSWERS for it in await asyncio.gather(*(upload() for _ in range(callers)))
+        )
+    return (await seconds_worked(fleet) - before) / answers
+
+
+async def beside_a_slow_model(fleet: Fleet, args: argparse.Namespace) -> None:
+    about = fleet.description
+    async with client_of(about, about["model"]) as first, client_of(about, "slow") as second:
+        slow_s, quick_s = [
+            await inference_time(fleet, uploader(call, args.photos, deadline=60), args.servers)
+            for call in (second.embed, first.classify)
+        ]
         quick = uploader(first.classify, args.photos, deadline=0.06)
-        slow, patient = (uploader(second.embed, args.photos, deadline=it) for it in (1, 60))
-        await endlessly(patient, 2 * args.servers, 10)
-        most = await endlessly(patient, 2 * args.servers, 10)
-        await at_random(quick, 15 * args.servers, 3)
-        print(f"The slow model takes {1e3 * args.servers / most:.0f} ms.")
-        for share in (0, 0.3, 0.6):
+        slow = uploader(second.embed, args.photos, deadline=1)
+        rate = args.quick_share * args.servers / quick_s
+        seconds = args.quick_queries / rate
+        await at_random(quick, rate, 3)
+        print(
+            f"The quick model takes {1e3 * quick_s:.1f} ms, and at {rate:.0f} a second "
+            f"{args.quick_share:.0%} of {args.servers} servers. "
+            f"The slow one takes {1e3 * slow_s:.0f} ms."
+        )
+        for share in args.slow_shares:
             ours, theirs = await asyncio.gather(
-                at_random(quick, 15 * args.servers, args.seconds),
-                at_random(slow, share * most, args.seconds),
+                at_random(quick, rate, seconds),
+                at_random(slow, share * args.servers / slow_s, seconds),
             )
             print(f"With it on {share:.0%}: quick {misses(ours)}; slow {misses(theirs)}")
 
@@ -132,7 +162,7 @@ def is_ready(fleet: dict[str, Any], model: str) -> bool:
 
 
 @contextmanager
-def serving(servers: int, model: str, slow: str | None = None) -> Iterator[dict[str, Any]]:
+def serving(servers: int, model: str, slow: str | None = None) -> Iterator[Fleet]:
     """What the commands say is shown only if they fail, so that the figures stand together."""
     with tempfile.TemporaryDirectory() as folder, Path(folder, "log").open("w") as log:
         workload, state = Path(folder, "workload.toml"), Path(folder, "state")
@@ -146,14 +176,26 @@ def serving(servers: int, model: str, slow: str | None = None) -> Iterator[dict[
                     deploy = [TAILCUT, "deploy", slow, "--name=slow", store]
                     subprocess.run(deploy, check=True, stdout=log, stderr=log)
                     wait_until(lambda: is_ready(fleet.description, "slow"), "the slow model")
-                yield fleet.description
+                yield fleet
         except Exception:
             print(Path(log.name).read_text())
             raise
 
 
+def untrained(architecture: str) -> str:
+    import timm
+    import torch
+
+    folder = ROOT / "runs" / architecture
+    torch.manual_seed(0)
+    timm.models.save_for_hf(timm.create_model(architecture), str(folder), safe_serialization=True)
+    return str(folder)
+
+
 def source(name: str) -> str:
-    if not name.startswith("hf://"):
+    if name.startswith("untrained:"):
+        name = untrained(name.removeprefix("untrained:"))
+    elif not name.startswith("hf://"):
         return str(Path(name).resolve())
     # A first export can take longer than a fleet has to start.
     find_model(name)
@@ -166,11 +208,14 @@ def main() -> None:
     parser.add_argument("--neighbours", type=source, nargs=2, help="a classifier and an embedder")
     parser.add_argument("--photos", type=Path, required=True, help="a folder of JPEGs")
     parser.add_argument("--servers", type=int, default=16, help="of one lane")
-    parser.add_argument("--seconds", type=float, default=30, help="for each mix of work")
+    parser.add_argument("--seconds", type=float, default=30, help="for each kind of backfill")
+    parser.add_argument("--quick-queries", type=int, default=7500, help="beside each slow share")
+    parser.add_argument("--quick-share", type=float, default=0.15, help="of the servers")
+    parser.add_argument("--slow-shares", type=float, nargs="+", default=[0, 0.3, 0.6])
     args = parser.parse_args()
     if args.bundle:
         with serving(args.servers, args.bundle) as fleet:
-            asyncio.run(beside_a_backfill(fleet, args))
+            asyncio.run(beside_a_backfill(fleet.description, args))
     if args.neighbours:
         with serving(args.servers, *args.neighbours) as fleet:
             asyncio.run(beside_a_slow_model(fleet, args))
