@@ -380,7 +380,11 @@ impl Link {
 
     /// Whether its last report, and what we have sent since, leave a lane for a query.
     pub fn has_free_lane(&self) -> bool {
-        usize::from(self.load.others) + self.own_jobs() < self.lanes.into()
+        self.free_lanes() > 0
+    }
+
+    pub fn free_lanes(&self) -> usize {
+        usize::from(self.lanes).saturating_sub(usize::from(self.load.others) + self.own_jobs())
     }
 
     /// Whether its load may have changed without our hearing of it.
