@@ -11,3 +11,6 @@ If the first pair shows that the load is over 95% of what the servers can do, th
 
 There is one machine for etcd and the checker, 30 for racks and 15 for frontends. Pairs of A and B alternate. The series stops if a run fails to start or end, and every run is reported.
 Afterwards, one small machine has its power cut just after `deploy` has confirmed a version.
+
+**C. What crosses zones when each has 40 servers, and what does a dark one cost?** We added this after the first pairs, when one machine had shown 2.9% crossing with seven servers a zone, which is all that it can hold.
+After the series, B's fleet runs at 3,600 a second in three zones behind proxies: once with all well (seed 18434), and for 45 s with a zone paused for 15 s (18435).
