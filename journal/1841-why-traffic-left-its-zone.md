@@ -32,3 +32,16 @@ On the real processes above, the proxy's change alone took 13.1% to 2.8%, in one
 What is left is mostly backups that find no lane at home, and queries that have waited half of their slack. We let those go, since they would otherwise be at risk.
 
 **A false lead.** The simulator first showed 20% crossing too, for another reason. Its receipts did not say how long a call had waited for a lane, so that wait passed for a slow round trip. Real frontends do say so.
+
+## On a quiet machine
+`benchmarks/photo_fleet.py` ran Lite2 on 21 one-core servers of a 32-core machine that lost no CPU, with a frontend and a proxy in each zone. Each cell is one run, as missed % and the percent that crossed.
+
+| | Before (`10171c36`) | After (`c6dcd9ea`) | After, with no zones |
+|---|--:|--:|--:|
+| All is well | 0 (2.1) | 0 (2.9) | |
+| A zone is dark for 15 s of 45 | 0.024 (7.4) | 0.034 (8.2) | |
+| One zone is twice as busy | | 0 (4.6) | 0 |
+| One zone's servers are halved | | 0.026 (5.1) | 0.013 |
+
+The dark zone meets its goal of 0.05, and nothing was missed as it returned. The halved zone missed two queries against one. **The goal of 2% crossing is missed, and the changes show no gain here,** where no call is refused.
+The two columns had different seeds, and the count includes the warm-up. [At full size](1843-kestrel-with-more-cores.md), on noisy machines, 3.6% crossed.
