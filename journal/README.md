@@ -43,11 +43,14 @@ Entries from 1800 go here, in order.
 - [1802](1802-loads-give-way-and-take-no-turns.md) Loads give way, and take no turns
 - [1820](1820-five-tests-that-failed-at-times.md) Five tests that failed at times
 - [1821](1821-jobs-under-way-count-like-reports.md) Jobs under way count like reports
+- [1830](1830-copies-cover-each-other.md) Copies cover each other
+- [1831](1831-the-last-lane-stays-open.md) The last lane stays open
 - [1840](1840-a-cancelled-read-crashed-etcd.md) A cancelled read crashed etcd
 - [1841](1841-why-traffic-left-its-zone.md) Why traffic left its zone
 - [1842](1842-kestrel-with-six-cores-a-rack.md) Kestrel at full size, with six cores a rack
 - [1843](1843-kestrel-with-more-cores.md) Kestrel at full size, with more cores for the racks
 - [1880](1880-a-manual-of-tasks.md) A manual of tasks
+- [1910](1910-the-promises-checked-before-release.md) The promises, checked before release 0.4
 - [1920](1920-what-a-frontend-spends.md) What a frontend spends
 - [1921](1921-a-large-upload-by-grpc.md) A large upload by gRPC
 - [1922](1922-circles-copies-and-names.md) Circles, copies and names
