@@ -39,8 +39,10 @@ fn load() -> Result<Environment, String> {
 
 /// Left to itself it writes to stderr, in a format of its own.
 pub(crate) fn log(level: LogLevel, _: &str, _: &str, _: &str, text: &str) {
+    // It takes a job that we stop inside a subgraph for an error.
+    let was_stopped = text.contains("terminate flag");
     match level {
-        LogLevel::Error | LogLevel::Fatal => tracing::warn!("ONNX Runtime: {text}"),
+        LogLevel::Error | LogLevel::Fatal if !was_stopped => tracing::warn!("ONNX Runtime: {text}"),
         // While it starts, which is before its level can be set, it lists the devices it finds.
         _ => {
             crate::runtime::hear(text);
