@@ -13,6 +13,7 @@ from clients import json_request, request
 from fleets import Oracle, copy_of, wait_until
 from linear_bundle import random_pixels
 from monitoring import metric
+from nodes import Nodes
 from odd_models import INFER, Failing, Hanging, Odd, Quantised, Stuck, dim_pixels, odd_pixels
 from proxies import addresses, running_proxy
 from wrong_servers import wait_for_links
@@ -333,6 +334,23 @@ def test_the_rows_of_one_request_never_crash_every_backend(nodes, deploy):
     assert ask(fleet, bright_pixels(64), allow_partial=True)[0] != 200
     assert 3 <= sum(backend.crashed for backend in backends) < 8
     assert ask(fleet, dim_pixels(8))[0] == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each frontend keeps its own back")
+def test_nor_do_they_through_a_proxy(tmp_path_factory):
+    # Two frontends may keep the same backend back by chance, so one fleet shows nothing.
+    for _ in range(6):
+        with Nodes(tmp_path_factory.mktemp("fleet")) as nodes:
+            nodes.run("deploy", bundle := Odd().write(nodes.folder / "bundle"))
+            start_behind(nodes, backends := [CrashingOnBrightImages(bundle) for _ in range(8)])
+            frontends = [nodes.frontend(policy="resend") for _ in range(2)]
+            for frontend in frontends:
+                wait_for_links(frontend, 8)
+            with running_proxy([it.http for it in frontends]) as proxy:
+                for _ in range(50):
+                    ask(proxy, dim_pixels(1))
+                ask(proxy, bright_pixels(64), timeout=3_000_000)
+            assert sum(backend.crashed for backend in backends) < 8
 
 
 def test_nor_do_their_mirrored_copies(nodes, deploy):
