@@ -49,6 +49,7 @@ Entries from 1800 go here, in order.
 - [1841](1841-why-traffic-left-its-zone.md) Why traffic left its zone
 - [1842](1842-kestrel-with-six-cores-a-rack.md) Kestrel at full size, with six cores a rack
 - [1843](1843-kestrel-with-more-cores.md) Kestrel at full size, with more cores for the racks
+- [1844](1844-twenty-rollouts-in-etcds-quota.md) Twenty rollouts in etcd's quota
 - [1880](1880-a-manual-of-tasks.md) A manual of tasks
 - [1910](1910-the-promises-checked-before-release.md) The promises, checked before release 0.4
 - [1920](1920-what-a-frontend-spends.md) What a frontend spends
