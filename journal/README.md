@@ -51,6 +51,8 @@ Entries from 1800 go here, in order.
 - [1843](1843-kestrel-with-more-cores.md) Kestrel at full size, with more cores for the racks
 - [1844](1844-twenty-rollouts-in-etcds-quota.md) Twenty rollouts in etcd's quota
 - [1880](1880-a-manual-of-tasks.md) A manual of tasks
+- [1890](1890-the-audit-with-workers.md) The whole audit, with worker processes
+- [1891](1891-tests-that-share-cores-fairly.md) Tests that share cores fairly
 - [1910](1910-the-promises-checked-before-release.md) The promises, checked before release 0.4
 - [1920](1920-what-a-frontend-spends.md) What a frontend spends
 - [1921](1921-a-large-upload-by-grpc.md) A large upload by gRPC
