@@ -42,3 +42,6 @@ MobileNetV3 with random weights (7 ms) had 15% of the servers, and DINOv2 (95 ms
 | 3 | New | 248 of 1,028 | 49 of 306 | Not noted |
 
 These show no gain. In the last run, requests waited a whole second to be read, which no rule about lanes explains. So they are too noisy to judge by, and it takes a quiet machine.
+
+**Taken back.** On a quiet machine with six servers, the rule cut the quick model's misses from 13%, 11% and 8.7% to 4.3%, 1.7% and 6.7%, and the slow one then missed 1.5% to 6.9%.
+But seven of the simulator's tests of random faults never ended with it, and they pass in 45 s without it. A profile showed jobs being dropped and sent again, so we suspect the collisions that it forgives. The code is in `c0bcfcdc`.

@@ -44,7 +44,7 @@ Entries from 1800 go here, in order.
 - [1820](1820-five-tests-that-failed-at-times.md) Five tests that failed at times
 - [1821](1821-jobs-under-way-count-like-reports.md) Jobs under way count like reports
 - [1830](1830-copies-cover-each-other.md) Copies cover each other
-- [1831](1831-the-last-lane-stays-open.md) The last lane stays open
+- [1831](1831-the-last-lane-stays-open.md) The last lane stays open *(taken back)*
 - [1840](1840-a-cancelled-read-crashed-etcd.md) A cancelled read crashed etcd
 - [1841](1841-why-traffic-left-its-zone.md) Why traffic left its zone
 - [1842](1842-kestrel-with-six-cores-a-rack.md) Kestrel at full size, with six cores a rack

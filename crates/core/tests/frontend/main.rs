@@ -12,7 +12,6 @@ mod gray;
 mod harness;
 mod late_binding;
 mod lost_backends;
-mod neighbours;
 mod network;
 mod planning;
 mod quarantine;

@@ -184,18 +184,6 @@ impl Servers {
         })
     }
 
-    /// Whether one more job would leave no lane that a query could have at once, of several.
-    pub fn have_one_lane_left(&self, bundle: Digest) -> bool {
-        self.healthy(bundle).map(Link::free_lanes).sum::<usize>() <= 1
-            && self.healthy(bundle).map(|link| usize::from(link.lanes)).sum::<usize>() > 1
-    }
-
-    /// Whether one of our jobs for this bundle has a lane that it need not give up.
-    pub fn hold_a_lane_for(&self, bundle: Digest) -> bool {
-        let mut flights = self.healthy(bundle).flat_map(Link::flights);
-        flights.any(|it| it.bundle == bundle && !it.priority.yields())
-    }
-
     pub fn info(&self, id: LinkId) -> Option<&ServerInfo> {
         Some(&self.link(id)?.server)
     }

@@ -380,11 +380,7 @@ impl Link {
 
     /// Whether its last report, and what we have sent since, leave a lane for a query.
     pub fn has_free_lane(&self) -> bool {
-        self.free_lanes() > 0
-    }
-
-    pub fn free_lanes(&self) -> usize {
-        usize::from(self.lanes).saturating_sub(usize::from(self.load.others) + self.own_jobs())
+        usize::from(self.load.others) + self.own_jobs() < self.lanes.into()
     }
 
     /// Whether its load may have changed without our hearing of it.

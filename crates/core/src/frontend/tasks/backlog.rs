@@ -19,7 +19,7 @@ use crate::{Code, Time};
 
 /// After this many, a query takes its place in a server's queue, so that it is not turned away for ever.
 const MOST_COLLISIONS: usize = 6;
-/// A query yields on any lane only while it has time for this many of its jobs.
+/// A query yields only while it has time for this many of its jobs.
 const JOBS_TO_SPARE: u32 = 3;
 
 impl<C: Code, T> Tasks<C, T> {
@@ -47,25 +47,13 @@ impl<C: Code, T> Tasks<C, T> {
         };
         let until =
             expires - JOBS_TO_SPARE * if timing.measured { timing.nearly_all } else { takes };
-        task.makes_way = (now < until || slack >= (JOBS_TO_SPARE - 1) * takes)
+        if now < until
             && version.can_bind_late(self.rules)
-            && self.cx.versions.would_hold_up_another(task.code.digest(), takes, now);
-        if task.makes_way
-            && std::mem::take(&mut self.cx.versions.get_or_add(&task.code).is_owed_a_turn)
+            && self.cx.versions.would_hold_up_another(task.code.digest(), takes, now)
         {
-            (task.makes_way, task.goes_first) = (false, true);
-        } else if task.makes_way && now < until {
             task.priority = Priority::PATIENT;
             self.timers.set(until, Timer::Hurry(id));
         }
-    }
-
-    /// On the last lane, a query that makes way yields however little time it has left. Otherwise a few
-    /// that come together would shut the other model out.
-    pub(super) fn priority_of_job(&self, id: JobId) -> Priority {
-        let Task { code, makes_way, priority, .. } = &self.table[&id];
-        let yields = *makes_way && self.cx.servers.have_one_lane_left(code.digest());
-        if yields { Priority::PATIENT } else { *priority }
     }
 
     pub(super) fn hurry(&mut self, id: JobId, now: Time) {
@@ -85,7 +73,7 @@ impl<C: Code, T> Tasks<C, T> {
         let (bundle, Schedule { timing, expires, .. }) = (task.code.digest(), task.schedule);
         let queue = (task.priority, bundle);
         // One that goes last is refused at once if it would be late though every lane were ours.
-        let is_last = |jobs: &&BTreeSet<_>| jobs.last() < Some(&(task.due(), id));
+        let is_last = |jobs: &&BTreeSet<_>| jobs.last() < Some(&(expires, id));
         if let Some(jobs) = self.backlog.queues.get(&queue).filter(is_last)
             && let Some(room) = self.cx.servers.room(bundle, now)
         {
@@ -102,7 +90,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
         task.suffer(Setback::Queued);
         task.awaits_a_lane = Some(Ticket { why, queue });
-        self.backlog.queues.entry(queue).or_default().insert((task.due(), id));
+        self.backlog.queues.entry(queue).or_default().insert((expires, id));
         Ok(())
     }
 
@@ -111,7 +99,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.table.get_mut(&id)?;
         let Ticket { why, queue, .. } = task.awaits_a_lane.take()?;
         let jobs = self.backlog.queues.get_mut(&queue)?;
-        jobs.remove(&(task.due(), id));
+        jobs.remove(&(task.schedule.expires, id));
         if jobs.is_empty() {
             self.backlog.queues.remove(&queue);
         }
@@ -138,10 +126,9 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// Queries that make way would only stop each other.
     fn may_stop_others(&self, id: JobId, now: Time) -> bool {
         let task = &self.table[&id];
-        now >= task.schedule.stops_others_at() && !task.makes_way
+        now >= task.schedule.stops_others_at()
             || task.priority.yields()
             || task.had_trouble()
             || !self.cx.servers.have_jobs_to_stop()
@@ -159,7 +146,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// nothing of the server's next lane.
     pub(super) fn forgive_collision(&mut self, id: JobId, link: LinkId) {
         if let Some(task) = self.table.get_mut(&id) {
-            task.collisions += usize::from(!task.priority.yields() && !task.makes_way);
+            task.collisions += usize::from(!task.priority.yields());
             task.tried.retain(|tried| *tried != link);
         }
     }

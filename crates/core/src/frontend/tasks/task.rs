@@ -25,10 +25,6 @@ pub struct Task<C: Code, T> {
     pub schedule: Schedule,
     pub plan: Plan,
     pub priority: Priority,
-    /// Whether it has time to spare, and its job takes longer than another model's queries can wait.
-    pub makes_way: bool,
-    /// Whether it would, but that its model is owed a turn.
-    pub goes_first: bool,
     /// Whose input it is.
     pub owner: Tenant,
     /// See [`Query::batch`](crate::frontend::Query::batch).
@@ -124,8 +120,6 @@ impl<C: Code, T> Task<C, T> {
             schedule,
             plan,
             priority: Priority::LIVE,
-            makes_way: false,
-            goes_first: false,
             owner: Tenant::default(),
             batch: None,
             tenant: None,
@@ -154,11 +148,6 @@ impl<C: Code, T> Task<C, T> {
         let own = (self.role == Role::Model).then(|| self.fingerprint());
         let all = self.members.iter().map(|it| self.code.fingerprint(it)).chain(own);
         all.map(|it| if role.is_parity() { it.in_parity() } else { it }).collect()
-    }
-
-    /// Its place in the backlog.
-    pub fn due(&self) -> Time {
-        if self.goes_first { self.schedule.began } else { self.schedule.expires }
     }
 
     pub fn kept_back(&self) -> &[ServerId] {

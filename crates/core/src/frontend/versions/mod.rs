@@ -36,8 +36,6 @@ pub struct Version<C> {
     pub latency: Latency,
     pub budget: Budget,
     pub tenants: Tenants,
-    /// A query that made way has missed while none had a lane, so the next goes first.
-    pub is_owed_a_turn: bool,
     /// Sizes with less agreement than this are never used.
     least_agreement: f32,
     queries: u64,
@@ -317,7 +315,6 @@ impl<C: Code> Versions<C> {
                 latency: Latency::new(code.sizes()),
                 budget: Budget::new(self.spare, self.rules),
                 least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
-                is_owed_a_turn: false,
                 queries: 0,
                 copies: 0,
                 overruns: 0,
