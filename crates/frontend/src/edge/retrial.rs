@@ -21,6 +21,8 @@ use crate::dispatch::Dispatcher;
 const TRIES: usize = 6;
 /// With time for this many runs, a want of room is no excuse.
 const AMPLE: f64 = 2.0;
+/// No job ends in this share of the model's usual time.
+const HOPELESS: f64 = 1.0 / 3.0;
 /// For an old version that has had no query here yet, to show how long it takes.
 const TO_BE_TIMED: Duration = Duration::from_secs(5);
 /// An input that the canary's servers have not answered this long after its miss may have hung them.
@@ -176,7 +178,10 @@ impl Retrials {
             if runs >= AMPLE {
                 break;
             }
-            return if answered == 0 && runs < 1.0 { Verdict::Excused } else { Verdict::Doubtful };
+            // An answer in far less than the model's time was the output of an earlier, equal query.
+            let best = self.runs_of(case.old.digest(), case).await;
+            let never_ran = answered == 0 || best.is_some_and(|runs| runs < HOPELESS);
+            return if never_ran && runs < 1.0 { Verdict::Excused } else { Verdict::Doubtful };
         }
         Verdict::Counts
     }
