@@ -50,6 +50,8 @@ Entries from 1800 go here, in order.
 - [1842](1842-kestrel-with-six-cores-a-rack.md) Kestrel at full size, with six cores a rack
 - [1843](1843-kestrel-with-more-cores.md) Kestrel at full size, with more cores for the racks
 - [1844](1844-twenty-rollouts-in-etcds-quota.md) Twenty rollouts in etcd's quota
+- [1860](1860-the-injected-delay-workloads-in-release-0.3.md) The injected-delay workloads in release 0.3
+- [1861](1861-the-real-job-in-release-0.4.md) The real job in release 0.4
 - [1880](1880-a-manual-of-tasks.md) A manual of tasks
 - [1890](1890-the-audit-with-workers.md) The whole audit, with worker processes
 - [1891](1891-tests-that-share-cores-fairly.md) Tests that share cores fairly
