@@ -6,8 +6,9 @@ BIN := .venv/bin
 PHOTO_DEMO := .venv/demo-photos
 DEMO_MODEL := timm/resnet18.a1_in1k
 CORES := $(shell nproc)
-# Release 0.3.0, from which upgrades are tested.
-PREVIOUS := 7f21f53
+# Release 0.4.0, from which upgrades are tested, and 0.3.0, whose stores must still open.
+PREVIOUS := 5ad347da
+OLDEST := 7f21f53
 UV_VERSION := 0.14.0
 DENY_VERSION := 0.22.3
 SOURCES := $(shell find crates lab -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name Cargo.toml) workloads/demo.toml
@@ -19,9 +20,9 @@ export UV_TLS_CA_STORE ?= system
 TEST_JOBS ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
 
 # Tests fail if what they need cannot be installed. To skip them instead, name it here: `backends`
-# (Triton, MLServer, perf_analyzer), `debian` (Prometheus and Chromium) or `previous` (the release before this).
-# That one is built from git's history, which an archive or a shallow clone does not have.
-override WITHOUT += $(shell git cat-file -e $(PREVIOUS) 2>/dev/null || echo previous)
+# (Triton, MLServer, perf_analyzer), `debian` (Prometheus and Chromium) or `previous` (earlier releases).
+# Those are built from git's history, which an archive or a shallow clone does not have.
+override WITHOUT += $(shell git cat-file -e $(OLDEST) 2>/dev/null || echo previous)
 export WITHOUT
 
 # PyPI's etcd 3.5.1 can lose a write when it is killed, so the tests that kill it use Debian's if they can.
@@ -64,7 +65,7 @@ live: build ## Run a fleet behind a web page where you can freeze its servers
 
 build: $(BIN)/tailcut ## Leave a release build at .venv/bin/tailcut
 
-previous: .venv/previous/$(PREVIOUS) ## Build the release before this one, at .venv/bin/tailcut-previous
+previous: .venv/previous/$(PREVIOUS) .venv/oldest/$(OLDEST) ## Build releases 0.4 and 0.3, at .venv/bin/tailcut-previous and tailcut-oldest
 
 train-deps: build .venv/train.installed ## Add PyTorch, for `tailcut train`
 
@@ -178,12 +179,13 @@ $(BIN)/cargo-deny:
 	$(BIN)/uv pip install --python $(@D)/bin/python --no-deps --requirements $<
 	@touch $@
 
-# It shares target/ with this release, so that only its own crates are compiled, and must wait its turn.
-.venv/previous/$(PREVIOUS): | $(BIN)/tailcut
+# They share target/ with this release, so that only their own crates are compiled, and must take turns.
+.venv/oldest/$(OLDEST): | .venv/previous/$(PREVIOUS)
+.venv/previous/$(PREVIOUS) .venv/oldest/$(OLDEST): | $(BIN)/tailcut
 	rm -rf $(@D) && mkdir $(@D)
-	git archive $(PREVIOUS) Cargo.toml Cargo.lock crates lab demo workloads | tar -xm -C $(@D)
+	git archive $(@F) Cargo.toml Cargo.lock crates lab demo workloads | tar -xm -C $(@D)
 	cargo install --quiet --locked --no-track --path $(@D)/crates/cli --root $(@D) --target-dir target
-	mv $(@D)/bin/tailcut $(BIN)/tailcut-previous
+	mv $(@D)/bin/tailcut $(BIN)/tailcut-$(notdir $(@D))
 	@touch $@
 
 .venv/demo-model.downloaded: | .venv/demo.installed

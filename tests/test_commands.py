@@ -22,7 +22,7 @@ from fleets import (
     frozen,
     wait_until,
 )
-from test_upgrade import previous  # noqa: F401
+from test_upgrade import oldest  # noqa: F401
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
 
@@ -123,32 +123,32 @@ def test_no_deploy_is_confirmed_into_an_old_copy_of_the_bundle_store(nodes, tmp_
         nodes.run("deploy", bundle)
 
 
-def test_the_previous_release_cannot_drop_most_rebuilt(nodes, previous, tmp_path):  # noqa: F811
+def test_release_0_3_cannot_drop_most_rebuilt(nodes, oldest, tmp_path):  # noqa: F811
     for version in "12":
         nodes.run("deploy", copy_of(DEMO_BUNDLE, tmp_path / version, version=version))
     nodes.run("configure", "fashion", "--most-rebuilt=0")
-    nodes.run("undeploy", "fashion/2", program=previous)
+    nodes.run("undeploy", "fashion/2", program=oldest)
     for shown in [nodes.run("configure", "fashion"), nodes.run("status")]:
         assert "at most 0 of answers" in shown.stdout
 
     # It goes with the model all the same.
-    nodes.run("undeploy", "fashion", "--force", program=previous)
-    nodes.run("deploy", tmp_path / "1", program=previous)
+    nodes.run("undeploy", "fashion", "--force", program=oldest)
+    nodes.run("deploy", tmp_path / "1", program=oldest)
     assert "no settings of its own" in nodes.run("configure", "fashion").stdout
 
 
 @pytest.mark.parametrize("by_us", [True, False])
-def test_the_previous_release_can_undeploy_a_model_that_had_come_back(nodes, previous, by_us):  # noqa: F811
+def test_release_0_3_can_undeploy_a_model_that_had_come_back(nodes, oldest, by_us):  # noqa: F811
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.run("undeploy", "fashion", "--force")
-    nodes.run("deploy", DEMO_BUNDLE, program=TAILCUT if by_us else previous)
+    nodes.run("deploy", DEMO_BUNDLE, program=TAILCUT if by_us else oldest)
     nodes.run("configure", "fashion", "--most-rebuilt=0.9")
-    nodes.run("undeploy", "fashion", "--force", program=previous)
-    nodes.run("deploy", DEMO_BUNDLE, program=previous)
+    nodes.run("undeploy", "fashion", "--force", program=oldest)
+    nodes.run("deploy", DEMO_BUNDLE, program=oldest)
     assert "no settings of its own" in nodes.run("configure", "fashion").stdout
 
 
-def test_the_previous_release_cannot_move_classify(nodes, previous, tmp_path):  # noqa: F811
+def test_release_0_3_cannot_move_classify(nodes, oldest, tmp_path):  # noqa: F811
     def bundle(model: str, version: str) -> Path:
         return copy_of(DEMO_BUNDLE, tmp_path / (model + version), model=model, version=version)
 
@@ -157,7 +157,7 @@ def test_the_previous_release_cannot_move_classify(nodes, previous, tmp_path):  
     nodes.run("undeploy", "first", "--force")
     # It rewrites one record and adds another.
     for model in ["later", "newest"]:
-        nodes.run("deploy", bundle(model, "2"), program=previous)
+        nodes.run("deploy", bundle(model, "2"), program=oldest)
     nodes.server().ready()
     assert request(nodes.frontend(), "/classify", PHOTO)[1].get("model_name") == "oldest"
 
@@ -170,7 +170,7 @@ def test_no_number_in_the_store_crashes_a_frontend(nodes, images, share):
     nodes.run("configure", "fashion", "--most-rebuilt=0.25", "--default-deadline-ms=20000")
     nodes.run("rollout", "start", "2", "--mirror=0.25")
     for record in nodes.folder.glob("store/*/fashion"):
-        # The previous release writes no checksum.
+        # Release 0.3 writes no checksum.
         spoilt = re.sub(r',"checksum":"\w+"', "", record.read_text()).replace(":0.25", f":{share}")
         record.write_text(spoilt.replace(":20000000", f":{2**64 - 1}"))
     fleet = nodes.frontend(policy="auto")

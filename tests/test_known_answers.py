@@ -16,7 +16,7 @@ from fleets import DEMO_BUNDLE, PATIENCE_S, digest_of, wait_until
 from nodes import ANY_PORT
 from test_self_checks import bundle_ending_in, endless_loop, endless_operator, status
 from test_uncompared import NOISY
-from test_upgrade import PREVIOUS
+from test_upgrade import OLDEST
 from variants import ending_in
 
 MISSES = "known answers on this machine"
@@ -138,26 +138,26 @@ def test_the_cache_spares_a_download_of_them_only_while_it_is_whole(nodes):
 
 
 def test_each_release_serves_what_the_other_deployed(nodes):
-    nodes.run("deploy", DEMO_BUNDLE, program=PREVIOUS)
+    nodes.run("deploy", DEMO_BUNDLE, program=OLDEST)
     nodes.server().wait_for_log(HAS_NONE)
     nodes.run("deploy", DEMO_BUNDLE)
     cache = f"--cache={nodes.folder / 'empty'}"
-    nodes.start("server", f"--listen={ANY_PORT}", cache, program=PREVIOUS).ready()
+    nodes.start("server", f"--listen={ANY_PORT}", cache, program=OLDEST).ready()
     server_on(nodes, processors.ROUNDING_UP).wait_for_log(MISSES)
     wait_until(lambda: status(nodes)[0] == 2, "two loads")
 
 
-def test_the_previous_release_cannot_erase_them(nodes):
+def test_release_0_3_cannot_erase_them(nodes):
     for version in "12":
         nodes.run("deploy", DEMO_BUNDLE.with_name(version))
     nodes.server().ready()
-    nodes.run("rollout", "start", "2", "--hold-s=0", program=PREVIOUS)
+    nodes.run("rollout", "start", "2", "--hold-s=0", program=OLDEST)
     nodes.run("undeploy", "fashion/1")
     server_on(nodes, processors.ROUNDING_UP).wait_for_log(MISSES)
 
 
 def test_a_running_server_caches_those_that_come_later(nodes):
-    nodes.run("deploy", DEMO_BUNDLE, program=PREVIOUS)
+    nodes.run("deploy", DEMO_BUNDLE, program=OLDEST)
     nodes.server().ready()
     nodes.run("deploy", DEMO_BUNDLE)
     wait_until(lambda: list(nodes.folder.glob("cache/*/answers-*")), "it to fetch them")

@@ -13,7 +13,7 @@ from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, copy_of, digest_of, frozen, wait_until
 from test_commands import PHOTO, models
 from test_cut_off import island, wait_for_leases_to_end
-from test_upgrade import previous  # noqa: F401
+from test_upgrade import oldest  # noqa: F401
 from test_withdrawals import answer, cut_off, distant_frontend
 
 
@@ -58,10 +58,10 @@ def test_classify_stays_with_its_model_in_whatever_order_the_store_is_filled_aga
 
 
 @pytest.mark.parametrize("is_older", [False, True])
-def test_the_next_version_of_a_lost_model_does_not_serve_at_once(nodes, previous, is_older):  # noqa: F811
+def test_the_next_version_of_a_lost_model_does_not_serve_at_once(nodes, oldest, is_older):  # noqa: F811
     one, two = (copy_of(DEMO_BUNDLE, nodes.folder / it, version=it) for it in "12")
     nodes.run("deploy", one)
-    older = {"program": previous} if is_older else {}
+    older = {"program": oldest} if is_older else {}
     nodes.start("server", "--listen=127.0.0.1:0", **older).ready()
     wait_for_nodes_to_follow(nodes, 1)
     lose(nodes)
@@ -74,11 +74,11 @@ def test_the_next_version_of_a_lost_model_does_not_serve_at_once(nodes, previous
 
 
 @pytest.mark.parametrize("are_all_older", [False, True])
-def test_nor_does_a_canary_that_an_older_server_has_loaded(nodes, previous, are_all_older):  # noqa: F811
+def test_nor_does_a_canary_that_an_older_server_has_loaded(nodes, oldest, are_all_older):  # noqa: F811
     one, two = (copy_of(DEMO_BUNDLE, nodes.folder / it, version=it) for it in "12")
     for bundle in [one, two]:
         nodes.run("deploy", bundle)
-    nodes.start("server", "--listen=127.0.0.1:0", program=previous).ready()
+    nodes.start("server", "--listen=127.0.0.1:0", program=oldest).ready()
     if not are_all_older:
         nodes.server().ready()
     nodes.run("rollout", "start", "2", "--manual")
@@ -125,12 +125,12 @@ def test_nor_does_the_version_of_a_node_that_was_cut_off(nodes, is_deployed_anew
     nodes.run("deploy", SECOND)
 
 
-def test_nor_does_that_of_a_stale_node_among_older_ones(nodes, previous):  # noqa: F811
+def test_nor_does_that_of_a_stale_node_among_older_ones(nodes, oldest):  # noqa: F811
     one, two, spare = (copy_of(DEMO_BUNDLE, nodes.folder / it, version=it) for it in "123")
     for bundle in [one, spare]:
         nodes.run("deploy", bundle)
     for _ in range(2):
-        nodes.start("server", "--listen=127.0.0.1:0", program=previous).ready()
+        nodes.start("server", "--listen=127.0.0.1:0", program=oldest).ready()
     distant_frontend(nodes)
     wait_for_nodes_to_follow(nodes, 3)
     with cut_off(nodes):
@@ -147,7 +147,7 @@ def test_nor_does_that_of_a_stale_node_among_older_ones(nodes, previous):  # noq
 @pytest.mark.parametrize("do_all_lack_it", [False, True])
 def test_nor_does_a_canary_of_which_one_older_server_lacks_another_model(
     nodes,
-    previous,  # noqa: F811
+    oldest,  # noqa: F811
     do_all_lack_it,
 ):
     one, two = (copy_of(DEMO_BUNDLE, nodes.folder / it, version=it) for it in "12")
@@ -155,23 +155,23 @@ def test_nor_does_a_canary_of_which_one_older_server_lacks_another_model(
     for bundle in [one, two, other]:
         nodes.run("deploy", bundle)
     if not do_all_lack_it:
-        nodes.start("server", "--listen=127.0.0.1:0", program=previous).ready()
+        nodes.start("server", "--listen=127.0.0.1:0", program=oldest).ready()
     shutil.rmtree(nodes.folder / "store/bundles" / digest_of(other))
     own_cache = f"--cache={nodes.folder}/own"
-    nodes.start("server", "--listen=127.0.0.1:0", own_cache, program=previous).ready()
+    nodes.start("server", "--listen=127.0.0.1:0", own_cache, program=oldest).ready()
     nodes.run("rollout", "start", "2", "--model=fashion", "--manual")
     wait_for_nodes_to_follow(nodes, 1 if do_all_lack_it else 2)
     lose(nodes)
     assert "version `1` first" in nodes.run("deploy", two, check=False).stderr
 
 
-def test_older_servers_that_could_not_fetch_the_only_version_are_not_against_it(nodes, previous):  # noqa: F811
+def test_older_servers_that_could_not_fetch_the_only_version_are_not_against_it(nodes, oldest):  # noqa: F811
     nodes.run("deploy", one := copy_of(DEMO_BUNDLE, nodes.folder / "1"))
     nodes.server().ready()
     shutil.rmtree(nodes.folder / "store/bundles" / digest_of(one))
     for name in "ab":
         own_cache = f"--cache={nodes.folder}/{name}"
-        nodes.start("server", "--listen=127.0.0.1:0", own_cache, program=previous)
+        nodes.start("server", "--listen=127.0.0.1:0", own_cache, program=oldest)
 
     def have_failed():
         status = json.loads(nodes.run("status", "--json", check=False).stdout)

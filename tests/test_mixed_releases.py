@@ -1,4 +1,4 @@
-"""The store, and withdrawals, while this release runs beside the one before it."""
+"""The store, and withdrawals, while this release runs beside an earlier one."""
 
 import json
 from itertools import product
@@ -11,15 +11,15 @@ from test_commands import models
 from test_cut_off import wait_for_leases_to_end
 from test_dead_nodes import CONFIGURE, UNDEPLOY
 from test_lost_stores import classifier
-from test_upgrade import previous  # noqa: F401
+from test_upgrade import earlier, oldest  # noqa: F401
 from test_withdrawals import answer, cut_off
 
 MIXED = [it for it in product(["old", "new"], repeat=3) if len(set(it)) == 2]
 
 
 @pytest.fixture
-def releases(previous):  # noqa: F811
-    return {"old": previous, "new": TAILCUT}
+def releases(earlier):  # noqa: F811
+    return {"old": earlier, "new": TAILCUT}
 
 
 def start_pair(nodes, server, frontend, servers_store="link"):
@@ -32,7 +32,7 @@ def start_pair(nodes, server, frontend, servers_store="link"):
 
 
 @pytest.mark.parametrize("on_etcd", [False, True])
-def test_a_store_that_the_previous_release_wrote_opens_whole(nodes, releases, images, on_etcd):
+def test_a_store_that_an_earlier_release_wrote_opens_whole(nodes, releases, images, on_etcd):
     if on_etcd:
         address, bundles = nodes.enter_context(Etcd(nodes.folder)).address, nodes.folder / "bundles"
         nodes.environment |= {"TAILCUT_STORE": address, "TAILCUT_BUNDLE_STORE": str(bundles)}
@@ -85,8 +85,13 @@ def test_a_withdrawal_holds_for_nodes_that_are_cut_off(
 
 @pytest.mark.parametrize(("server", "frontend"), [("old", "new"), ("new", "old")])
 def test_no_frontend_is_trusted_to_keep_to_terms_that_one_end_does_not_know(
-    nodes, releases, images, server, frontend
+    nodes,
+    oldest,  # noqa: F811
+    images,
+    server,
+    frontend,
 ):
+    releases = {"old": oldest, "new": TAILCUT}
     for bundle in [DEMO_BUNDLE, SECOND]:
         nodes.run("deploy", bundle)
     _, fleet = start_pair(nodes, releases[server], releases[frontend], servers_store="store")

@@ -15,7 +15,7 @@ from handmade import export
 from nodes import ANY_PORT
 from tailcut.train import Unusable, train
 from tailcut.train.model import Model
-from test_upgrade import previous  # noqa: F401
+from test_upgrade import oldest  # noqa: F401
 
 MEAN, STD = [0.485, 0.456, 0.406], [0.229, 0.224, 0.225]
 IMAGENET = {"mean": [123.675, 116.28, 103.53], "std": [58.395, 57.12, 57.375]}
@@ -201,26 +201,26 @@ def test_only_a_model_that_takes_photos_of_over_64_pixels_needs_telling(nodes, t
         assert result.returncode and phrase in result.stderr
 
 
-def test_the_previous_release_refuses_only_what_it_would_misread(nodes, previous, tmp_path):  # noqa: F811
+def test_release_0_3_refuses_only_what_it_would_misread(nodes, oldest, tmp_path):  # noqa: F811
     model = saved_model(tmp_path / "model", timm())
     assert deployed(nodes, model)["format"] == 4
     [stored] = nodes.folder.glob("store/bundles/*/manifest.json")
     bundle = shutil.copytree(stored.parent, tmp_path / "bundle")
-    assert "has format 4" in nodes.run("deploy", bundle, program=previous, check=False).stderr
+    assert "has format 4" in nodes.run("deploy", bundle, program=oldest, check=False).stderr
     rewrite_manifest(bundle, format=3, version="2")
     assert "`input.recipe`" in nodes.run("deploy", bundle, check=False).stderr
 
     # A version can be deployed again only if it comes to the same digest.
     for name, before, after in [("a", [], "squeeze"), ("b", ["--resize=crop"], "crop")]:
         deploy = "deploy", model, f"--name={name}", "--std=255"
-        nodes.run(*deploy, *before, program=previous)
+        nodes.run(*deploy, *before, program=oldest)
         nodes.run(*deploy, f"--resize={after}", "--no-model-config")
 
 
-def test_a_fleet_in_mid_upgrade_says_why_a_recipe_cannot_serve(nodes, previous, tmp_path):  # noqa: F811
+def test_a_fleet_in_mid_upgrade_says_why_a_recipe_cannot_serve(nodes, oldest, tmp_path):  # noqa: F811
     model = saved_model(tmp_path / "model", timm())
-    nodes.run("deploy", model, "--std=255", program=previous)
-    old = nodes.start("server", f"--listen={ANY_PORT}", program=previous)
+    nodes.run("deploy", model, "--std=255", program=oldest)
+    old = nodes.start("server", f"--listen={ANY_PORT}", program=oldest)
     assert old.ready() and nodes.server().ready()
     fleet, photo = nodes.frontend(), (ROOT / "demo/photo.jpg").read_bytes()
 

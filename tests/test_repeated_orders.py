@@ -2,7 +2,7 @@
 
 from fleets import DEMO_BUNDLE, SECOND, copy_of
 from test_commands import models
-from test_upgrade import previous  # noqa: F401
+from test_upgrade import oldest  # noqa: F401
 
 ORDER = ["rollout", "start", "2", "--hold-s=0", "--replace"]
 
@@ -22,12 +22,12 @@ def test_it_sees_its_own_rollout_through_and_leaves_a_later_one_alone(nodes):
     assert models(nodes)[0]["rollout"]["phase"] == "canary"
 
 
-def test_what_the_previous_release_rolled_back_stays_so(nodes, previous):  # noqa: F811
+def test_what_release_0_3_rolled_back_stays_so(nodes, oldest):  # noqa: F811
     deploy(nodes)
     nodes.server().ready()
-    nodes.run(*ORDER, program=previous)
+    nodes.run(*ORDER, program=oldest)
     for spent, fresh in ["ab", "bc"]:
-        nodes.run("rollout", "rollback", program=previous)
+        nodes.run("rollout", "rollback", program=oldest)
         assert "version 2 is not serving" in nodes.run(*ORDER, f"--once={spent}").stderr
         assert models(nodes)[0]["current"] == "1"
         nodes.run(*ORDER, f"--once={fresh}")

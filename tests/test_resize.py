@@ -15,7 +15,7 @@ from tailcut.train.executable import read_photos
 from test_photos import SHAPE, mirror
 from test_pixels import PAD, exif, saved
 from test_recipes import saved_model, timm
-from test_upgrade import previous  # noqa: F401
+from test_upgrade import earlier  # noqa: F401
 
 COLOUR = (124, 116, 10)
 
@@ -115,7 +115,7 @@ def test_a_frontend_has_memory_for_large_jpegs_under_a_recipe(nodes, tmp_path):
         assert status == 200, (mode, size, answer)
 
 
-def test_stored_bundles_keep_their_answers_and_digests(nodes, previous, tmp_path):  # noqa: F811
+def test_stored_bundles_keep_their_answers_and_digests(nodes, earlier, tmp_path):  # noqa: F811
     inputs = {
         "one": (1, {}),
         "two": (2, {"resize": "crop"}),
@@ -128,12 +128,12 @@ def test_stored_bundles_keep_their_answers_and_digests(nodes, previous, tmp_path
         spec = json.loads(path.read_text())["input"] | fields
         rewrite_manifest(path.parent, format=number, model=name, input=spec)
         digests[name] = hashlib.sha256(path.read_bytes()).hexdigest()
-        nodes.run("deploy", path.parent, program=previous)
+        nodes.run("deploy", path.parent, program=earlier)
     # As `train` wrote them, with their parity models.
     for name, stored in [("first", ROOT / "crates/bundle/tests/format-1"), ("second", DEMO_BUNDLE)]:
         rewrite_manifest(folder := shutil.copytree(stored, tmp_path / name), model=name)
         digests[name] = hashlib.sha256((folder / "manifest.json").read_bytes()).hexdigest()
-        nodes.run("deploy", folder, program=previous)
+        nodes.run("deploy", folder, program=earlier)
     photos = [saved("JPEG", noise((333, 250)), exif=exif(turn)) for turn in range(1, 9)]
     photos += [saved("JPEG", noise((1101, 1303)), exif=exif(6)), saved("PNG", noise((20, 31)))]
 
@@ -153,4 +153,4 @@ def test_stored_bundles_keep_their_answers_and_digests(nodes, previous, tmp_path
             node.process.wait()
         return found
 
-    assert answers(previous) == answers(TAILCUT)
+    assert answers(earlier) == answers(TAILCUT)

@@ -4,7 +4,7 @@ import pytest
 
 from fleets import DEMO_BUNDLE, TAILCUT, copy_of
 from test_commands import models
-from test_upgrade import previous  # noqa: F401
+from test_upgrade import oldest  # noqa: F401
 
 
 def deploy(nodes, versions, program=TAILCUT):
@@ -24,31 +24,31 @@ def assert_stays(nodes, version):
     assert refused.returncode and "rollout start VERSION" in refused.stderr
 
 
-def test_the_previous_release_cannot_drop_which_version_served_before(nodes, previous):  # noqa: F811
+def test_release_0_3_cannot_drop_which_version_served_before(nodes, oldest):  # noqa: F811
     deploy(nodes, "1234")
     nodes.server().ready()
     nodes.frontend()
     nodes.run("rollout", "start", "2", "--hold-s=0")
     turn_down(nodes, "3")
-    nodes.run("undeploy", "fashion/4", program=previous)
+    nodes.run("undeploy", "fashion/4", program=oldest)
     assert "to version `1`" in nodes.run("undeploy", "fashion/2", check=False).stderr
 
 
-def test_rollouts_by_the_previous_release_count_too(nodes, previous):  # noqa: F811
+def test_rollouts_by_release_0_3_count_too(nodes, oldest):  # noqa: F811
     """Version 2 serves at the end as it did when we last wrote, but 3 has served since 1 did."""
     deploy(nodes, "1234")
     nodes.server().ready()
     nodes.run("rollout", "start", "2", "--hold-s=0")
     nodes.run("rollout", "promote")
     for version in "32":
-        nodes.run("rollout", "start", version, "--hold-s=0", program=previous)
-    turn_down(nodes, "4", previous)
+        nodes.run("rollout", "start", version, "--hold-s=0", program=oldest)
+    turn_down(nodes, "4", oldest)
     assert "to version `3`" in nodes.run("undeploy", "fashion/2", check=False).stderr
 
 
 @pytest.mark.parametrize("is_older", [False, True])
-def test_a_canary_that_was_rolled_back_does_not_take_over_as_the_last(nodes, previous, is_older):  # noqa: F811
-    program = previous if is_older else TAILCUT
+def test_a_canary_that_was_rolled_back_does_not_take_over_as_the_last(nodes, oldest, is_older):  # noqa: F811
+    program = oldest if is_older else TAILCUT
     deploy(nodes, "123", program)
     nodes.server().ready()
     for version in "23":
@@ -75,7 +75,7 @@ def test_the_operator_chooses_among_untried_versions_even_with_no_servers(nodes)
     assert models(nodes)[0]["current"] == "3"
 
 
-def test_the_only_other_version_takes_over_if_the_previous_release_only_stored_it(nodes, previous):  # noqa: F811
-    deploy(nodes, "12", previous)
+def test_the_only_other_version_takes_over_if_release_0_3_only_stored_it(nodes, oldest):  # noqa: F811
+    deploy(nodes, "12", oldest)
     nodes.run("undeploy", "fashion/1", "--force")
     assert models(nodes)[0]["current"] == "2"

@@ -1,4 +1,4 @@
-"""This release beside the one before it, and servers that nobody can talk to."""
+"""This release beside earlier ones, and servers that nobody can talk to."""
 
 import json
 import os
@@ -24,14 +24,30 @@ from wrong_servers import (
     stop,
 )
 
+# Releases 0.4.0 and 0.3.0.
 PREVIOUS = ROOT / ".venv/bin/tailcut-previous"
+OLDEST = ROOT / ".venv/bin/tailcut-oldest"
+
+
+def built(program):
+    if not program.exists():
+        lacking("previous", f"{program.name} is not built; run `make previous`")
+    return program
 
 
 @pytest.fixture
 def previous():
-    if not PREVIOUS.exists():
-        lacking("previous", "the previous release is not built; run `make previous`")
-    return PREVIOUS
+    return built(PREVIOUS)
+
+
+@pytest.fixture
+def oldest():
+    return built(OLDEST)
+
+
+@pytest.fixture(params=[PREVIOUS, OLDEST], ids=["0.4", "0.3"])
+def earlier(request):
+    return built(request.param)
 
 
 def test_a_rolling_upgrade_and_the_way_back_miss_nothing(previous):
@@ -43,12 +59,12 @@ def test_a_rolling_upgrade_and_the_way_back_miss_nothing(previous):
     up, down = map(json.loads, printed.splitlines())
     for roll in [up, down]:
         assert roll["missed"] == 0 < roll["exact"]
-        assert list(roll["releases"].values()) == [6, 6] and "0.3.0" in roll["releases"]
+        assert list(roll["releases"].values()) == [6, 6] and "0.4.0" in roll["releases"]
 
 
-def old_frontend(nodes, previous) -> Fleet:
+def old_frontend(nodes, program) -> Fleet:
     flags = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0", "--policy=plain", "--deadline-ms=20000"]
-    node = nodes.start("frontend", *flags, program=previous)
+    node = nodes.start("frontend", *flags, program=program)
     return Fleet(nodes.folder, {"frontends": [node.ready() | {"pid": node.process.pid}]})
 
 
@@ -56,26 +72,24 @@ def has_left(server) -> bool:
     return "out of service" in server.log.read_text()
 
 
-def test_a_dispute_costs_no_server_of_the_previous_release(nodes, previous):
+def test_a_dispute_costs_no_server_of_an_earlier_release(nodes, earlier):
     nodes.run("deploy", DEMO_BUNDLE)
-    wrong, old = start(nodes, "bad", Meddler(by=99)), start_sound(nodes, 4, program=previous)
+    wrong, old = start(nodes, "bad", Meddler(by=99)), start_sound(nodes, 4, program=earlier)
     frontend = nodes.frontend()
     ask_until(lambda: fences(nodes) == {"bad": "fenced"} and has_left(wrong), "a fence", frontend)
     assert all(set(ask_until_it_serves(server, frontend)) == {"right"} for server in old)
     assert not any(map(has_left, old))
     kill(frontend)
-    assert set(ask(old_frontend(nodes, previous), times=5)) == {"right"}
+    assert set(ask(old_frontend(nodes, earlier), times=5)) == {"right"}
 
 
 @pytest.mark.parametrize("is_old", ["server", "accuser", "both"])
-def test_no_frontend_uses_a_wrong_server_whichever_is_of_the_previous_release(
-    nodes, previous, is_old
-):
+def test_no_frontend_uses_a_wrong_server_whichever_is_of_release_0_3(nodes, oldest, is_old):
     nodes.run("deploy", DEMO_BUNDLE)
-    program, meddler = TAILCUT if is_old == "accuser" else previous, Meddler(by=99)
+    program, meddler = TAILCUT if is_old == "accuser" else oldest, Meddler(by=99)
     wrong, _ = start(nodes, "bad", meddler, program=program), start_sound(nodes, 2)
-    first = nodes.frontend() if is_old == "server" else old_frontend(nodes, previous)
-    others = [nodes.frontend(), old_frontend(nodes, previous)]
+    first = nodes.frontend() if is_old == "server" else old_frontend(nodes, oldest)
+    others = [nodes.frontend(), old_frontend(nodes, oldest)]
     assert ask_until(lambda: has_left(wrong), "a spot check", first)["wrong"]
     assert set(ask(*others) + ask(first, times=30)) == {"right"}
 
@@ -87,10 +101,10 @@ def test_no_frontend_uses_a_wrong_server_whichever_is_of_the_previous_release(
     assert set(ask(*others, times=3) + ask(first, times=30)) == {"right"}
 
 
-def test_status_names_the_release_of_each_node(nodes, previous, tmp_path):
+def test_status_names_the_release_of_each_node(nodes, oldest, tmp_path):
     nodes.run("deploy", ROOT / ".venv/previous/demo/bundles/1")
     nodes.server("--name=fresh").ready()
-    nodes.start("server", "--listen=127.0.0.1:0", "--name=stale", program=previous).ready()
+    nodes.start("server", "--listen=127.0.0.1:0", "--name=stale", program=oldest).ready()
 
     status = nodes.run("status").stdout
     assert "release 0.3.0 on stale" in status and "on fresh" in status
@@ -118,11 +132,9 @@ def test_a_server_that_no_frontend_reaches_is_not_ready(nodes):
         assert not is_ready(lost["metrics"])
 
 
-def test_settings_survive_the_previous_release_and_it_reads_what_we_wrote(
-    nodes, previous, tmp_path
-):
+def test_settings_survive_an_earlier_release_and_it_reads_what_we_wrote(nodes, earlier, tmp_path):
     def old(*arguments) -> str:
-        return subprocess.check_output([previous, *arguments], env=nodes.environment, text=True)
+        return subprocess.check_output([earlier, *arguments], env=nodes.environment, text=True)
 
     first = ROOT / ".venv/previous/demo/bundles/1"
     old("deploy", first)
@@ -131,7 +143,7 @@ def test_settings_survive_the_previous_release_and_it_reads_what_we_wrote(
     nodes.run("deploy", copy_of(first, tmp_path / "shoes", model="shoes"))
     nodes.server("--label=here").ready()
     ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
-    nodes.start("frontend", *ports, "--name=stale", program=previous).ready()
+    nodes.start("frontend", *ports, "--name=stale", program=earlier).ready()
 
     settings = ["--default-deadline-ms=90", "--place-on=here"]
     nodes.run("configure", "fashion", *settings)
