@@ -1,5 +1,6 @@
 //! Jobs that wait at their frontend until a server has a lane for them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::Role;
@@ -7,7 +8,7 @@ use tailcut_core::frontend::{Event, Policy, Priority, Refusal, Tenant};
 use tailcut_core::protocol::{DropReason, Load, Update};
 
 use crate::cores::on_cores;
-use crate::harness::{DEADLINE_MS, Harness, LANES, Outcome, Sent};
+use crate::harness::{DEADLINE_MS, Harness, LANES, Multiply, Outcome, Sent};
 use crate::planning::{CPU, Stream};
 
 /// A frontend that knows its model to take 32 ms of the 60, and has nothing in flight.
@@ -206,4 +207,19 @@ fn a_free_lane_is_reserved_first_where_others_share_it_and_the_network_is_slow()
         query(h, 5, 40, Priority::LIVE);
         assert_eq!((h.sent.is_empty(), !h.reserved.is_empty()), (is_reserved, is_reserved));
     }
+}
+
+#[test]
+fn a_query_that_outlasts_a_reload_of_its_version_strands_no_newer_one() {
+    let h = &mut full();
+    query(h, 1, 5000, Priority::LIVE);
+    let old = grant(h, h.servers[&h.reserved[0].0]).unwrap();
+    h.versions[0] = Arc::new(Multiply::new(1));
+    query(h, 2, 300, Priority::BACKGROUND);
+    h.complete(&old);
+    for _ in 0..400 {
+        h.run_until(h.now_ms() + 1, &[]);
+        assert!(h.frontend.service_time(old.job.bundle).is_some());
+    }
+    assert!(matches!(h.outcome(2), Some(Outcome::Refused(_))));
 }

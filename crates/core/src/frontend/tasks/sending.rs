@@ -103,7 +103,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// be late to be worth waiting for.
     pub(super) fn on_a_lane(&self, id: JobId, lag: Duration, now: Time) -> (Attempt, bool) {
         let task @ Task { schedule, .. } = &self.table[&id];
-        let version = self.cx.versions.get(task.code.digest()).expect("`binds_late` has added it");
+        let version = self.cx.versions.get(task.code.digest()).expect("its task keeps it");
         let (has_other, left) = (self.counted_on(id) > 0, schedule.expires - now);
         let used = version.rebuilt_used(task.owner);
         let is_paid = has_other || task.setback >= Setback::CrowdedOut;

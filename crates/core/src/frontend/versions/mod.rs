@@ -2,7 +2,7 @@
 
 mod tenants;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tenants::Tenants;
@@ -33,6 +33,8 @@ const HASTE_LASTS: Duration = Duration::from_secs(10);
 
 pub struct Version<C> {
     pub code: Arc<C>,
+    /// A bundle that is loaded again is another `Arc`, and queries may hold any of them.
+    other_loads: Vec<Weak<C>>,
     pub latency: Latency,
     pub budget: Budget,
     pub tenants: Tenants,
@@ -312,6 +314,7 @@ impl<C: Code> Versions<C> {
         let index = known.unwrap_or_else(|| {
             self.list.push(Version {
                 code: code.clone(),
+                other_loads: Vec::new(),
                 latency: Latency::new(code.sizes()),
                 budget: Budget::new(self.spare, self.rules),
                 least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
@@ -324,8 +327,9 @@ impl<C: Code> Versions<C> {
             self.list.len() - 1
         });
         let version = &mut self.list[index];
-        // A bundle that is loaded again is another `Arc`, and ours must be one that is in use.
         if !Arc::ptr_eq(&version.code, code) {
+            version.other_loads.retain(|it| it.as_ptr() != Arc::as_ptr(code));
+            version.other_loads.push(Arc::downgrade(&version.code));
             version.code = code.clone();
         }
         version
@@ -334,7 +338,10 @@ impl<C: Code> Versions<C> {
     /// Each has a budget of its own, since models may be placed on different servers.
     pub fn review(&mut self, missed: usize, usage: impl Fn(Digest) -> Usage) {
         // A version that nobody else refers to can get no more queries.
-        self.list.retain(|version| Arc::strong_count(&version.code) > 1);
+        self.list.retain_mut(|version| {
+            version.other_loads.retain(|it| it.strong_count() > 0);
+            Arc::strong_count(&version.code) > 1 || !version.other_loads.is_empty()
+        });
         for version in &mut self.list {
             version.budget.review(usage(version.code.digest()));
             version.tenants.review(missed);
