@@ -187,3 +187,9 @@ def test_deploy_says_so_if_the_model_kills_its_process(nodes):
     os.kill(int(wait_until(children.read_text, "the model's process")), signal.SIGKILL)
     assert deploy.process.wait(PATIENCE_S) == 1
     assert "nothing was stored" in deploy.log.read_text() and "SIGKILL" in deploy.log.read_text()
+
+
+def test_deploying_again_with_none_keeps_the_stored_ones(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", DEMO_BUNDLE, "--no-known-answers")
+    server_on(nodes, processors.ROUNDING_UP).wait_for_log(MISSES)

@@ -146,6 +146,16 @@ pub async fn deploy_to(
     let bundles = BundleStore::open(&location)?;
     bundles.put(bundle).await?;
     let answers = bundles.put_answers(bundle).await?;
+    let as_read = own.and_then(|model| model.versions.get(version_name));
+    if let (None, Some(Version { digest, stored_in, answers: Some(kept), .. })) =
+        (&answers, as_read)
+    {
+        let before = BundleStore::open(&bundles::location(stored_in.as_deref(), address)?)?;
+        bundles.keep_answers(&before, digest, kept).await.context(
+            "cannot keep this version's known answers; to record them again, deploy it without \
+             `--no-known-answers`",
+        )?;
+    }
 
     let output = bundle.manifest().outputs().next().context("the model has no output")?;
     let row = output.shape.get(1..).unwrap_or_default();
@@ -156,7 +166,6 @@ pub async fn deploy_to(
     let offers = Some(interface::offers(bundle.manifest()));
     let version =
         Version { digest, stored_in, group_size: code.k, tensors, offers, exact_only, answers };
-    let as_read = own.and_then(|model| model.versions.get(version_name));
     loop {
         let transaction = read_and_check(store, bundle).await?;
         let first = || Model::new(name, version_name, version.clone());
@@ -165,9 +174,10 @@ pub async fn deploy_to(
             model.untried.insert(version_name.clone());
         }
         let entry = model.versions.entry(version_name.clone()).or_insert_with(|| version.clone());
+        let answers = version.answers.clone().or_else(|| entry.answers.clone());
         // A place that another `deploy` has named meanwhile beats one that we only remembered.
         if bundle_store.is_some() || as_read.is_some_and(|it| it.stored_in == entry.stored_in) {
-            *entry = version.clone();
+            *entry = Version { answers, ..version.clone() };
         }
         if let Some(model) = transaction.write_model(model).await? {
             return Ok(model);
