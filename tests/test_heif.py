@@ -146,7 +146,7 @@ def test_a_slow_one_holds_up_no_other_photo_and_its_crash_is_its_own(heic, nodes
             assert request(fleet, "/classify", other)[0] == 200
         os.kill(child, signal.SIGKILL)
         status, refusal = slow.result()
-    assert status == 400 and "decoder crashed" in refusal["error"]
+    assert status == 503 and "decoder crashed" in refusal["error"]
 
     status, refusal = request(fleet, "/classify", heic(photo.resize((4096, 4096))))
     assert status == 413 and "--max-heif-mb" in refusal["error"]
@@ -168,7 +168,7 @@ def test_without_the_library_the_refusal_says_what_to_install(nodes, tmp_path):
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.server().ready()
     status, refusal = request(nodes.frontend(), "/classify", saved("AVIF"))
-    assert status == 400 and "`libheif1`" in refusal["error"], refusal
+    assert status == 503 and "`libheif1`" in refusal["error"], refusal
 
 
 @pytest.mark.parametrize("without", ["", "heif"])

@@ -71,6 +71,10 @@ pub enum PhotoError {
     NeedsLibheif(String),
     #[error("no process could be run to decode the photo ({0}); retry later")]
     NoProcess(io::Error),
+    #[error(
+        "the photo's decoder crashed, was killed or ran out of memory ({0}); retry, or send a JPEG"
+    )]
+    DecoderEnded(std::process::ExitStatus),
     /// What the file is, and what to send instead.
     #[error("{0}")]
     Unsupported(&'static str),
@@ -80,7 +84,9 @@ pub enum PhotoError {
         MAX_PIXELS / 1_000_000, MAX_REDUCED_PIXELS / 1_000_000
     )]
     TooLarge { width: u32, height: u32 },
-    #[error("the photo takes more memory to decode than any of its size should; save it again")]
+    #[error(
+        "the photo takes more memory or time to decode than any of its size should; save it again"
+    )]
     Bomb,
     #[error("the photo is damaged or incomplete: {0}")]
     Damaged(String),
@@ -96,6 +102,11 @@ fn damaged(problem: impl ToString) -> PhotoError {
 /// thread that has deadlines.
 pub fn decode(bundle: &Bundle, file: &[u8]) -> Result<Bytes, PhotoError> {
     Photo::of(bundle, file)?.decode()
+}
+
+/// Whether a file that starts so is of a kind that can be decoded.
+pub fn may_be_photo(start: &[u8]) -> bool {
+    !matches!(Header::read(start), Err(PhotoError::UnknownFormat | PhotoError::Unsupported(_)))
 }
 
 /// A file of which only the header has been read.

@@ -205,7 +205,12 @@ fn describe(error: PhotoError) -> Error {
         }
         PhotoError::Damaged(_) => Error::bad_input(format!("{error}; send the whole file")),
         PhotoError::NoProcess(_) => Error::overloaded(error.to_string()).because(Cause::Decoding),
-        _ => Error::bad_input(error.to_string()),
+        PhotoError::NeedsLibheif(_) | PhotoError::DecoderEnded(_) => {
+            Error::unavailable(error.to_string()).because(Cause::Decoding)
+        }
+        PhotoError::TensorsOnly | PhotoError::UnknownFormat | PhotoError::Unsupported(_) => {
+            Error::bad_input(error.to_string())
+        }
     }
 }
 

@@ -8,6 +8,8 @@ use image::RgbImage;
 
 const UNSUPPORTED_CODEC: c_int = 3000;
 const PLUGIN_LOADING: c_int = 11;
+const MEMORY_ALLOCATION: c_int = 6;
+const SECURITY_LIMIT: c_int = 1000;
 const RGB: c_int = 1;
 /// Both the form of three bytes to a pixel, and its only channel.
 const INTERLEAVED: c_int = 10;
@@ -31,9 +33,11 @@ struct Options {
     decoder: *const c_char,
 }
 
+#[derive(Default)]
 pub struct Error {
     pub message: String,
     pub lacks_codec: bool,
+    pub lacks_memory: bool,
 }
 
 impl Status {
@@ -46,6 +50,7 @@ impl Status {
         Err(Error {
             message,
             lacks_codec: self.subcode == UNSUPPORTED_CODEC || self.code == PLUGIN_LOADING,
+            lacks_memory: self.code == MEMORY_ALLOCATION && self.subcode != SECURITY_LIMIT,
         })
     }
 }
@@ -104,7 +109,7 @@ impl Library {
             let [width, height] = self.sides.map(|side| side(image, INTERLEAVED).max(0) as usize);
             let plane = (self.plane)(image, INTERLEAVED, &mut stride);
             if plane.is_null() || width * height == 0 {
-                return Err(Error { message: "it has no pixels".into(), lacks_codec: false });
+                return Err(Error { message: "it has no pixels".into(), ..Error::default() });
             }
             let mut pixels = Vec::with_capacity(3 * width * height);
             for row in 0..height {

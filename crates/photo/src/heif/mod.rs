@@ -8,7 +8,8 @@ mod hevc;
 mod library;
 
 use std::io::{self, Read, Write};
-use std::process::{Command, Stdio};
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, ExitStatus, Stdio};
 use std::time::Duration;
 use std::{env, fs};
 
@@ -22,9 +23,10 @@ use self::library::Library;
 use super::file::Encoding;
 use super::{Fit, Photo, PhotoError, damaged};
 
-/// How the child says why it gives no rows. Any other end is a crash.
+/// How the child says why it gives no rows. Any other end may be the machine's fault.
 const IS_DAMAGED: i32 = 3;
 const NEEDS_LIBRARY: i32 = 4;
+const LACKS_MEMORY: i32 = 5;
 /// Threads' stacks count against the child's limit, though little of them is used.
 const UNTOUCHED_BYTES: u64 = 256 << 20;
 /// How many times its forecast it may take.
@@ -54,7 +56,12 @@ pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
         drop(stdout);
         io::Result::Ok((child.wait()?, read.map(|_| Bytes::from(said))?))
     };
-    let (status, mut said) = run().map_err(PhotoError::NoProcess)?;
+    let ended_by = |status: ExitStatus, signal: Signal| status.signal() == Some(signal.as_raw());
+    let (mut status, mut said) = run().map_err(PhotoError::NoProcess)?;
+    // A terminal or systemd signals all of a frontend's processes, and it still owes an answer.
+    if ended_by(status, Signal::TERM) || ended_by(status, Signal::INT) {
+        (status, said) = run().map_err(PhotoError::NoProcess)?;
+    }
     let lengths = specs.iter().map(|spec| spec.size().values());
     match status.code() {
         Some(0) if said.len() == lengths.clone().sum::<usize>() => {
@@ -62,9 +69,8 @@ pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
         }
         Some(IS_DAMAGED) => Err(damaged(String::from_utf8_lossy(&said))),
         Some(NEEDS_LIBRARY) => Err(PhotoError::NeedsLibheif(String::from_utf8_lossy(&said).into())),
-        _ => {
-            Err(damaged(format!("its decoder crashed, or took too much memory or time ({status})")))
-        }
+        _ if ended_by(status, Signal::XCPU) => Err(PhotoError::Bomb),
+        _ => Err(PhotoError::DecoderEnded(status)),
     }
 }
 
@@ -97,8 +103,10 @@ pub fn run_decoder(args: DecoderArgs) -> anyhow::Result<()> {
         (Resource::Nofile, 0),
         (Resource::Core, 0),
     ] {
+        // The hard limit on time sends a SIGKILL, which could be anybody's.
+        let maximum = Some(most + u64::from(resource == Resource::Cpu));
         // It fails only where the limit is lower already.
-        _ = setrlimit(resource, Rlimit { current: Some(most), maximum: Some(most) });
+        _ = setrlimit(resource, Rlimit { current: Some(most), maximum });
     }
     if boxes::has_hole(&file) {
         fail(IS_DAMAGED, "zeros stand in for a part of it");
@@ -109,6 +117,7 @@ pub fn run_decoder(args: DecoderArgs) -> anyhow::Result<()> {
     let image = match library.decode(&file, header(&file)?.encoding == Encoding::Avif) {
         Ok(image) => image,
         Err(error) if error.lacks_codec => fail(NEEDS_LIBRARY, error.message),
+        Err(error) if error.lacks_memory => fail(LACKS_MEMORY, error.message),
         Err(error) => fail(IS_DAMAGED, error.message),
     };
     // The library has turned it upright.
