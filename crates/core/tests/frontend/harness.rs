@@ -421,6 +421,7 @@ impl Harness {
                 Action::Send { link, message: ToServer::Collect(_) } => {
                     self.asked_to_collect.push(link)
                 }
+                Action::Send { message: ToServer::Ping, .. } => {}
                 Action::Send { link, message } => self.heed(self.servers[&link], message),
                 Action::Fence(failed) => self.failed = failed,
                 Action::Share(suspects) => self.shared = suspects,

@@ -24,3 +24,4 @@ mod spending;
 mod spot_checks;
 mod subsets;
 mod tenants;
+mod waiting;

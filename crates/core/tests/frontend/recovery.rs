@@ -94,8 +94,7 @@ fn after_any_mischief_nothing_is_left_behind_and_every_server_is_trusted_again()
 
 /// A hasty query's job has each link closed as stuck, and the patient one's jobs go with them.
 #[test]
-#[should_panic(expected = "it was refused")]
-fn known_issue_a_patient_query_outlasts_a_pause_of_all_its_servers_beside_hasty_ones() {
+fn a_patient_query_outlasts_a_pause_of_all_its_servers_beside_hasty_ones() {
     let mut h = Harness::new(Policy::Resend, 3, 3);
     let began = h.warm_up(SERVICE_MS);
     h.query_with(0, |query| query.deadline = query.deadline + Duration::from_secs(30));

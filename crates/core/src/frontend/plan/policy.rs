@@ -80,6 +80,10 @@ impl Policy {
 }
 
 impl Rules {
+    pub fn may_bind_late(self) -> bool {
+        self.is_budgeted() && self.parity != Use::Always
+    }
+
     pub fn is_planned(&self) -> bool {
         matches!(self.copies, Use::Sparingly | Use::AsPlanned)
     }

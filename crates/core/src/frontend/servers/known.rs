@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::lag::{self, Compared};
 use super::link::{Link, State};
-use super::{Flight, Health, Place, ServerInfo, Servers};
+use super::{Flight, Health, Needs, Place, ServerInfo, Servers};
 use crate::protocol::{JobId, LinkId, Load};
 use crate::{Digest, Role, Time};
 
@@ -60,6 +60,10 @@ impl Servers {
         self.has_met_backends && self.links.iter().any(|it| it.has_backend() && it.serves(bundle))
     }
 
+    pub fn are_on_cores(&self, bundle: Digest) -> bool {
+        self.links.iter().any(|link| link.serves(bundle) && link.is_on_cores())
+    }
+
     pub fn jobs_on(&self, id: LinkId) -> impl Iterator<Item = JobId> {
         self.link(id).into_iter().flat_map(Link::flights).map(|it| it.job)
     }
@@ -75,9 +79,10 @@ impl Servers {
         if near > 1 { near } else { self.holding(bundle) }
     }
 
-    /// Whether our zone has healthy servers for the bundle, and is no fuller than the others.
-    pub fn suffice_nearby(&self, bundle: Digest) -> bool {
-        self.spill(bundle).is_none() && self.healthy(bundle).any(|it| it.remote.is_none())
+    /// Whether our zone has a healthy server for the job, and is no fuller than the others.
+    pub fn suffice_nearby(&self, needs: &Needs) -> bool {
+        self.spill(needs.bundle).is_none()
+            && self.healthy(needs.bundle).any(|it| it.remote.is_none() && needs.allow(it))
     }
 
     fn healthy(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
@@ -161,7 +166,7 @@ impl Servers {
             busy: mean(|load| load.busy_percent.into()),
             extra: mean(|load| load.extra_percent.into()),
             runs_batches: healthy().any(Link::runs_batches),
-            is_on_cores: self.links.iter().any(|link| link.serves(bundle) && link.is_on_cores()),
+            is_on_cores: self.are_on_cores(bundle),
             takes_reservations: self.take_reservations(bundle),
             crowding: mean(|load| load.crowding_percent.into()),
         }

@@ -77,6 +77,8 @@ pub struct Link {
     /// Jobs that it has failed or let go overdue, since the last one that it finished promptly.
     lapses: u32,
     next_probe: Time,
+    /// When it should have answered the ping that a reservation led to.
+    reply_due: Option<Time>,
     queue: Queue,
     /// That of its last job.
     pace: Pace,
@@ -88,6 +90,8 @@ pub struct Link {
 #[derive(Default)]
 pub struct Reserved {
     pub standing: Option<Reservation>,
+    /// When that was first made.
+    pub since: Time,
     /// The priority that a lane is kept for. It is used or released before the next event.
     pub granted: Option<Priority>,
 }
@@ -123,7 +127,7 @@ pub enum Disconnect {
     Unneeded,
     #[error("it did not say in time what it serves")]
     NoGreeting,
-    #[error("it still holds a job long past its deadline; it is frozen, or out of reach")]
+    #[error("it has long owed a reply; it is frozen, or out of reach")]
     Stuck,
     #[error("it answered with another bundle than the one asked for; check what it runs")]
     WrongBundle,
@@ -179,6 +183,7 @@ impl Link {
             last_heard: now,
             lapses: 0,
             next_probe: now,
+            reply_due: None,
             queue: Queue::default(),
             alarm: None,
         }
@@ -243,6 +248,7 @@ impl Link {
             self.load.holds_ours || self.flights.iter().any(|it| now < it.expires + STUCK_AFTER);
         let limit = if is_quiet || !is_in_use { STUCK_AFTER } else { FORGOTTEN_AFTER };
         self.flights.iter().any(|job| now >= job.expires + limit)
+            || self.flights.is_empty() && self.reply_due.is_some_and(|at| now >= at + STUCK_AFTER)
     }
 
     pub fn finished_job(&mut self, promptly: bool) {
@@ -304,12 +310,12 @@ impl Link {
     }
 
     pub fn lose_flights(&mut self) -> Vec<Flight> {
-        (self.alarm, self.reserved) = Default::default();
+        (self.alarm, self.reserved, self.reply_due) = Default::default();
         std::mem::take(&mut self.flights)
     }
 
     pub fn heard(&mut self, load: Load, now: Time) {
-        (self.last_heard, self.load) = (now, load);
+        (self.last_heard, self.load, self.reply_due) = (now, load, None);
         self.remote.iter_mut().for_each(|remote| remote.heard(now));
         self.shared += (f32::from(load.others > 0) - self.shared) / 16.0;
         if let Some(opening) = load.opening {
@@ -325,6 +331,20 @@ impl Link {
             self.state = State::Up;
         }
         self.set_alarm();
+    }
+
+    /// Since when we could have had a grant, and have heard nothing.
+    pub fn grant_due(&self) -> Time {
+        self.reserved.since.max(self.last_heard).max(self.queue.opens()) + self.detour()
+    }
+
+    pub fn expect_reply(&mut self, by: Time) {
+        self.reply_due = Some(by + self.detour());
+        self.set_alarm();
+    }
+
+    pub fn owes_reply(&self) -> bool {
+        self.reply_due.is_some()
     }
 
     pub fn quiet_for(&self, now: Time) -> Duration {
@@ -397,7 +417,8 @@ impl Link {
     }
 
     fn set_alarm(&mut self) {
-        self.alarm = self.alarms().map(|(silent_at, overdue_at)| silent_at.min(overdue_at)).min();
+        let jobs = self.alarms().map(|(silent_at, overdue_at)| silent_at.min(overdue_at));
+        self.alarm = jobs.chain(self.reply_due.filter(|_| self.state == State::Up)).min();
     }
 
     /// For each job that is watched: when its server will have been silent for too long, and when it
@@ -431,7 +452,7 @@ impl Link {
     /// Writes off the jobs that are overdue, and adds them to `in_trouble`. If the server itself is
     /// now a suspect that is all of them, as most still have time to be saved.
     pub fn check_alarm(&mut self, now: Time, in_trouble: &mut Vec<(JobId, bool)>) {
-        if self.alarms().any(|(silent_at, _)| now >= silent_at) {
+        if self.alarms().map(|it| it.0).chain(self.reply_due).any(|silent_at| now >= silent_at) {
             self.state = State::Silent;
             self.flights.iter_mut().for_each(|flight| flight.stalled = true);
         } else {

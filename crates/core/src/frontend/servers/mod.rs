@@ -114,10 +114,9 @@ impl Servers {
     /// Whether upkeep would find nothing to do.
     pub fn are_settled(&self) -> bool {
         !self.is_searching
-            && self
-                .links
-                .iter()
-                .all(|link| link.wanted && link.is_up() && link.flights().is_empty())
+            && self.links.iter().all(|link| {
+                link.wanted && link.is_up() && link.flights().is_empty() && !link.owes_reply()
+            })
     }
 
     pub fn next_upkeep(&self) -> Time {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::link::{Link, Reserved};
 use super::{Needs, Servers};
-use crate::protocol::{LinkId, Priority, Reservation};
+use crate::protocol::{LinkId, Priority, Reservation, ToServer};
 use crate::{Digest, Time};
 
 /// Reservations cover enough lanes for the first to come free within about a round trip, as one that
@@ -15,6 +15,8 @@ const ENOUGH_LANES: (f32, f32) = (2.0, 32.0);
 const RISK_BORNE: f32 = 0.02;
 /// A reservation is sent again when its slack is out by this share of a job's time, or of itself.
 const TOLERANCE: f32 = 0.25;
+/// A server whose grant is late by this share of the job's slack, or by this long, is pinged.
+const PING_AFTER: (f32, Duration) = (0.125, Duration::from_millis(100));
 
 impl Link {
     /// A server that we have a reservation with will grant us any lane that it has free. Jobs that
@@ -25,13 +27,19 @@ impl Link {
         can_ask_first: bool,
         may_stop: bool,
     ) -> bool {
-        let Reserved { standing, granted } = self.reserved;
+        let Reserved { standing, granted, .. } = self.reserved;
         let covers = |ours: Priority| !ours.yields() || priority.yields();
         let must_ask = priority.yields()
             || can_ask_first && self.race_risk() > RISK_BORNE
             || !may_stop && self.would_stop().is_some()
             || standing.is_some_and(|it| covers(it.priority) && (it.may_stop || !may_stop));
         (granted.is_some_and(covers) || !must_ask && self.has_free_lane()) && !self.is_suspect()
+    }
+
+    /// A server that holds no job of ours sends no heartbeats, so only a ping shows whether it is
+    /// full or has stalled.
+    fn ping_due(&self, Reservation { slack, hold, .. }: Reservation) -> Time {
+        self.grant_due() + slack.mul_f32(PING_AFTER.0).min(PING_AFTER.1).max(hold)
     }
 }
 
@@ -62,15 +70,16 @@ impl Servers {
     }
 
     /// Brings our reservations up to date, and has `send` take those that change. `first` are the
-    /// most urgent of the jobs that are `waiting`, in order.
-    pub fn reserve(
+    /// most urgent of the jobs that are `waiting`, in order. Returns when to do so again, if no
+    /// server has spoken by then.
+    pub fn reserve<I>(
         &mut self,
         first: &[(Needs, Reservation)],
         (waiting, round_trip): (usize, Duration),
         now: Time,
-        mut send: impl FnMut(LinkId, Reservation),
-    ) {
-        let Some(&(Needs { turn, .. }, _)) = first.first() else { return };
+        mut send: impl FnMut(LinkId, ToServer<I>),
+    ) -> Option<Time> {
+        let &(Needs { turn, .. }, _) = first.first()?;
         let enough =
             (0.7 * turn.div_duration_f32(round_trip)).clamp(ENOUGH_LANES.0, ENOUGH_LANES.1);
         let mut lanes_left = vec![enough as usize + waiting; first.len()];
@@ -81,10 +90,10 @@ impl Servers {
             let wait = link.wait(link.fullness(turn, now), turn, now);
             (!is_soon, wait, link.race_risk().to_bits())
         });
+        let mut next_ping = None;
         for link in links {
             let is_for = |&at: &usize| lanes_left[at] > 0 && first[at].0.allow(link);
             let Some(at) = (0..first.len()).find(is_for) else { continue };
-            lanes_left[at] = lanes_left[at].saturating_sub(link.lanes.into());
             let (Needs { turn, .. }, new) = first[at];
             let tolerance = Duration::max(turn, new.slack).mul_f32(TOLERANCE);
             let is_like = |old: Reservation| {
@@ -92,9 +101,23 @@ impl Servers {
                     && old.slack.abs_diff(new.slack) <= tolerance
             };
             if link.takes_reservations() && !link.reserved.standing.is_some_and(is_like) {
-                link.reserved.standing = Some(new);
-                send(link.id, new);
+                if link.reserved.standing.replace(new).is_none() {
+                    link.reserved.since = now;
+                }
+                send(link.id, ToServer::Reserve(new));
+            }
+            if link.owes_reply() {
+                continue;
+            }
+            let ping_due = link.ping_due(new);
+            if now >= ping_due {
+                link.expect_reply(now + new.hold);
+                send(link.id, ToServer::Ping);
+            } else {
+                lanes_left[at] = lanes_left[at].saturating_sub(link.lanes.into());
+                next_ping = Some(ping_due.min(next_ping.unwrap_or(ping_due)));
             }
         }
+        next_ping
     }
 }

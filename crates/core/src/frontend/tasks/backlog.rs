@@ -15,7 +15,7 @@ use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::Schedule;
 use crate::frontend::servers::{LaneNeeds, Needs};
 use crate::protocol::{JobId, LinkId, Priority, QUEUED_PER_LANE, Reservation, ToServer};
-use crate::{Code, Time};
+use crate::{Code, Role, Time};
 
 /// After this many, a query takes its place in a server's queue, so that it is not turned away for ever.
 const MOST_COLLISIONS: usize = 6;
@@ -24,10 +24,16 @@ const JOBS_TO_SPARE: u32 = 3;
 
 impl<C: Code, T> Tasks<C, T> {
     /// Work that yields does so on any hardware, since it must never stand in a server's queue.
+    /// A version that has not been timed may be slow, and is treated so.
     pub(super) fn binds_late(&mut self, id: JobId) -> bool {
         let Task { code, priority, collisions, .. } = &self.table[&id];
-        self.cx.versions.get_or_add(code).binds_late(self.rules) && *collisions < MOST_COLLISIONS
-            || priority.yields() && self.cx.servers.take_reservations(code.digest())
+        let (version, servers) = (self.cx.versions.get_or_add(code), &self.cx.servers);
+        let may_be_slow = version.latency.measured(Role::Model).is_none()
+            && self.rules.may_bind_late()
+            && servers.are_on_cores(code.digest())
+            && servers.take_reservations(code.digest());
+        (version.binds_late(self.rules) || may_be_slow) && *collisions < MOST_COLLISIONS
+            || priority.yields() && servers.take_reservations(code.digest())
     }
 
     /// Has a new query yield, if its job would hold a lane for longer than another model's can wait.
@@ -71,7 +77,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
         let task = self.table.get_mut(&id).expect("it needs a job");
         let (bundle, Schedule { timing, expires, .. }) = (task.code.digest(), task.schedule);
-        let queue = (task.priority, bundle);
+        let queue = (task.priority, bundle, !task.tried.is_empty());
         // One that goes last is refused at once if it would be late though every lane were ours.
         let is_last = |jobs: &&BTreeSet<_>| jobs.last() < Some(&(expires, id));
         if let Some(jobs) = self.backlog.queues.get(&queue).filter(is_last)
@@ -115,14 +121,14 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// A query waits for a lane in its own zone for as long as that costs it nothing.
     pub(super) fn lane_needs(&self, id: JobId, now: Time) -> LaneNeeds {
-        let Task { code, priority, schedule, .. } = &self.table[&id];
+        let task @ Task { priority, schedule, .. } = &self.table[&id];
         LaneNeeds {
             priority: *priority,
             may_stop: self.may_stop_others(id, now),
             can_ask_first: self.flights_of(id).next().is_none(),
             most_lag: ((schedule.expires - schedule.timing.median) - now) / 2,
             may_leave_zone: now >= schedule.began + schedule.safe_wait()
-                || !self.cx.servers.suffice_nearby(code.digest()),
+                || !self.cx.servers.suffice_nearby(&task.needs()),
         }
     }
 
@@ -153,6 +159,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// To follow every event, so that no job waits while it could have a lane.
     pub fn dispatch_backlog(&mut self, now: Time) {
+        self.backlog.next_ping = None;
         if !self.backlog.is_empty() {
             self.start_waiting_jobs(now);
             self.reserve_lanes(now);
@@ -192,25 +199,18 @@ impl<C: Code, T> Tasks<C, T> {
         let round_trip = self.table[&most_urgent].schedule.timing.round_trip;
         let first = self.backlog.first().into_iter().map(|(.., id)| (id, self.lane_needs(id, now)));
         let first = SmallVec::<[_; 8]>::from_iter(first).into_iter().map(|(id, lane)| {
-            let task @ Task { code, tried, schedule, .. } = &self.table[&id];
-            let Schedule { timing, expires, .. } = *schedule;
-            let needs = Needs {
-                tried,
-                kept_back: task.kept_back(),
-                lane: Some(lane),
-                ..Needs::any_server(code.digest(), timing.turn)
-            };
+            let task = &self.table[&id];
+            let Schedule { timing, expires, .. } = task.schedule;
+            let needs = Needs { lane: Some(lane), ..task.needs() };
             let (slack, hold) = ((expires - timing.median) - now, timing.round_trip + timing.grace);
             (needs, Reservation { priority: lane.priority, slack, hold, may_stop: lane.may_stop })
         });
         let waiting = self.backlog.queues.values().map(BTreeSet::len).sum();
-        self.cx.servers.reserve(
+        self.backlog.next_ping = self.cx.servers.reserve(
             &SmallVec::<[_; 8]>::from_iter(first),
             (waiting, round_trip),
             now,
-            |link, it| {
-                self.cx.actions.push_back(Action::Send { link, message: ToServer::Reserve(it) })
-            },
+            |link, message| self.cx.actions.push_back(Action::Send { link, message }),
         );
     }
 }

@@ -123,7 +123,8 @@ impl<C: Code, T> Tasks<C, T> {
         let task = &self.table[&id];
         // One failure may be the server's fault, so every policy asks again.
         let has_failed = !task.failed_on.is_empty();
-        if !has_hope && (self.rules.resends || has_failed) && self.is_needed(id) {
+        let asks_again = self.rules.resends || has_failed || task.is_owed_a_job;
+        if !has_hope && asks_again && self.is_needed(id) {
             let why = if has_failed || task.had_trouble() { Why::Trouble } else { Why::TurnedAway };
             if self.next_job(id, why, now).is_err() {
                 self.retry_later(id, now);
@@ -172,6 +173,9 @@ impl<C: Code, T> Tasks<C, T> {
                 return;
             }
             _ if self.waits_for_copy(id) || self.may_share_an_output(id, now) => return,
+            _ if task.is_owed_a_job && self.cx.servers.holding(task.code.digest()) == 0 => {
+                return self.retry_later(id, now);
+            }
             _ => {}
         }
         self.refuse(id, refusal, now);

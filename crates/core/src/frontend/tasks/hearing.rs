@@ -279,15 +279,17 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// If the server `might_have_woken`, its queries are lost by our doing. So it does not count among
-    /// their servers, and every policy asks again.
+    /// their servers, and every policy asks again for as long as they have time.
     fn lose_jobs(&mut self, link: LinkId, might_have_woken: bool, now: Time) {
+        if might_have_woken {
+            for (&id, task) in self.table.iter_mut().filter(|it| it.1.role == Role::Model) {
+                task.is_owed_a_job |=
+                    task.awaits_a_lane.is_some() || self.cx.servers.flight(link, id).is_some();
+            }
+        }
         for flight in self.cx.servers.link_down(link, now) {
             self.lose_job(&flight, might_have_woken);
             self.gave_no_output(&flight, true, now);
-            let is_owed = might_have_woken && !self.rules.resends && flight.role == Role::Model;
-            if is_owed && self.is_needed(flight.job) && self.counted_on(flight.job) == 0 {
-                _ = self.next_job(flight.job, Why::Trouble, now);
-            }
             self.job_in_trouble(flight.job, true, now);
         }
     }

@@ -224,7 +224,10 @@ impl<C: Code, T> Tasks<C, T> {
             && self.copies.is_empty()
             && self.backlog.is_empty();
         let upkeep = (!is_settled).then(|| self.cx.servers.next_upkeep());
-        [timer, self.cx.servers.next_alarm(), upkeep].into_iter().flatten().min()
+        [timer, self.cx.servers.next_alarm(), self.backlog.next_ping, upkeep]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// With a long deadline the first timer is far off, and only an alarm shows a short pause.

@@ -21,6 +21,8 @@ pub struct Backlog {
     /// By when each expires. None is empty.
     pub queues: BTreeMap<QueueId, BTreeSet<(Time, JobId)>>,
     pub is_due_a_review: bool,
+    /// When a server that one of them waits for will have been quiet for too long.
+    pub next_ping: Option<Time>,
 }
 
 impl Backlog {

@@ -10,6 +10,7 @@ use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
 use crate::frontend::isolation::KeptBack;
 use crate::frontend::plan::{Plan, Schedule};
+use crate::frontend::servers::Needs;
 use crate::point::ServerId;
 use crate::protocol::{Keep, LinkId, Priority, Tag};
 use crate::{Code, Digest, Fingerprint, Role, Time};
@@ -46,6 +47,8 @@ pub struct Task<C: Code, T> {
     pub collisions: usize,
     /// When it is next to ask for a job, having been refused one.
     pub retry_at: Time,
+    /// We closed a link that it was counting on, though the server may only have been paused.
+    pub is_owed_a_job: bool,
     /// Those whose model failed on it.
     pub failed_on: Vec<LinkId>,
     /// Whether the model has given an output for it, which shows that its input is harmless.
@@ -78,8 +81,8 @@ pub struct CopyKey {
     pub request: Option<u64>,
 }
 
-/// Jobs that can use the same servers: by priority and bundle.
-pub type QueueId = (Priority, Digest);
+/// Jobs that can use the same servers: by priority, bundle, and whether they have tried some already.
+pub type QueueId = (Priority, Digest, bool);
 
 /// A task's place in the backlog.
 #[derive(Clone, Copy)]
@@ -131,6 +134,7 @@ impl<C: Code, T> Task<C, T> {
             awaits_a_lane: None,
             collisions: 0,
             retry_at: Time::ZERO,
+            is_owed_a_job: false,
             failed_on: Vec::new(),
             has_run: false,
             setback: Setback::None,
@@ -152,6 +156,12 @@ impl<C: Code, T> Task<C, T> {
 
     pub fn kept_back(&self) -> &[ServerId] {
         self.isolation.as_deref().unwrap_or_default()
+    }
+
+    /// Any server that it has not tried, and may use.
+    pub fn needs(&self) -> Needs<'_> {
+        let any = Needs::any_server(self.code.digest(), self.schedule.timing.turn);
+        Needs { tried: &self.tried, kept_back: self.kept_back(), ..any }
     }
 
     pub fn group(&self) -> Option<GroupId> {

@@ -110,10 +110,7 @@ impl<C: Code> Version<C> {
 
     /// Whether its servers and the policy allow that.
     pub fn can_bind_late(&self, rules: Rules) -> bool {
-        rules.is_budgeted()
-            && rules.parity != Use::Always
-            && self.budget.is_on_cores()
-            && self.budget.takes_reservations()
+        rules.may_bind_late() && self.budget.is_on_cores() && self.budget.takes_reservations()
     }
 
     pub fn note_slack(&mut self, slack: Duration, now: Time) {

@@ -1,0 +1,139 @@
+//! No query is held or refused while it has time, and some healthy server could take it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailcut_core::frontend::{Event, Health, Policy, Priority, Ring, ServerInfo};
+use tailcut_core::protocol::{DropReason, Load, Update};
+
+use crate::cores::on_cores;
+use crate::harness::{Harness, LANES, Outcome};
+use crate::planning::{CPU, Stream};
+
+fn cpu() -> Load {
+    Load { takes_reservations: true, ..on_cores() }
+}
+
+fn on_cpus(servers: usize) -> Harness {
+    let mut h = Harness::new(Policy::Auto, servers, servers);
+    h.load = cpu();
+    h.run_until(1, &[]);
+    h
+}
+
+fn patient(h: &mut Harness, input: i64, priority: Priority) {
+    h.query_with(input, |query| {
+        query.deadline = query.deadline + Duration::from_secs(60);
+        (query.priority, query.exact_only) = (priority, true);
+    });
+}
+
+fn silent(h: &Harness) -> usize {
+    h.frontend.status().servers.iter().filter(|it| it.1 == Health::Silent).count()
+}
+
+#[test]
+fn a_server_that_pauses_with_only_a_reservation_is_suspected_in_time_to_use_another() {
+    let h = &mut Stream::new(32.0, CPU, cpu()).settled();
+    h.round_trip = Duration::from_millis(3);
+    h.warm_up_with(200, 12);
+    h.load.others = 1;
+    h.run_until(h.now_ms() + 50, &[]);
+    h.reserved.clear();
+    h.query(5);
+    let paused = Vec::from_iter(h.reserved.iter().map(|it| it.0));
+    assert!(h.sent.is_empty() && paused.len() == 1);
+
+    h.run_until(h.now_ms() + 25, &paused);
+    assert_eq!(silent(h), 1);
+    let other = h.reserved.iter().find(|it| it.0 != paused[0]).expect("another is asked").0;
+    h.tell(other, Update::Granted);
+    h.answer(5);
+    assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
+    h.run_until(h.now_ms() + 1, &[]);
+    assert_eq!(silent(h), 0);
+}
+
+#[test]
+fn nor_does_background_work_wait_for_it_and_its_link_is_opened_afresh() {
+    let h = &mut on_cpus(16);
+    h.warm_up(10);
+    patient(h, 5, Priority::BACKGROUND);
+    let paused = Vec::from_iter(h.reserved.drain(..).map(|it| it.0));
+    h.run_until(h.now_ms() + 200, &paused);
+    let other = h.reserved.iter().find(|it| !paused.contains(&it.0)).expect("another is asked").0;
+    h.tell(other, Update::Granted);
+    h.answer(5);
+    assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
+    h.run_until(h.now_ms() + 3000, &paused);
+    assert_eq!(h.disconnected.len(), paused.len());
+}
+
+#[test]
+fn a_batch_for_a_version_that_is_not_yet_timed_stands_in_no_servers_queue() {
+    let h = &mut on_cpus(2);
+    (100..356).for_each(|input| patient(h, input, Priority::LIVE));
+    assert_eq!(h.sent.len(), 2 * usize::from(LANES));
+
+    h.query(5);
+    h.tell(h.link_to(0), Update::Granted);
+    h.answer(5);
+    assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
+}
+
+/// Has server 0 fail on three background rows.
+fn fail_three_rows(h: &mut Harness) {
+    h.warm_up(10);
+    for input in 1..=3 {
+        patient(h, input, Priority::BACKGROUND);
+        h.tell(h.link_to(0), Update::Granted);
+    }
+    assert_eq!(h.sent.len(), 3);
+    for sent in std::mem::take(&mut h.sent) {
+        h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Failed });
+    }
+}
+
+#[test]
+fn rows_that_need_another_server_hold_up_none_that_can_use_this_one() {
+    let h = &mut on_cpus(2);
+    fail_three_rows(h);
+    patient(h, 5, Priority::BACKGROUND);
+    h.tell(h.link_to(0), Update::Granted);
+    assert_eq!(h.jobs(5).len(), 1);
+}
+
+#[test]
+fn a_row_that_has_tried_every_server_in_its_zone_leaves_it_at_once() {
+    let h = &mut on_cpus(0);
+    let server = |(name, zone): (&str, &str)| ServerInfo {
+        name: name.into(),
+        address: name.into(),
+        rack: name.into(),
+        zone: zone.into(),
+    };
+    let ring = Ring::new([("0", "a"), ("1", "b")].map(server).into(), vec!["f".into()]);
+    h.handle(Event::Fleet(Arc::new(ring.with_zones([("f".into(), "a".into())].into()))));
+    fail_three_rows(h);
+    h.tell(h.link_to(1), Update::Granted);
+    assert_eq!(Vec::from_iter(h.sent.iter().map(|it| it.server)), [1]);
+}
+
+#[test]
+fn a_query_that_waits_for_a_lane_outlasts_a_long_pause_of_all_its_servers() {
+    let h = &mut on_cpus(3);
+    h.warm_up(10);
+    (1..=20).for_each(|input| patient(h, input, Priority::BACKGROUND));
+    (21..=30).for_each(|input| h.query(input));
+    let paused = Vec::from_iter(h.servers.keys().copied());
+    h.dead = vec![0, 1, 2];
+    h.run_until(h.now_ms() + 8000, &paused);
+    h.dead.clear();
+    h.sent.clear();
+    h.run_until(h.now_ms() + 8000, &[]);
+    for input in 1..=20 {
+        h.tell(h.link_to(0), Update::Granted);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        assert_eq!(h.outcome(input), Some(&Outcome::Exact(input)));
+    }
+}
