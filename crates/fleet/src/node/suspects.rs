@@ -13,7 +13,7 @@ use crate::store::Section;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// `known` is `None` until the store has been read.
+/// `known` is `None` until the store has been read, and its list is whole.
 pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<FenceList>>) {
     let (store, own_key) = (&context.session.store, context.session.me.key());
     let (mut changes, mut was_damaged) = (store.watch(Section::Suspects, ""), false);
@@ -28,7 +28,7 @@ pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<FenceList
         if let (Err(error), false) = (&stored, has_told) {
             tracing::error!("{error:#}");
         }
-        let list = Some(stored.unwrap_or_else(|_| last.clone().unwrap_or_default()));
+        let list = stored.ok().or_else(|| last.clone());
         if list != last {
             known.send_replace(list);
         }

@@ -9,6 +9,7 @@ use tailcut_core::Digest;
 use tailcut_core::frontend::{FailedRecheck, FencedServer, Fences, ServerId};
 use tailcut_core::protocol::RecheckId;
 
+use super::checksum::Checksum;
 use super::member::Member;
 use crate::store::{Entries, Section, Store};
 
@@ -101,10 +102,10 @@ fn host(member: &Member) -> &str {
 impl FenceList {
     /// `entries` are those of [`Section::Suspects`].
     pub fn parse(entries: &Entries) -> Result<Self> {
-        let list = entries.get(KEY).map(|json| serde_json::from_str(json)).transpose();
-        list.map(Option::unwrap_or_default).context(
-            "the store's list of fences is damaged; delete the key `suspects/fences`, and running \
-             frontends will write again what they remember",
+        entries.get(KEY).map_or(Some(Self::default()), |json| Checksum::FIELD.read(json)).context(
+            "the store's list of fences is damaged, so a frontend that starts serves nothing; \
+             restore the key `suspects/fences`, or stop the fenced servers and delete it, and \
+             running frontends will write again what they remember",
         )
     }
 
@@ -115,7 +116,7 @@ impl FenceList {
             let old = Self::parse(&entries)?;
             let mut new = old.clone();
             let result = change(&mut new);
-            let (read, json) = (entries.get(KEY).map(String::as_str), serde_json::to_string(&new)?);
+            let (read, json) = (entries.get(KEY).map(String::as_str), Checksum::FIELD.write(&new)?);
             if new == old || store.swap(Section::Suspects, KEY, read, &json).await? {
                 return Ok(result);
             }

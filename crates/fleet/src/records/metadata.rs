@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::checksum::Checksum;
 use super::model::Model;
 use super::report::Report;
 use super::settings::Settings;
@@ -40,7 +41,10 @@ impl Metadata {
 
     /// If it cannot be read, the records' own copies are all that there is.
     pub fn parse(section: &Entries) -> Self {
-        section.get(Self::KEY).and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
+        let read = section.get(Self::KEY).and_then(|json| Checksum::ENTRY.read(json));
+        let mut metadata: Self = read.unwrap_or_default();
+        metadata.0.remove(Checksum::ENTRY_KEY);
+        metadata
     }
 
     /// Gives the records their ranks. One that has none here comes after all that have.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
+use super::checksum::Checksum;
 use crate::store::{Section, Store};
 use crate::validation::as_share;
 
@@ -214,6 +215,11 @@ impl Model {
         }
     }
 
+    /// As it is stored.
+    pub(crate) fn to_json(&self) -> Result<String> {
+        Checksum::FIELD.write(self)
+    }
+
     pub(crate) fn parse(key: &str, json: &str) -> Result<Self> {
         let whole = |model: &Self| {
             let has = |name| model.versions.contains_key(name);
@@ -222,11 +228,11 @@ impl Model {
                 && has(&model.current)
                 && model.rollout.as_ref().is_none_or(|rollout| has(&rollout.to))
         };
-        let mut model = serde_json::from_str(json).ok().filter(whole).with_context(|| {
+        let mut model = Checksum::FIELD.read(json).filter(whole).with_context(|| {
             format!(
-                "the store's record of model `{key}` is not one that this tailcut can read\n\
-                 hint: use the same release as the rest of the fleet, or restore the store; if it \
-                 is a stray copy, remove it"
+                "the store's record of model `{key}` is damaged, or is not one that this tailcut can read\n\
+                 hint: use the same release as the rest of the fleet, or restore the store, or run \
+                 `tailcut undeploy {key} --force` and deploy it again; if it is a stray copy, remove it"
             )
         })?;
         if let Some(Rollout { plan, .. }) = &mut model.rollout {

@@ -8,14 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use tailcut_core::frontend::Config;
 
+use super::checksum::Checksum;
 use super::member::Member;
 use crate::validation::as_share;
-
-/// Begins the last field of stored settings. The previous release leaves it out as it rewrites them.
-const CHECKSUM: &str = r#","checksum":"#;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -94,16 +91,11 @@ impl Settings {
 
     /// As they are stored.
     pub(crate) fn to_json(&self) -> Result<String> {
-        let mut fields = serde_json::to_string(self)?;
-        fields.pop();
-        Ok(with_checksum(&fields))
+        Checksum::FIELD.write(self)
     }
 
     pub(crate) fn parse(model: &str, json: &str) -> Result<Self> {
-        // A version may be called `checksum` too, but only the real one follows the last field.
-        let checked = json.trim().rsplit_once(CHECKSUM).filter(|it| !it.1.contains("undeployed"));
-        let is_whole = checked.is_none_or(|(fields, _)| with_checksum(fields) == json.trim());
-        let mut settings: Self = serde_json::from_str(json).ok().filter(|_| is_whole).with_context(|| {
+        let mut settings: Self = Checksum::FIELD.read(json).with_context(|| {
             format!(
                 "the store's settings for `{model}` are damaged, or not ones that this tailcut can read\n\
                  hint: restore the store, or delete its key `settings/{model}` and configure it again"
@@ -130,11 +122,6 @@ impl Settings {
         ];
         Some(Vec::from_iter(parts.into_iter().flatten()).join("; ")).filter(|all| !all.is_empty())
     }
-}
-
-/// Closes a JSON object whose `fields` these are.
-fn with_checksum(fields: &str) -> String {
-    format!("{fields}{CHECKSUM}\"{}\"}}", hex::encode(&Sha256::digest(fields)[..8]))
 }
 
 impl fmt::Display for Placement {

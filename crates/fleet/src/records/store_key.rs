@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tailcut_core::Digest;
 use tailcut_core::protocol::Recall;
 
+use super::checksum::Checksum;
 use super::epoch::Epoch;
 
 /// A member could try guesses at the token against the public key, so each is made slow.
@@ -40,7 +41,7 @@ impl StoreKey {
     pub const KEY: &str = "recalls";
 
     pub fn parse(json: Option<&String>) -> Option<Self> {
-        serde_json::from_str(json?).ok()
+        Checksum::FIELD.read(json?)
     }
 
     pub fn for_next_order(last: Option<Self>, admin_token: Option<&str>) -> Result<Self> {

@@ -5,6 +5,7 @@
 
 use anyhow::{Context, Result};
 
+use super::checksum::Checksum;
 use super::contents::{Contents, settings_of};
 use super::metadata::Metadata;
 use super::model::Model;
@@ -107,7 +108,7 @@ impl<'a> Transaction<'a> {
         model.rank = self.metadata.rank(self.name, &settings);
         self.metadata.keep_answers(&model);
         model.epoch += u64::from(self.model.as_ref() != Some(&model));
-        let json = serde_json::to_string(&model)?;
+        let json = model.to_json()?;
         let mut writes = vec![(Section::Models, self.name, Some(&*json))];
         writes.extend(revised.as_deref().map(|json| (Section::Settings, self.name, Some(json))));
         if is_new {
@@ -145,10 +146,10 @@ impl<'a> Transaction<'a> {
             (Section::Metadata, Metadata::KEY, self.stored_metadata.as_deref()),
             (Section::Metadata, StoreKey::KEY, self.stored_key.as_deref()),
         ];
-        let json = serde_json::to_string(&self.metadata)?;
+        let json = Checksum::ENTRY.write(&self.metadata)?;
         let last = StoreKey::parse(self.stored_key.as_ref());
         let key = StoreKey::for_next_order(last, self.store.admin_token())?;
-        let key = serde_json::to_string(&key)?;
+        let key = Checksum::FIELD.write(&key)?;
         // A model's rank changes only once it has come or gone, in case this is killed on a folder.
         // Every node would be sent it, so it is left out if it has not changed.
         let metadata = (Section::Metadata, Metadata::KEY, Some(&*json));

@@ -73,7 +73,7 @@ impl Driver {
             }
             if let Some(mut next) = advance(&model, &fleet, now - seen.since) {
                 next.epoch += 1;
-                let json = serde_json::to_string(&next)?;
+                let json = next.to_json()?;
                 store.swap(Section::Models, name, Some(stored), &json).await?;
             }
         }
