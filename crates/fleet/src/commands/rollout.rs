@@ -296,6 +296,13 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
         eprintln!("warning: {lack}");
     }
 
+    if let (Order::Start(start), Some(Rollout { to, plan, .. })) = (order, &model.rollout)
+        && start.plan().has_trial()
+        && !plan.has_trial()
+    {
+        eprintln!("note: version {to} is getting all the traffic, with no further canary");
+    }
+
     let goal = match &model.rollout {
         Some(rollout) if !model.is_rolling_back() => &rollout.to,
         _ => &model.current,
@@ -317,10 +324,10 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let Model { current, rollout, .. } = &status.model;
     // Another command's rollout may be under way by now, which says nothing of ours.
     let is_under_way = rollout.is_some() && began(&status.model) == began(&model);
-    let lowered = before
-        .rollout
-        .as_ref()
-        .filter(|it| matches!(order, Order::Canary { share, .. } if *share < it.plan.canary_share));
+    let lowered = before.rollout.as_ref().filter(|old| {
+        let same = model.rollout.as_ref().filter(|new| new.began == old.began);
+        same.is_some_and(|new| new.plan.canary_share < old.plan.canary_share)
+    });
     if let Some(Rollout { to, .. }) = lowered.filter(|_| is_under_way && !target.detach) {
         let unconfirmed =
             target.absent.confirm(store, &target.store, &name, Ended::Share(to)).await?;

@@ -76,6 +76,9 @@ pub struct Rollout {
     pub servers: usize,
     /// This undoes the rollout before it.
     pub reverts: bool,
+    /// The version that it leaves is being undeployed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub vacates: bool,
     /// The [`Report::life`](crate::Report::life) of each frontend that was there when the canary or
     /// the mirror began. One that has gone since took its counts with it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]

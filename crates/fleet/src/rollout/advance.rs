@@ -12,6 +12,10 @@ use crate::records::{Counts, Defaults, Kind, Model, Outcome, Phase, Plan, Report
 /// by then, and only nodes that are alive but stuck are left behind. That is safe: frontends send
 /// a version only to servers that say they hold it, and no node serves one that it knows has ended.
 pub(super) const PATIENCE: Duration = Duration::from_secs(20);
+/// How long the way back waits for all nodes, before half of them will do.
+const TIME_FOR_ALL: Duration = Duration::from_secs(1);
+/// How long it waits for nodes that show no sign of having heard of it, however many they are.
+const TIME_TO_HEAR: Duration = Duration::from_secs(3);
 /// If some frontends' counts are lost, the others must have tried the new version this often. One
 /// that always fails is known by then.
 const ENOUGH_TRIES: u64 = 20;
@@ -45,6 +49,10 @@ impl Count {
 
 impl Progress {
     pub fn of(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Self {
+        Self::among(model, rollout, fleet, false)
+    }
+
+    fn among(model: &Model, rollout: &Rollout, fleet: &[Report], only_heard: bool) -> Self {
         let digest = &match rollout.phase {
             Phase::RollingBack { .. } => &model.versions[&model.current],
             _ => &model.versions[&rollout.to],
@@ -53,6 +61,7 @@ impl Progress {
         let count = |kind, epoch| {
             let nodes = fleet.iter().filter(|node| node.member.kind == kind);
             let nodes = nodes.filter(|node| !node.elsewhere.contains(&model.name));
+            let nodes = nodes.filter(|node| !only_heard || node.has_seen(&model.name, epoch));
             let done =
                 |node: &&Report| node.loaded.contains(digest) && node.has_seen(&model.name, epoch);
             Count { done: nodes.clone().filter(done).count(), of: nodes.count() }
@@ -74,10 +83,17 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     let Progress { servers, frontends } = Progress::of(model, rollout, fleet);
     let impatient = waited >= PATIENCE;
     let ready = |nodes: Count| nodes.all() || impatient && nodes.nearly_all();
-    let is_whole = ready(servers) && ready(frontends) && 2 * servers.done > rollout.servers;
-    // The version that serves is the trouble, so the way back waits for no dead or broken minority.
-    let is_most = 2 * servers.done > servers.of && 2 * frontends.done >= frontends.of;
-    let loaded = is_whole || rollout.reverts && impatient && is_most;
+    // By the time of the canary most have loaded it, and the fleet may have shrunk since.
+    let expected = if rollout.phase == Phase::Loading { rollout.servers } else { 0 };
+    let is_whole = ready(servers) && ready(frontends) && 2 * servers.done > expected;
+    // The version that serves is the trouble, so the way back waits for no lost or broken node.
+    let is_urgent = rollout.reverts || rollout.vacates || model.is_rolling_back();
+    let is_half = 2 * servers.done >= servers.of.max(if impatient { 0 } else { expected })
+        && 2 * frontends.done >= frontends.of;
+    let heard = Progress::among(model, rollout, fleet, true);
+    let are_rest_lost = is_urgent && waited >= TIME_TO_HEAR && heard.frontends.all();
+    let is_enough = waited >= TIME_FOR_ALL && is_half || are_rest_lost && heard.servers.all();
+    let loaded = is_whole || is_urgent && servers.done > 0 && is_enough;
     // Frontends that came in the place of others need some time to count for them.
     let is_replaced = frontends.done >= rollout.witnesses.len() && impatient;
     let is_tried = loaded && (!lacks_counts(model, fleet) || is_replaced);
@@ -90,7 +106,7 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
         && at_worst.is_mostly_missed();
     let is_old_in_use =
         fleet.iter().any(|node| node.finishing.contains(&model.name)) && !all_have_expired;
-    let switched = frontends.all() || impatient;
+    let switched = frontends.all() || impatient || are_rest_lost;
     let held_for = rollout.plan.hold_s.map_or(Duration::MAX, Duration::from_secs);
     let due = if rollout.phase == Phase::Canary { held_for } else { Duration::ZERO };
     let timed_out = waited.saturating_sub(due) > Duration::from_secs(rollout.plan.load_timeout_s);

@@ -8,6 +8,36 @@ pub(super) const ON_REQUEST: &str = "an operator asked for it";
 const REPLACED: &str = "an operator asked for another version";
 const UNDEPLOYED: &str = "an operator undeployed it";
 
+impl Rollout {
+    /// A second start of its version replaces the plan, or fails.
+    fn start_again(&mut self, plan: Plan) -> Result<()> {
+        let to = &self.to;
+        ensure!(
+            (self.plan.mirror_share > 0.0) == (plan.mirror_share > 0.0),
+            "version `{to}` is already rolling out, and a second start cannot begin or end a \
+             mirror\nhint: go on with `tailcut rollout promote`, or run `tailcut rollout \
+             rollback` and start again"
+        );
+        if self.phase == Phase::Promoting || self.reverts || self.vacates {
+            let is_repeat =
+                plan.hold_s.is_some() && Plan { hold_s: self.plan.hold_s, ..plan } == self.plan;
+            ensure!(
+                is_repeat || !plan.has_trial(),
+                "version `{to}` is already getting all the traffic, so it is too late for this canary\n\
+                 hint: see `tailcut status`; `tailcut rollout start VERSION` moves to any other"
+            );
+            return Ok(());
+        }
+        ensure!(
+            self.plan.hold_s.is_some() || plan.hold_s.is_none(),
+            "the rollout is held by another order, which a second start does not end\n\
+             hint: see `tailcut status`; `tailcut rollout promote` goes on to version {to}"
+        );
+        self.plan = plan;
+        Ok(())
+    }
+}
+
 impl Model {
     /// `servers` is the size of the fleet now.
     pub fn start(mut self, to: &str, plan: Plan, servers: usize) -> Result<Self> {
@@ -18,14 +48,9 @@ impl Model {
         if self.current == to {
             return Ok(self.abandon());
         }
-        match &self.rollout {
-            Some(Rollout { phase: Phase::RollingBack { .. }, .. }) => bail!(self.rolling_back()),
-            Some(rollout) if rollout.to == to => ensure!(
-                (rollout.plan.mirror_share > 0.0) == (plan.mirror_share > 0.0),
-                "version `{to}` is already rolling out, and a second start cannot begin or end a \
-                 mirror\nhint: go on with `tailcut rollout promote`, or run `tailcut rollout \
-                 rollback` and start again"
-            ),
+        ensure!(!self.is_rolling_back(), self.rolling_back());
+        match &mut self.rollout {
+            Some(rollout) if rollout.to == to => rollout.start_again(plan)?,
             Some(rollout) => bail!(
                 "`{}` is already rolling out version `{}`\n\
                  hint: end that with `tailcut rollout promote` or `tailcut rollout rollback`",
@@ -45,10 +70,11 @@ impl Model {
     /// Returns to a version that [has served](Self::has_served), as a rollback does.
     pub fn go_back_to(mut self, version: &str, plan: Plan, servers: usize) -> Result<Self> {
         let plan = Plan { hold_s: Some(0), load_timeout_s: plan.load_timeout_s, ..Plan::DEFAULT };
-        if self.rollout.is_some() {
-            return self.start(version, plan, servers)?.promote();
+        match &self.rollout {
+            Some(rollout) if rollout.to == version => return self.promote(),
+            Some(_) => return self.start(version, plan, servers),
+            None => self.begin(version.into(), plan, servers, true),
         }
-        self.begin(version.into(), plan, servers, true);
         Ok(self)
     }
 
@@ -175,6 +201,7 @@ impl Model {
                 self.begin(successor, Plan { hold_s: Some(0), ..Plan::DEFAULT }, servers, false)
             }
         }
+        self.rollout.iter_mut().for_each(|rollout| rollout.vacates |= self.current == version);
         self
     }
 
@@ -196,7 +223,8 @@ impl Model {
     fn begin(&mut self, to: String, plan: Plan, servers: usize, reverts: bool) {
         self.untried.remove(&to);
         let (phase, began, witnesses) = (Phase::Loading, self.epoch + 1, [].into());
-        self.rollout = Some(Rollout { to, phase, plan, began, servers, reverts, witnesses });
+        self.rollout =
+            Some(Rollout { to, phase, plan, began, servers, reverts, vacates: false, witnesses });
     }
 
     fn rolling_back(&self) -> String {

@@ -405,3 +405,35 @@ fn nor_does_one_that_is_still_rolling_back() {
     assert_eq!(stopping.clone().vacate("2", 0).current, "1");
     assert_eq!((stopping.successor("2"), stopping.successor("3")), (Some("1"), Some("2")));
 }
+
+#[test]
+fn a_second_start_replaces_the_plan_or_fails() {
+    let held = Plan { canary_share: 0.0, hold_s: None, ..Plan::DEFAULT };
+    for model in [started(), closing()] {
+        let model = run_to_end(stored(model.start("2", held, 10).unwrap()));
+        assert_eq!(model.rollout.as_ref().map(|it| it.plan), Some(held));
+        assert!(model.start("2", Plan::DEFAULT, 10).is_err());
+    }
+    let promoting = stored(advance(&closing(), &fleet(&closing()), NOW).unwrap());
+    assert!(promoting.clone().start("2", held, 10).is_err());
+    assert_eq!(promoting.clone().start("2", Plan::DEFAULT, 10).unwrap(), promoting);
+    assert!(going_back().start("1", held, 10).is_err());
+}
+
+#[test]
+fn a_withdrawal_waits_for_no_lease_to_end() {
+    let before = run_to_end(started());
+    for model in [going_back(), stored(before.clone().vacate("2", 10))] {
+        for (lost, seconds) in [(1, 1), (5, 1), (9, 3)] {
+            let nodes = [&fleet(&before)[..lost], &fleet(&model)[lost..]].concat();
+            let phase = phase_after(&model, &nodes, Duration::from_secs(seconds));
+            assert_eq!(phase, Some(Phase::Promoting), "{lost} lost");
+        }
+        assert_eq!(phase_after(&model, &fleet(&before), PATIENCE), None, "no server has it");
+    }
+}
+
+#[test]
+fn a_canary_is_promoted_though_the_fleet_has_shrunk() {
+    assert_eq!(phase_after(&closing(), &fleet(&closing())[7..], NOW), Some(Phase::Promoting));
+}
