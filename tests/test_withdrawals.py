@@ -24,6 +24,13 @@ def answer(fleet, images) -> str:
     return reply.get("model_version") or reply["reason"]
 
 
+def drop_interface(path):
+    """Leaves a model's record as a release with no interfaces or checksums wrote it."""
+    record = json.loads(path.read_text().replace('"interface"', '"dropped"'))
+    del record["checksum"]
+    path.write_text("\n" + json.dumps(record))
+
+
 def distant_frontend(nodes):
     """It reaches the store by a link of its own, which `cut_off` takes away."""
     (nodes.folder / "link").symlink_to("store")
@@ -124,7 +131,7 @@ def test_a_version_must_take_and_give_all_that_the_old_one_did(nodes, tmp_path, 
         nodes.run("deploy", bundle)
     if has_older_record:
         for record in nodes.folder.glob("store/models/*"):
-            record.write_text(record.read_text().replace('"interface"', '"dropped"'))
+            drop_interface(record)
 
     for model, lack in [("bare", "does not give the output raw"), ("fashion", "not take photos")]:
         start = ["rollout", "start", "2", f"--model={model}", "--detach"]
@@ -152,6 +159,7 @@ def test_a_shorter_list_of_what_a_version_offers_is_not_gone_by(nodes):
     for bundle in [DEMO_BUNDLE, SECOND]:
         nodes.run("deploy", bundle)
     record = json.loads((path := nodes.folder / "store/models/fashion").read_text())
+    del record["checksum"]
     second = record["versions"]["2"]
     offers = second.pop("interface", None) or second["offers"]
     second["offers"] = [it for it in offers if not it.startswith("give its scores")]
@@ -322,5 +330,5 @@ def test_undeploy_checks_the_version_that_takes_over_once_a_rollback_has_ended(n
     nodes.run("rollout", "rollback", "--detach")
     # As an older release leaves it.
     record = nodes.folder / "store/models/fashion"
-    record.write_text(record.read_text().replace('"interface"', '"dropped"'))
+    drop_interface(record)
     assert "not take photos" in nodes.run("undeploy", "fashion/1", "--force", check=False).stderr

@@ -1,0 +1,51 @@
+"""One bit of a stored value flips, and leaves it valid JSON."""
+
+from fleets import DEMO_BUNDLE, SECOND, wait_until
+from relays import Meddler
+from test_withdrawals import answer, copy_of
+from wrong_servers import ask, ask_until, fences, kill, start, start_sound, status
+
+
+def flip_after(path, text: bytes) -> bytes:
+    """Flips a bit of the byte that follows `text`, and returns what the file held."""
+    sound = path.read_bytes()
+    damaged = bytearray(sound)
+    damaged[sound.index(text) + len(text)] ^= 1
+    with path.open("r+b") as file:
+        file.write(damaged)
+    return sound
+
+
+def test_a_damaged_record_brings_back_no_version(nodes, images, tmp_path):
+    for bundle in [SECOND, copy_of(DEMO_BUNDLE, tmp_path / "third", version="3")]:
+        nodes.run("deploy", bundle)
+    (server := nodes.server()).ready()
+    fleet = nodes.frontend()
+    flip_after(nodes.folder / "store/models/fashion", b'"current":"')
+    assert "`fashion` is damaged" in nodes.run("status").stdout
+    wait_until(lambda: "is damaged" in server.log.read_text(), "the server to read it")
+    assert answer(fleet, images[:1]) == "2"
+
+    nodes.run("undeploy", "fashion", "--force")
+    nodes.run("deploy", DEMO_BUNDLE)
+    wait_until(lambda: answer(fleet, images[:1]) == "1", "the repair")
+
+
+def test_a_frontend_does_not_start_on_a_damaged_list_of_fences(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    start(nodes, "bad", Meddler(by=99))
+    start_sound(nodes, 4)
+    first = nodes.frontend()
+    ask_until(lambda: fences(nodes), "a fence", first)
+    sound = flip_after(path := nodes.folder / "store/suspects/fences", b'"machine":"')
+    assert "list of fences is damaged" in nodes.run("status").stdout
+    assert "wrong" not in ask(first, times=10)
+    kill(first)
+
+    late = nodes.start("frontend", "--http=127.0.0.1:0", "--grpc=127.0.0.1:0", "--name=late")
+    wait_until(lambda: "list of fences is damaged" in late.log.read_text(), "its complaint")
+    # A server that starts later has time to join.
+    start(nodes, "new")
+    assert all(it["joining"] for it in status(nodes)["nodes"] if it["name"] == "late")
+    path.write_bytes(sound)
+    late.ready()
