@@ -20,8 +20,6 @@ use super::epoch::Epoch;
 
 /// A member could try guesses at the token against the public key, so each is made slow.
 const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
-/// A shorter token might be guessed all the same, and that would give away far more than this key.
-const SHORTEST_TOKEN: usize = 24;
 const SIGNATURE_BYTES: usize = 64;
 
 /// Drawn at random by the first command that writes to a store. A backup has it, and a wiped store not.
@@ -98,7 +96,6 @@ impl Signer {
 }
 
 fn pair(salt: &[u8], admin_token: Option<&str>) -> Result<Ed25519KeyPair> {
-    let admin_token = admin_token.filter(|token| token.len() >= SHORTEST_TOKEN);
     let (rounds, token) = admin_token.map_or((NonZeroU32::MIN, "none"), |token| (ROUNDS, token));
     let mut seed = [0; 32];
     pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, salt, token.as_bytes(), &mut seed);
@@ -127,15 +124,6 @@ mod tests {
         assert!(!key.verify_recall(&recall(&key, Some("a guess that is just as long as that"))));
         let epoch = |token| key.signer(token).unwrap().sign(&Epoch::default()).unwrap();
         assert!(key.verify(&epoch(ADMIN)).is_some() && key.verify(&epoch(None)).is_none());
-    }
-
-    #[test]
-    fn the_key_gives_no_way_to_test_guesses_at_a_short_token() {
-        let key = StoreKey::for_next_order(None, Some("hunter2")).unwrap();
-        for guess in ["hunter1", "hunter2"] {
-            assert_eq!(pair(&key.salt, Some(guess)).unwrap().public_key().as_ref(), key.public);
-        }
-        assert!(key.verify_recall(&recall(&key, Some("hunter2"))));
     }
 
     #[test]

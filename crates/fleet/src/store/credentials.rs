@@ -4,6 +4,11 @@ use std::convert::Infallible;
 use std::fmt;
 use std::path::PathBuf;
 
+use anyhow::{Result, ensure};
+
+/// Any node can try guesses at the token against the [store's key](crate::records::StoreKey), unseen.
+const SHORTEST_TOKEN: usize = 24;
+
 #[derive(Clone, Default, PartialEq, clap::Args)]
 pub struct Credentials {
     /// Use mutual TLS with etcd and the other nodes. The folder holds ca.crt, tls.crt and tls.key
@@ -27,6 +32,18 @@ pub struct Credentials {
     /// Nothing that is written is confirmed to a user, so etcd may lose it.
     #[arg(skip)]
     pub confirms_nothing: bool,
+}
+
+impl Credentials {
+    pub(super) fn check_admin_token(&self) -> Result<()> {
+        ensure!(
+            self.admin_token.as_ref().is_none_or(|token| token.len() >= SHORTEST_TOKEN),
+            "the admin token has under {SHORTEST_TOKEN} characters, so any node could guess it\n\
+             hint: make one with `openssl rand -hex 24`, and set it with `etcdctl user passwd \
+             tailcut-admin`; see docs/security.md"
+        );
+        Ok(())
+    }
 }
 
 /// A Kubernetes secret that was made from a file keeps that file's last newline.

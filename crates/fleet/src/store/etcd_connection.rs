@@ -51,6 +51,7 @@ struct Shared {
 
 impl Connection {
     pub fn new(endpoints: &[String], credentials: &Credentials) -> Result<Self> {
+        credentials.check_admin_token()?;
         Ok(Self(Arc::new(Shared {
             endpoints: endpoints.to_vec(),
             pems: credentials.cluster_tls.as_deref().map(Pems::follow).transpose()?,
@@ -120,9 +121,24 @@ impl Connection {
                 options.with_tls(tls.identity(Identity::from_pem(&pems.certificate, &pems.key)));
         }
         if let Some(token) = &self.0.credentials.admin_token {
-            options = options.with_user(ADMIN_USER, token).with_auto_token_refresh(true);
+            let as_admin =
+                options.clone().with_user(ADMIN_USER, token).with_auto_token_refresh(true);
+            match Client::connect([endpoint], Some(as_admin)).await {
+                Err(Error::GRpcStatus(status)) if self.can_do_without_token(&status) => {
+                    tracing::warn!(
+                        "etcd refuses our admin token, so we go by our certificate, and cannot carry a \
+                     rollout on; restart this node with the current token"
+                    )
+                }
+                connected => return connected,
+            }
         }
         Client::connect([endpoint], Some(options)).await
+    }
+
+    /// Whether etcd has refused the token of a node, which needs only its certificate to follow the store.
+    fn can_do_without_token(&self, status: &tonic::Status) -> bool {
+        self.0.credentials.confirms_nothing && is_wrong_password(status)
     }
 
     async fn release_of(&self, endpoint: &str, mut client: Client) -> Result<String, Error> {
@@ -208,6 +224,10 @@ impl Connection {
                 Ok(Ok(Ok(reply))) => return Ok(reply),
                 // While etcd is being upgraded, another member may do.
                 Ok(Ok(Err(error))) => refusal.insert(error).to_string(),
+                // The token was replaced since we connected.
+                Ok(Err(Error::GRpcStatus(status))) if self.can_do_without_token(&status) => {
+                    status.message().to_owned()
+                }
                 // Every member would say the same.
                 Ok(Err(Error::GRpcStatus(status))) if is_forbidden(&status) => bail!(
                     "etcd refused: {}\n\
@@ -299,5 +319,9 @@ impl Watch {
 }
 
 fn is_forbidden(status: &tonic::Status) -> bool {
-    status.code() == Code::PermissionDenied || status.message().contains("authentication failed")
+    status.code() == Code::PermissionDenied || is_wrong_password(status)
+}
+
+fn is_wrong_password(status: &tonic::Status) -> bool {
+    status.message().contains("authentication failed")
 }
