@@ -118,6 +118,9 @@ impl Driver {
                 self.links.check()?;
                 self.hear();
             }
+            if let Some(announcement) = self.announcement.as_ref().and_then(|it| it.corrected()) {
+                self.execute(Command::Announce(announcement));
+            }
             self.act()?;
         }
         Ok(())

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::context::{Context, publish};
 use super::pushes::{Pushes, RECALLS_WAITING};
 use super::view::Pushed;
-use crate::records::{Announcement, Bundles, Contents, Epoch, GRACE, Kind};
+use crate::records::{Announcement, Bundles, Contents, Epoch, GRACE, Kind, LeaseEnd};
 use crate::server_link::TIME_TO_CONTRADICT;
 use crate::session::{Partners, Registered, Replica};
 
@@ -117,6 +117,7 @@ pub async fn announce(context: Arc<Context>, mut announced: Announcement) {
     let (mut applied, mut registered) = (context.applied.subscribe(), context.registered.clone());
     let delay = if session.me.kind == Kind::Server { GRACE } else { Duration::ZERO };
     let (mut latest, mut waiting) = (Epoch::default(), VecDeque::new());
+    let lease_end = announced.lease_end.insert(LeaseEnd::new()).clone();
     loop {
         let (now, epoch) = (Instant::now(), applied.borrow_and_update().epoch.clone());
         if epoch != latest {
@@ -125,6 +126,7 @@ pub async fn announce(context: Arc<Context>, mut announced: Announcement) {
         }
         let Registered { until, round, partners, .. } = registered.borrow_and_update().clone();
         let until = until.filter(|until| *until > now);
+        lease_end.set(until.map(Instant::into_std));
         let mut next =
             Announcement { has_lease: until.is_some(), round, partners, ..announced.clone() };
         while let Some((_, epoch)) = waiting.pop_front_if(|(due, _)| *due <= now) {

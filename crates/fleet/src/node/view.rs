@@ -110,6 +110,10 @@ impl View {
             }
             self.terms.insert(name.clone(), terms);
         }
+        // To leave one out would say only that we do not have it, as after a wipe.
+        for name in fresh.settings.keys().filter(|name| fresh.was_undeployed(name)) {
+            self.terms.insert(name.clone(), Terms { number: self.number, ..Terms::default() });
+        }
     }
 
     pub fn adopt(&mut self, fresh: &Contents) {
@@ -146,9 +150,20 @@ impl View {
             .collect();
         if !self.oldest.as_ref().is_some_and(|name| self.is_foreign(name)) {
             let is_first = |model: &&Model| self.damaged.values().all(|rank| *rank > model.rank);
-            let oldest = Model::oldest(self.models.values()).filter(is_first);
+            let stored = self.models.values().filter(|it| !self.postdates(fresh, &it.name));
+            let oldest = Model::oldest(stored).filter(is_first);
             self.oldest = oldest.map(|model| model.name.clone());
         }
+    }
+
+    /// Whether the store has been restored to before this model came, and to a time when it had
+    /// others. The model's rank then says nothing of its place among those.
+    fn postdates(&self, fresh: &Contents, model: &str) -> bool {
+        let has_trace = fresh.has_record(model)
+            || fresh.settings.contains_key(model)
+            || fresh.metadata.rank_of(model).is_some();
+        let is_whole = |it| fresh.settings.contains_key(it) && !fresh.unranked.contains(it);
+        !has_trace && !self.is_foreign(model) && fresh.models.keys().any(is_whole)
     }
 
     /// Whether to follow another store's record of a model changes only what an order has asked for.

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use tailcut_core::Digest;
 
+use super::lease::LeaseEnd;
 use super::model::{Model, Phase};
 use super::settings::Defaults;
 
@@ -70,9 +71,10 @@ impl Terms {
         (self.defaults, &self.shares) == (other.defaults, &other.shares)
     }
 
-    /// Whether a frontend that goes by the `earlier` terms keeps to these with this bundle.
-    fn allow(&self, earlier: &Self, digest: &str) -> bool {
-        self.defaults == earlier.defaults && self.shares.get(digest) >= earlier.shares.get(digest)
+    /// Whether a frontend that goes by its `own` terms is ahead of these, or keeps to them with this bundle.
+    pub fn allow(&self, own: &Self, digest: &str) -> bool {
+        own.number >= self.number
+            || self.defaults == own.defaults && self.shares.get(digest) >= own.shares.get(digest)
     }
 }
 
@@ -108,6 +110,8 @@ pub struct Announcement {
     pub(crate) process: String,
     pub(crate) epoch: Epoch,
     pub(crate) has_lease: bool,
+    #[serde(skip)]
+    pub(crate) lease_end: Option<LeaseEnd>,
     /// The last [round](crate::processes) that it heard of while it had a lease.
     pub(crate) round: u64,
     /// As in its [record](crate::processes::ProcessRecord::partners).
@@ -124,6 +128,27 @@ pub struct Announcement {
 impl Announcement {
     pub fn has_lease(&self) -> bool {
         self.has_lease
+    }
+
+    pub fn needs_store(&self) -> bool {
+        self.needs_store
+    }
+
+    /// By the clock. A process that wakes from a freeze can answer before the task that follows its
+    /// lease has run.
+    pub fn has_lease_now(&self) -> bool {
+        self.lease_end.as_ref().is_some_and(LeaseEnd::is_ahead)
+    }
+
+    /// What it should say by now, if that differs.
+    pub fn corrected(&self) -> Option<Self> {
+        let has_lease = self.has_lease_now();
+        (has_lease != self.has_lease).then(|| Self { has_lease, ..self.clone() })
+    }
+
+    /// Whether its terms for the model are from a reading that it asked for after that time.
+    pub(crate) fn has_read(&self, model: &str, since: Instant) -> bool {
+        self.confirmed.at > Some(since) && self.confirmed.models.contains(model)
     }
 
     pub fn encode_for(&self, peer: Option<SocketAddr>) -> Arc<[u8]> {
@@ -154,9 +179,9 @@ impl Announcement {
         let digest = bundle.to_string();
         let is_allowed = |(name, ours): (&String, &Terms)| {
             !ours.shares.contains_key(&digest)
-                || self.confirmed.at > Some(since) && self.confirmed.models.contains(name)
+                || self.has_read(name, since)
                 || match server.epoch.models.get(name) {
-                    Some(theirs) => ours.number >= theirs.number || theirs.allow(ours, &digest),
+                    Some(theirs) => theirs.allow(ours, &digest),
                     None => self.epoch.number >= server.epoch.number,
                 }
         };

@@ -221,7 +221,12 @@ impl Driver {
         for link in self.offers.links_to_tell(&ours) {
             self.links.send(link.0, &Notice::Lease(ours.lease()).message());
         }
-        for (link, message) in self.offers.announce(ours) {
+        self.offers.announce(ours);
+        self.review_offers();
+    }
+
+    fn review_offers(&mut self) {
+        for (link, message) in self.offers.take_changed() {
             self.handle(Event::Message { link, message }, now());
         }
     }
@@ -353,6 +358,7 @@ impl Driver {
                     if let Some(message) = self.offers.filter(LinkId(link), message) {
                         self.handle(Event::Message { link: LinkId(link), message }, now());
                     }
+                    self.review_offers();
                 }
                 Heard::Closed(link, why) => self.lost(LinkId(link), &why),
             }
@@ -433,7 +439,10 @@ impl Driver {
                     }
                     self.send(link, message);
                 }
-                Action::Respond { client, outcome } => {
+                Action::Respond { client, mut outcome } => {
+                    if outcome.is_ok() && self.offers.lacks_lease(client.bundle.digest()) {
+                        outcome = Err(Refusal::Unavailable.because(Cause::StalledServer));
+                    }
                     let made = outcome.as_ref().ok().and_then(|it| it.reconstruction.as_ref());
                     let written = made.and_then(|made| self.audit.record(&client.bundle, made));
                     let response = outcome

@@ -5,13 +5,16 @@ use std::time::Instant;
 
 use tailcut_core::protocol::{LinkId, Load, ToFrontend, Update};
 use tailcut_core::{Digest, Output};
-use tailcut_fleet::{Announcement, Partners};
+use tailcut_fleet::{Announcement, HeardTerms, Partners};
 
 type Message = ToFrontend<Output>;
 
 #[derive(Default)]
 pub struct Offers {
     ours: Announcement,
+    heard: HeardTerms,
+    /// Any link's offer may have changed.
+    needs_review: bool,
     links: HashMap<LinkId, Offer>,
     pub partners: Partners,
 }
@@ -34,7 +37,7 @@ impl Offers {
             Update::Serving { lanes, bundles } => {
                 let offer = self.links.entry(link).or_default();
                 (offer.load, offer.lanes, offer.bundles) = (message.load, lanes, bundles);
-                offer.review(&self.ours);
+                offer.review(&self.ours, &self.heard);
                 Some(offer.message())
             }
             Update::Epochs(bytes) => {
@@ -42,20 +45,40 @@ impl Offers {
                 let theirs = Announcement::decode(&bytes)?;
                 self.partners.note(theirs.lease());
                 let same = offer.announcement.take().filter(|(old, _)| old.has_epoch_of(&theirs));
+                if same.is_none() {
+                    self.needs_review |= self.heard.note(&self.ours, &theirs, Instant::now());
+                }
                 offer.announcement = Some((theirs, same.map_or_else(Instant::now, |it| it.1)));
-                offer.review(&self.ours).then(|| offer.message())
+                offer.review(&self.ours, &self.heard).then(|| offer.message())
             }
             _ => Some(message),
         }
     }
 
-    /// Returns the offers that this changes.
-    pub fn announce(&mut self, ours: Announcement) -> Vec<(LinkId, Message)> {
-        self.ours = ours;
-        let offers = self.links.iter_mut();
+    pub fn announce(&mut self, ours: Announcement) {
+        self.heard.forget_settled(&ours);
+        (self.ours, self.needs_review) = (ours, true);
+    }
+
+    /// The offers that our announcement, or another link's, has changed since the last call.
+    pub fn take_changed(&mut self) -> Vec<(LinkId, Message)> {
+        if !std::mem::take(&mut self.needs_review) {
+            return Vec::new();
+        }
+        let Self { ours, heard, links, .. } = self;
+        let offers = links.iter_mut();
         offers
-            .filter_map(|(link, it)| it.review(&self.ours).then(|| (*link, it.message())))
+            .filter_map(|(link, it)| it.review(ours, heard).then(|| (*link, it.message())))
             .collect()
+    }
+
+    /// Whether an answer that left now would lack the lease that it needs, ours or a server's.
+    pub fn lacks_lease(&self, bundle: Digest) -> bool {
+        let vouches = |offer: &Offer| {
+            offer.usable.contains(&bundle)
+                && offer.announcement.as_ref().is_none_or(|(it, _)| it.has_lease())
+        };
+        self.ours.needs_store() && !self.ours.has_lease_now() && !self.links.values().any(vouches)
     }
 
     /// Servers hear of our lease while we lack it, and as it comes back.
@@ -70,8 +93,9 @@ impl Offers {
 
 impl Offer {
     /// Says whether the usable bundles have changed.
-    fn review(&mut self, ours: &Announcement) -> bool {
+    fn review(&mut self, ours: &Announcement, heard: &HeardTerms) -> bool {
         let mut usable = self.bundles.clone();
+        usable.retain(|&bundle| heard.allow(ours, bundle));
         if let Some((theirs, since)) = &self.announcement {
             usable.retain(|&bundle| ours.may_use(theirs, *since, bundle));
         }

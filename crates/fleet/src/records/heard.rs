@@ -1,0 +1,40 @@
+//! What any server has told a frontend binds it on every link, and outlasts the link that it came by.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use tailcut_core::Digest;
+
+use super::epoch::{Announcement, Terms};
+
+/// By model, the latest terms that a server has announced, and when we first heard them.
+#[derive(Default)]
+pub struct HeardTerms(BTreeMap<String, (Terms, Instant)>);
+
+impl HeardTerms {
+    /// Says whether any of the `server`'s terms are later than `ours` and than all that we had heard.
+    pub fn note(&mut self, ours: &Announcement, server: &Announcement, now: Instant) -> bool {
+        let mut is_news = false;
+        for (name, terms) in &server.epoch.models {
+            let known = [self.0.get(name).map(|it| &it.0), ours.epoch.models.get(name)];
+            if known.into_iter().flatten().all(|it| it.number < terms.number) {
+                self.0.insert(name.clone(), (terms.clone(), now));
+                is_news = true;
+            }
+        }
+        is_news
+    }
+
+    /// The store has the last word on whatever we heard before we read it.
+    pub fn forget_settled(&mut self, ours: &Announcement) {
+        self.0.retain(|name, (_, since)| !ours.has_read(name, *since));
+    }
+
+    pub fn allow(&self, ours: &Announcement, bundle: Digest) -> bool {
+        let digest = bundle.to_string();
+        self.0.iter().all(|(name, (theirs, _))| {
+            let own = ours.epoch.models.get(name).filter(|it| it.shares.contains_key(&digest));
+            own.is_none_or(|own| theirs.allow(own, &digest))
+        })
+    }
+}
