@@ -235,16 +235,16 @@ def copy_the_store_as_a_member(fleet):
         key.write_bytes(b"\n" + b64decode(pair["value"]))
 
 
-@pytest.mark.xfail(strict=True, raises=InferenceServerException, reason="the key leaves it out")
 def test_a_member_recalls_nothing_though_the_admin_token_is_short(tmp_path, images):
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
-        fleet.admin_token = "short"
         fleet.shell(
             "echo short | etcdctl --cacert=ca.crt --cert=root/tls.crt --key=root/tls.key "
             "user passwd tailcut-admin --interactive=false"
         )
-        fleet.admin("deploy", DEMO_BUNDLE)
+        order = [TAILCUT, "deploy", DEMO_BUNDLE, "--cluster-tls=operator"]
+        refused = fleet.run(*order, TAILCUT_ADMIN_TOKEN="short")
+        assert refused.returncode and "under 24 characters" in refused.stderr
         copy_the_store_as_a_member(fleet)
         with frozen(fleet.etcd.pid):
             fleet.run(TAILCUT, *MEMBERS_RECALL)

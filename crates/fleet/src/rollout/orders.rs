@@ -28,11 +28,6 @@ impl Rollout {
             );
             return Ok(());
         }
-        ensure!(
-            self.plan.hold_s.is_some() || plan.hold_s.is_none(),
-            "the rollout is held by another order, which a second start does not end\n\
-             hint: see `tailcut status`; `tailcut rollout promote` goes on to version {to}"
-        );
         self.plan = plan;
         Ok(())
     }

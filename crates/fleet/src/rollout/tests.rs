@@ -412,7 +412,7 @@ fn a_second_start_replaces_the_plan_or_fails() {
     for model in [started(), closing()] {
         let model = run_to_end(stored(model.start("2", held, 10).unwrap()));
         assert_eq!(model.rollout.as_ref().map(|it| it.plan), Some(held));
-        assert!(model.start("2", Plan::DEFAULT, 10).is_err());
+        assert_eq!(run_to_end(stored(model.start("2", Plan::DEFAULT, 10).unwrap())).current, "2");
     }
     let promoting = stored(advance(&closing(), &fleet(&closing()), NOW).unwrap());
     assert!(promoting.clone().start("2", held, 10).is_err());

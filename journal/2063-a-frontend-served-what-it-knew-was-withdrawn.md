@@ -1,0 +1,7 @@
+# A frontend served what it knew was withdrawn
+
+A review of the design at 5ad347da found two faults, and fault tests showed both. A cut-off frontend that four servers had told of a rollback sent all that traffic to a fifth. A frozen pair under `--needs-store` answered as it woke.
+
+Each link was judged alone, and the lease was a flag that another task set. Now the latest terms from any link bind all links until the store has been read again, and servers announce undeployed models outright. A frontend checks its lease by the clock as an answer leaves, and a server corrects its announcement before it sends anything.
+
+A pair that nobody reaches still serves on. A rule of majorities was not tried. The clock is monotonic, so it misses a suspension that stops it too. Neither fix has a test in the project yet.
