@@ -85,10 +85,15 @@ impl Node {
     }
 
     fn wait_until_it_never_wakes(&self) {
+        let (mut before, mut quiet_since) = (Vec::new(), Instant::now());
         until(|| {
-            let before = self.status("ctxt_switches");
-            sleep(Duration::from_millis(1500));
-            self.status("ctxt_switches") == before
+            sleep(Duration::from_millis(20));
+            let (quiet_for, now) = (quiet_since.elapsed(), self.status("ctxt_switches"));
+            if now != before {
+                (before, quiet_since) = (now, Instant::now());
+                return false;
+            }
+            quiet_for >= Duration::from_millis(1500)
         });
     }
 

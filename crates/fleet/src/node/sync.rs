@@ -132,7 +132,8 @@ pub async fn announce(context: Arc<Context>, mut announced: Announcement) {
         while let Some((_, epoch)) = waiting.pop_front_if(|(due, _)| *due <= now) {
             next.epoch = epoch;
         }
-        if view.borrow().epoch() == next.epoch {
+        // A server has no use for this, and would wake all of its frontends at each reading.
+        if session.me.kind == Kind::Frontend && view.borrow().epoch() == next.epoch {
             next.confirmed = view.borrow().confirmed();
         }
         if next != announced || !next.has_lease {
