@@ -39,10 +39,10 @@ def test_each_file_gets_its_answer_or_the_reason_why_not(fleet, nodes, folder):
     (folder / "empty.jpg").touch()
     (folder / 'é "\n.png').write_bytes(photo)
     (folder / os.fsdecode(b"\xff.png")).write_bytes(photo)
-    (folder / "nowhere.png").symlink_to("missing")
     (folder / "circle").symlink_to(".")
     os.mkfifo(folder / "pipe")
     with open(folder / "film.mp4", "wb") as film:
+        film.write(b"\0\0\0\x18ftypmp42\0\0\0\0mp42isom")
         film.truncate(1 << 33)
     command = [
         "tag",
@@ -57,10 +57,10 @@ def test_each_file_gets_its_answer_or_the_reason_why_not(fleet, nodes, folder):
     lines = lines_in(out)
     assert {path: line["reason"] for path, line in lines.items() if "error" in line} == {
         **dict.fromkeys(["cut.png", "empty.jpg"], "bad_input"),
-        **dict.fromkeys(["nowhere.png", "circle", "pipe"], "unreadable"),
+        **dict.fromkeys(["circle", "pipe"], "unreadable"),
         "film.mp4": "too_large",
     }
-    assert bytes(lines.pop("\ufffd.png")["path_bytes"]) == b"\xff.png" and len(lines) == 307
+    assert bytes(lines.pop("\ufffd.png")["path_bytes"]) == b"\xff.png" and len(lines) == 306
     for path in ['é "\n.png', *(f"album 3/{number}.png" for number in range(3, 300, 7))]:
         _, expected = request(fleet, "/classify?top=2", (folder / path).read_bytes())
         assert lines[path]["classes"] == expected["classes"] and lines[path]["kind"] == "exact"

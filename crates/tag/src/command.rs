@@ -9,21 +9,27 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 
 use crate::files::{File, ToDo};
 use crate::fleet::{Fleet, Outcome};
+use crate::line::Line;
 use crate::output::Output;
 
 /// For each frontend named. It takes about twice as much background work before it refuses more.
 const QUERIES_AT_ONCE: usize = 64;
 /// Each takes a socket, and a process often may have 1,024.
 const MOST_AT_ONCE: usize = 512;
+/// For the output, the runtime, and the folders that are being listed.
+const SPARE_DESCRIPTORS: u64 = 64;
 const KIB_AT_ONCE: usize = 16 << 10;
 const MOST_KIB_AT_ONCE: usize = 128 << 10;
 /// Where there is no terminal for a bar.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
+/// How many of the files that are left for the next run are named.
+const MOST_NAMED: u64 = 20;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -32,7 +38,7 @@ pub struct Args {
     /// The frontends' HTTP ports, as `[https://]HOST:PORT`
     #[arg(long, value_name = "A,B,...", value_delimiter = ',', required = true)]
     pub(crate) frontends: Vec<String>,
-    /// The lines are added to this file. A photo that has one already is passed over
+    /// The lines are added to this file. A photo that has its tags there is passed over
     #[arg(long, value_name = "FILE.jsonl")]
     out: PathBuf,
     /// Each as `MODEL` or `MODEL/VERSION` [default: the one that answers at /classify]
@@ -44,7 +50,7 @@ pub struct Args {
     /// The most photos under way at once [default: 64 for each of `--frontends`, over the number of models]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     concurrency: Option<u16>,
-    /// A larger file is not read, and its line says so. The frontends' flag of this name holds too
+    /// A larger photo is left for another run. The frontends' flag of this name holds too
     #[arg(long, default_value_t = 16, value_parser = value_parser!(u32).range(1..=1024))]
     pub(crate) max_body_mb: u32,
     /// Stop if no photo has been finished for this long
@@ -64,6 +70,7 @@ pub fn run(mut args: Args) -> Result<()> {
         format!("cannot read `{}`; name a folder of photos", args.folder.display())
     })?;
     args.models.iter_mut().for_each(|model| *model = model.trim().into());
+    tailcut_wire::raise_open_file_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let tagged = runtime.block_on(tag(&args));
     // A walk of a large folder may be far from its end.
@@ -79,9 +86,12 @@ async fn tag(args: &Args) -> Result<()> {
     )?);
     let at_once = (QUERIES_AT_ONCE * args.frontends.len()).div_ceil(args.models.len().max(1));
     let at_once = args.concurrency.map_or(at_once.min(MOST_AT_ONCE), usize::from);
+    // Each photo may hold a file and a socket.
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let at_once = at_once.min((descriptors.saturating_sub(SPARE_DESCRIPTORS) / 2).max(1) as usize);
 
     let earlier = done.count();
-    let to_do = ToDo::new(&args.folder, &args.out, done)?;
+    let to_do = ToDo::new(&args.folder, &output.paths(), done);
     let (counted, total, (found, mut files)) = (to_do.clone(), bar.clone(), mpsc::channel(at_once));
     spawn_blocking(move || total.set_length(counted.walk().count() as u64));
     let walk = spawn_blocking(move || to_do.walk().all(|file| found.blocking_send(file).is_ok()));
@@ -92,45 +102,92 @@ async fn tag(args: &Args) -> Result<()> {
     let tag_one = async |file: File| {
         let _room =
             memory.acquire_many(file.bytes.div_ceil(1 << 10).min(most_kib as u64) as u32).await?;
-        let (read, path) = spawn_blocking(move || (file.read(most_bytes), file.path)).await?;
-        let outcome = match read {
-            Ok(photo) => fleet.tag(photo.into(), &last_refusal).await?,
-            Err(failure) => Outcome::failed(&failure),
+        let (read, file) = spawn_blocking(move || (file.read(most_bytes), file)).await?;
+        let photo = match read {
+            Ok(photo) => photo,
+            Err(outcome) => return Ok((file, None, outcome)),
         };
-        anyhow::Ok((path, outcome))
+        let sha256 = format!("{:x}", photo.sha256);
+        let outcome = match file.earlier {
+            Some(line) if line.has_tags_of(&sha256) => Outcome::Unchanged,
+            _ => fleet.tag(&photo, &last_refusal).await?,
+        };
+        anyhow::Ok((file, Some(sha256), outcome))
     };
     let mut outcomes = std::pin::pin!(
         stream::poll_fn(|it| files.poll_recv(it)).map(tag_one).buffer_unordered(at_once)
     );
 
-    let (mut failed, mut reported, patience) =
-        (0, Instant::now(), Duration::from_secs(args.give_up_s));
-    loop {
-        let Ok(next) = tokio::time::timeout(patience, outcomes.next()).await else {
-            bail!(
-                "no photo has been finished for {} s ({})\nhint: see `tailcut status`, and run this \
-                 again to carry on",
-                args.give_up_s,
-                last_refusal.take().unwrap_or("the fleet has no room for background work".into())
-            );
-        };
-        let Some((path, outcome)) = next.transpose()? else { break };
-        output.add(&path, &outcome.members)?;
-        failed += u64::from(outcome.has_failed);
-        bar.inc(1);
-        if bar.is_hidden() && reported.elapsed() >= REPORT_EVERY {
-            reported = Instant::now();
-            let total = bar.length().map_or("?".into(), |it| it.to_string());
-            eprintln!("{} of {total} files, {:.0} a second", bar.position(), bar.per_sec());
+    let (mut tagged, mut failed, mut left) = (0, 0, 0);
+    let (mut reported, patience) = (Instant::now(), Duration::from_secs(args.give_up_s));
+    let record_all = async {
+        loop {
+            let Ok(next) = tokio::time::timeout(patience, outcomes.next()).await else {
+                bail!(
+                    "no photo has been finished for {} s ({})\nhint: see `tailcut status`, and run \
+                     this again to carry on",
+                    args.give_up_s,
+                    last_refusal
+                        .take()
+                        .unwrap_or("the fleet has no room for background work".into())
+                );
+            };
+            let Some((file, sha256, outcome)) = next.transpose()? else { break };
+            match &outcome {
+                Outcome::Tagged(_) => tagged += 1,
+                Outcome::Failed(_) => failed += 1,
+                Outcome::Unchanged => {}
+                Outcome::Left(why) => {
+                    left += 1;
+                    if left <= MOST_NAMED {
+                        let path = args.folder.join(&file.path);
+                        bar.suspend(|| eprintln!("left `{}`: {why}", path.display()));
+                    }
+                }
+            }
+            record(&mut output, file, sha256, outcome)?;
+            bar.inc(1);
+            if bar.is_hidden() && reported.elapsed() >= REPORT_EVERY {
+                reported = Instant::now();
+                let total = bar.length().map_or("?".into(), |it| it.to_string());
+                eprintln!("{} of {total} files, {:.0} a second", bar.position(), bar.per_sec());
+            }
         }
-    }
-    ensure!(walk.await?, "the folder was not walked to its end");
-    output.finish()?;
+        ensure!(walk.await?, "the folder was not walked to its end");
+        Ok(())
+    };
+    let recorded = record_all.await;
     bar.finish_and_clear();
+    let finished = output.finish();
+    recorded.and(finished)?;
     eprintln!(
-        "tagged {} files in {:.1} s, and {failed} more have an `error`. {earlier} had a line already.",
-        bar.position() - failed,
+        "tagged {tagged} files in {:.1} s, and {failed} more have an `error`. {earlier} had a line already.",
         bar.elapsed().as_secs_f64()
     );
+    ensure!(
+        left == 0,
+        "{left} files are left untagged\nhint: mend what is named above, and run this again to carry on"
+    );
+    Ok(())
+}
+
+/// `sha256` is that of the file's content, if it was read.
+fn record(output: &mut Output, file: File, sha256: Option<String>, outcome: Outcome) -> Result<()> {
+    match outcome {
+        Outcome::Tagged(members) => {
+            output.add(&Line::new(&file.path, sha256, file.stamp).with(&members))?;
+        }
+        Outcome::Failed(members) => {
+            let line = Line::new(&file.path, sha256, None).with(&members);
+            if file.earlier.is_some_and(|it| it.is_same_error(&line)) {
+                return Ok(());
+            }
+            output.add(&line)?;
+        }
+        // Its line is not known to be for this content.
+        Outcome::Left(_) if sha256.is_some() => {}
+        Outcome::Left(_) | Outcome::Unchanged => return Ok(()),
+    }
+    file.earlier.inspect(|&line| output.outdate(line));
     Ok(())
 }

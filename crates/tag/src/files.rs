@@ -1,22 +1,24 @@
-//! The files that have no line yet.
+//! The files that may have no tags yet.
 
-use std::fs;
+use std::fs::{self, Metadata};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Result;
 use walkdir::WalkDir;
 
-use crate::fleet::Failure;
-use crate::output::Done;
+use crate::done::{Done, Earlier, stamp};
+use crate::fleet::{Failure, Outcome, Photo};
+
+/// Enough of a file to tell its kind.
+const START_BYTES: u64 = 64 << 10;
 
 #[derive(Clone)]
 pub struct ToDo {
     folder: PathBuf,
-    /// The device and inode of the output, which may lie in the folder.
-    output: (u64, u64),
+    /// The devices and inodes of the outputs, which may lie in the folder.
+    outputs: Vec<(u64, u64)>,
     done: Arc<Done>,
 }
 
@@ -25,14 +27,29 @@ pub struct File {
     /// Within the folder.
     pub path: PathBuf,
     pub bytes: u64,
+    /// From before it is read.
+    pub stamp: Option<String>,
+    pub earlier: Option<Earlier>,
     /// Where to read it, or why that is no use.
-    source: Result<PathBuf, String>,
+    source: Result<PathBuf, Outcome>,
+}
+
+fn identity(file: &Metadata) -> (u64, u64) {
+    (file.dev(), file.ino())
+}
+
+fn no_file(what: &str) -> Outcome {
+    Outcome::failed(&Failure::new("unreadable", &format!("it cannot be read: it is {what}")))
+}
+
+fn unread(error: &io::Error) -> Outcome {
+    Outcome::Left(format!("it cannot be read: {error}"))
 }
 
 impl ToDo {
-    pub fn new(folder: &Path, output: &Path, done: Done) -> Result<Self> {
-        let output = fs::metadata(output)?;
-        Ok(Self { folder: folder.into(), output: (output.dev(), output.ino()), done: done.into() })
+    pub fn new(folder: &Path, outputs: &[PathBuf], done: Done) -> Self {
+        let outputs = outputs.iter().flat_map(fs::metadata).map(|it| identity(&it)).collect();
+        Self { folder: folder.into(), outputs, done: done.into() }
     }
 
     /// In no order, since sorting would hold a whole listing in memory. Links are followed.
@@ -44,39 +61,39 @@ impl ToDo {
                 Err(error) => error.path().unwrap_or(&self.folder),
             };
             let path = whole.strip_prefix(&self.folder).unwrap_or(whole).to_owned();
-            if self.done.has(&path) {
-                return None;
-            }
-            let whole = whole.to_owned();
-            let (bytes, source) = match entry.and_then(|entry| entry.metadata()) {
-                Ok(it) if (it.dev(), it.ino()) == self.output => return None,
-                Ok(it) if it.is_file() => (it.len(), Ok(whole)),
+            let (whole, earlier) = (whole.to_owned(), self.done.line_of(&path));
+            let (bytes, stamp, source) = match entry.and_then(|entry| entry.metadata()) {
+                Ok(it) if self.outputs.contains(&identity(&it)) => return None,
+                Ok(it) if earlier.is_some_and(|line| self.done.holds(line, &it)) => return None,
+                Ok(it) if it.is_file() => (it.len(), stamp(&it), Ok(whole)),
                 // Opening a pipe might never end.
-                Ok(_) => (0, Err("it is a pipe, a socket or a device".into())),
+                Ok(_) => (0, None, Err(no_file("a pipe, a socket or a device"))),
                 Err(error) => {
-                    (0, Err(error.io_error().map_or(error.to_string(), io::Error::to_string)))
+                    let circle = || no_file("a link to a folder that it is in");
+                    (0, None, Err(error.io_error().map_or_else(circle, unread)))
                 }
             };
-            Some(File { path, bytes, source })
+            Some(File { path, bytes, stamp, earlier, source })
         })
     }
 }
 
 impl File {
-    pub fn read(&self, most_bytes: u64) -> Result<Vec<u8>, Failure> {
-        let unreadable =
-            |why: String| Failure::new("unreadable", &format!("it cannot be read: {why}"));
-        let source = self.source.clone().map_err(unreadable)?;
-        if self.bytes > most_bytes {
-            let why = format!(
-                "it has {} MiB; raise `--max-body-mb` here and at the frontends",
-                self.bytes.div_ceil(1 << 20)
-            );
-            return Err(Failure::new("too_large", &why));
+    pub fn read(&self, most_bytes: u64) -> Result<Photo, Outcome> {
+        let wanted = if self.bytes > most_bytes { START_BYTES } else { most_bytes + 1 };
+        let mut content = Vec::with_capacity(self.bytes.min(wanted) as usize);
+        fs::File::open(self.source.clone()?)
+            .and_then(|it| it.take(wanted).read_to_end(&mut content))
+            .map_err(|error| unread(&error))?;
+        let bytes = self.bytes.max(content.len() as u64);
+        if bytes <= most_bytes {
+            return Ok(Photo::new(content.into()));
         }
-        let mut content = Vec::with_capacity(self.bytes as usize);
-        let read =
-            fs::File::open(source).and_then(|it| it.take(most_bytes).read_to_end(&mut content));
-        read.map(|_| content).map_err(|error| unreadable(error.to_string()))
+        let size = format!("it has {} MiB", bytes.div_ceil(1 << 20));
+        Err(if tailcut_photo::may_be_photo(&content) {
+            Outcome::Left(format!("{size}; raise `--max-body-mb` here and at the frontends"))
+        } else {
+            Outcome::failed(&Failure::new("too_large", &format!("{size}, and is no photo")))
+        })
     }
 }

@@ -8,9 +8,12 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use sha2::digest::Output;
+use sha2::{Digest, Sha256};
 
 use crate::Args;
 
@@ -22,6 +25,8 @@ const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// A quarantined photo may be innocent, and is let out after a minute.
 const QUARANTINE_PATIENCE: Duration = Duration::from_secs(70);
+/// After this many, a photo that no frontend has been able to decode is left for the next run.
+const MOST_DECODER_FAULTS: u32 = 10;
 
 pub struct Fleet<'a> {
     args: &'a Args,
@@ -38,10 +43,22 @@ impl Drop for Proxy {
     }
 }
 
-/// The members of a line beside its path, as a JSON object.
-pub struct Outcome {
-    pub members: String,
-    pub has_failed: bool,
+#[derive(Clone)]
+pub struct Photo {
+    content: Bytes,
+    pub sha256: Output<Sha256>,
+}
+
+#[derive(Clone)]
+pub enum Outcome {
+    /// The members of a line beside its path, as a JSON object.
+    Tagged(String),
+    /// The same, with an error from at least one model.
+    Failed(String),
+    /// Its line holds, though the file has been touched.
+    Unchanged,
+    /// Why it has no line. The fault is not the photo's.
+    Left(String),
 }
 
 /// As a frontend writes one.
@@ -49,6 +66,27 @@ pub struct Outcome {
 pub struct Failure {
     error: String,
     reason: String,
+    #[serde(skip_serializing, default)]
+    cause: String,
+}
+
+/// What one photo has been through.
+struct Tries {
+    start: Instant,
+    decoder_faults: u32,
+    was_called_bad: bool,
+}
+
+enum Verdict {
+    Final,
+    Retry,
+    Leave(String),
+}
+
+impl Photo {
+    pub fn new(content: Bytes) -> Self {
+        Self { sha256: Sha256::digest(&content), content }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -59,27 +97,48 @@ struct Results {
 
 impl Failure {
     pub fn new(reason: &str, why: &str) -> Self {
-        Self { error: format!("{reason}: {why}"), reason: reason.into() }
+        Self { error: format!("{reason}: {why}"), reason: reason.into(), cause: String::new() }
     }
 
     fn in_json(json: &RawValue) -> Option<Self> {
         serde_json::from_str(json.get()).ok()
     }
 
-    /// Whether the photo is to blame, as opposed to a passing lack. A fault of the whole run is an error.
-    fn is_final(&self, after: Duration) -> Result<bool> {
-        match &*self.reason {
-            "bad_input" | "too_large" | "model_failed" => Ok(true),
-            "quarantined" => Ok(after >= QUARANTINE_PATIENCE),
-            "overloaded" | "unavailable" | "deadline" | "stalled" => Ok(false),
+    fn is_decoder_fault(&self) -> bool {
+        self.reason == "unavailable" && self.cause == "decoding"
+    }
+
+    /// It is final only if the photo is to blame. A fault of the whole run is an error.
+    fn verdict(self, tries: &Tries) -> Result<Verdict> {
+        Ok(match &*self.reason {
+            // It may have been damaged on its way.
+            "bad_input" if !tries.was_called_bad => Verdict::Retry,
+            // These name a frontend's limit or library, the version's flags, or our own header.
+            "bad_input" | "too_large"
+                if ["`--", "`libheif1`", "`Content-Digest`"]
+                    .iter()
+                    .any(|it| self.error.contains(it)) =>
+            {
+                Verdict::Leave(self.error)
+            }
+            "bad_input" | "too_large" | "model_failed" => Verdict::Final,
+            "quarantined" if tries.start.elapsed() >= QUARANTINE_PATIENCE => Verdict::Final,
+            _ if self.is_decoder_fault() && tries.decoder_faults >= MOST_DECODER_FAULTS => {
+                Verdict::Leave(self.error)
+            }
+            "quarantined" | "overloaded" | "unavailable" | "deadline" | "stalled" => Verdict::Retry,
             _ => bail!("{}", self.error),
-        }
+        })
+    }
+
+    fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("it is text")
     }
 }
 
 impl Outcome {
     pub fn failed(failure: &Failure) -> Self {
-        Self { members: serde_json::to_string(failure).expect("it is text"), has_failed: true }
+        Self::Failed(failure.to_json())
     }
 }
 
@@ -117,8 +176,9 @@ impl<'a> Fleet<'a> {
     async fn try_out(&self) -> Result<()> {
         let start = Instant::now();
         loop {
-            let body =
-                self.post(TRIAL.into(), &self.args.models, Some(Duration::from_secs(1))).await?;
+            let body = self
+                .post(&Photo::new(TRIAL.into()), &self.args.models, Some(Duration::from_secs(1)))
+                .await?;
             let Results { results } = serde_json::from_str(body.get())?;
             let mut failures =
                 results.values().chain([&body]).filter_map(|it| Failure::in_json(it));
@@ -136,40 +196,43 @@ impl<'a> Fleet<'a> {
         }
     }
 
-    pub async fn tag(&self, photo: Bytes, last_refusal: &Cell<Option<String>>) -> Result<Outcome> {
-        let (start, mut wait) = (Instant::now(), FIRST_WAIT);
+    pub async fn tag(&self, photo: &Photo, last_refusal: &Cell<Option<String>>) -> Result<Outcome> {
+        let mut tries = Tries { start: Instant::now(), decoder_faults: 0, was_called_bad: false };
         let (mut left, mut ended) = (self.args.models.clone(), Results::default());
-        let is_final = |json: &RawValue| {
-            let Some(failure) = Failure::in_json(json) else { return Ok(true) };
-            failure.is_final(start.elapsed()).inspect(|_| last_refusal.set(Some(failure.error)))
-        };
+        let mut wait = FIRST_WAIT;
         loop {
-            let body = self.post(photo.clone(), &left, None).await?;
-            let Results { results } = serde_json::from_str(body.get())?;
-            if results.is_empty() && is_final(&body)? {
-                if left.len() == self.args.models.len() {
-                    let has_failed = Failure::in_json(&body).is_some();
-                    return Ok(Outcome { members: body.get().into(), has_failed });
-                }
-                ended.results.extend(left.iter().map(|model| (model.clone(), body.clone())));
+            let body = self.post(photo, &left, None).await?;
+            let Results { mut results } = serde_json::from_str(body.get())?;
+            let is_for_all = results.is_empty() && ended.results.is_empty();
+            if is_for_all {
+                results.insert(String::new(), body);
+            } else if results.is_empty() {
+                results.extend(left.iter().map(|model| (model.clone(), body.clone())));
             }
+            let failures = Vec::from_iter(results.values().filter_map(|it| Failure::in_json(it)));
             for (model, result) in results {
-                if is_final(&result)? {
-                    ended.results.insert(model, result);
+                let failure = Failure::in_json(&result);
+                let outcome = if failure.is_some() { Outcome::Failed } else { Outcome::Tagged };
+                match failure.map_or(Ok(Verdict::Final), |it| it.verdict(&tries))? {
+                    Verdict::Final if is_for_all => return Ok(outcome(result.get().into())),
+                    Verdict::Final => _ = ended.results.insert(model, result),
+                    Verdict::Retry => {}
+                    Verdict::Leave(why) => return Ok(Outcome::Left(why)),
                 }
             }
             left.retain(|model| !ended.results.contains_key(model));
             if left.is_empty() && !ended.results.is_empty() {
                 let failures =
                     Vec::from_iter(ended.results.values().filter_map(|it| Failure::in_json(it)));
-                if failures.len() == ended.results.len() {
-                    return Ok(Outcome::failed(&failures[0]));
-                }
-                return Ok(Outcome {
-                    members: serde_json::to_string(&ended)?,
-                    has_failed: !failures.is_empty(),
+                return Ok(match failures.len() {
+                    0 => Outcome::Tagged(serde_json::to_string(&ended)?),
+                    all if all == ended.results.len() => Outcome::failed(&failures[0]),
+                    _ => Outcome::Failed(serde_json::to_string(&ended)?),
                 });
             }
+            tries.decoder_faults += u32::from(failures.iter().any(Failure::is_decoder_fault));
+            tries.was_called_bad |= failures.iter().any(|it| it.reason == "bad_input");
+            last_refusal.set(failures.into_iter().next_back().map(|it| it.error));
             tokio::time::sleep(wait.mul_f64(rand::random_range(0.5..1.5))).await;
             wait = LONGEST_WAIT.min(2 * wait);
         }
@@ -178,14 +241,16 @@ impl<'a> Fleet<'a> {
     /// The response's body, which is a JSON object whatever its status.
     async fn post(
         &self,
-        photo: Bytes,
+        photo: &Photo,
         models: &[String],
         timeout: Option<Duration>,
     ) -> Result<Box<RawValue>> {
         let mut query = vec![("priority", "background".into()), ("top", self.args.top.to_string())];
         query.extend((!models.is_empty()).then(|| ("models", models.join(","))));
         query.extend(timeout.map(|it| ("timeout", it.as_micros().to_string())));
-        let mut request = self.client.post("http://tailcut/classify").query(&query).body(photo);
+        let digest = format!("sha-256=:{}:", BASE64_STANDARD.encode(photo.sha256));
+        let request = self.client.post("http://tailcut/classify").query(&query);
+        let mut request = request.header("content-digest", digest).body(photo.content.clone());
         if let Some(token) = &self.args.token {
             request = request.bearer_auth(token.trim());
         }
@@ -196,9 +261,7 @@ impl<'a> Fleet<'a> {
                     .context("cannot reach this command's proxy; run it again to carry on"));
             }
             // A refusal may close the connection before the whole photo has been sent.
-            Err(error) => {
-                Outcome::failed(&Failure::new("unavailable", &error.to_string())).members.into()
-            }
+            Err(error) => Failure::new("unavailable", &error.to_string()).to_json().into(),
         };
         serde_json::from_slice(&body)
             .context("the response is not a tailcut frontend's; check `--frontends`")

@@ -4,8 +4,10 @@
 //! takes a line as each ends. That file is the only state, so a run that is stopped can be repeated.
 
 mod command;
+mod done;
 mod files;
 mod fleet;
+mod line;
 mod output;
 
 pub use command::{Args, run};

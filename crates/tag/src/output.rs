@@ -1,54 +1,23 @@
 //! The file of lines, which is also the record of what has been done.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsStr;
-use std::fs::{File, OpenOptions};
-use std::io::{BufRead, BufReader, Read, Write};
-use std::os::unix::ffi::OsStrExt;
+use std::fs::{self, File, OpenOptions};
+use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use serde::de::IgnoredAny;
-use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 
-/// Every line begins so.
-const START: &[u8] = br#"{"path":"#;
+use crate::done::{Done, Earlier};
+use crate::line::{Line, is_cut_short};
+
 const LONGEST_LINE: u64 = 64 << 20;
 
 pub struct Output {
     file: File,
     path: PathBuf,
-}
-
-/// The paths that have a line, as sorted hashes: 16 MB for a million.
-pub struct Done(Vec<u128>);
-
-#[derive(Serialize, Deserialize)]
-struct Line {
-    path: String,
-    /// Only for a name that is not UTF-8, which `path` then shows with gaps.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    path_bytes: Option<Vec<u8>>,
-    #[serde(skip_serializing)]
-    error: Option<IgnoredAny>,
-    #[serde(skip_serializing, default)]
-    results: BTreeMap<String, IgnoredAny>,
-}
-
-fn hash(path: &OsStr) -> u128 {
-    u128::from_le_bytes(
-        *blake3::hash(path.as_bytes()).as_bytes().first_chunk().expect("it is longer"),
-    )
-}
-
-impl Done {
-    pub fn has(&self, path: &Path) -> bool {
-        self.0.binary_search(&hash(path.as_os_str())).is_ok()
-    }
-
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
+    /// The numbers of the lines that no longer hold.
+    outdated: Vec<u64>,
 }
 
 impl Output {
@@ -59,32 +28,35 @@ impl Output {
             OpenOptions::new().read(true).append(true).create(true).open(path).with_context(
                 || format!("cannot open `{shown}`; pass `--out` a file that you may write"),
             )?;
+        let metadata = file.metadata()?;
+        ensure!(metadata.is_file(), "`{shown}` cannot be read back; pass `--out` a plain file");
+        // A run that ends may put a new file in its place.
         ensure!(
-            file.metadata()?.is_file(),
-            "`{shown}` cannot be read back; pass `--out` a plain file"
+            file.try_lock().is_ok() && fs::metadata(path)?.ino() == metadata.ino(),
+            "another `tailcut tag` is writing `{shown}`, or it cannot be locked; let that one end"
         );
-        file.try_lock()
-            .with_context(|| format!("another `tailcut tag` is writing `{shown}`; let it end"))?;
 
         let (mut reader, mut text) = (BufReader::new(&file), Vec::new());
-        let (mut done, mut length, mut is_ended) = (Vec::new(), 0, true);
+        let (mut lines, mut length, mut is_ended) = (Vec::new(), 0, true);
         for number in 1.. {
             text.clear();
             if reader.by_ref().take(LONGEST_LINE).read_until(b'\n', &mut text)? == 0 {
                 break;
             }
             let json = text.strip_prefix("\u{FEFF}".as_bytes()).unwrap_or(&text).trim_ascii();
-            match serde_json::from_slice::<Line>(json) {
-                Ok(Line { path, path_bytes, error, results }) => {
+            match Line::parse(json) {
+                Ok(line) => {
                     ensure!(
-                        error.is_some() || results.keys().eq(BTreeSet::from_iter(models)),
+                        line.suits(models),
                         "line {number} of `{shown}` was made with other `--models`; pass the same, \
                          or another `--out`"
                     );
-                    done.push(hash(OsStr::from_bytes(&path_bytes.unwrap_or(path.into()))));
+                    lines.push(Earlier::new(number, &line, json));
                 }
                 Err(_) if json.is_empty() => {}
-                Err(_) if reader.fill_buf()?.is_empty() && is_cut_short(&text, done.is_empty()) => {
+                Err(_)
+                    if reader.fill_buf()?.is_empty() && is_cut_short(&text, lines.is_empty()) =>
+                {
                     file.set_len(length)?;
                     break;
                 }
@@ -98,36 +70,65 @@ impl Output {
         if !is_ended {
             file.write_all(b"\n")?;
         }
-        done.sort_unstable();
-        Ok((Self { file, path: path.into() }, Done(done)))
+        let modified = metadata.modified()?;
+        let begun = metadata.created().map_or(modified, |created| created.min(modified));
+        let (done, outdated) = Done::new(lines, begun);
+        Ok((Self { file, path: fs::canonicalize(path)?, outdated }, done))
     }
 
-    /// `members` is a JSON object of all else that the line says.
-    pub fn add(&mut self, path: &Path, members: &str) -> Result<()> {
-        let path_bytes = path.to_str().is_none().then(|| path.as_os_str().as_bytes().into());
-        let line = Line {
-            path: path.to_string_lossy().into(),
-            path_bytes,
-            error: None,
-            results: BTreeMap::new(),
-        };
-        let start = serde_json::to_string(&line)?;
-        let line = format!("{},{}\n", &start[..start.len() - 1], &members.trim()[1..]);
-        self.file.write_all(line.as_bytes()).with_context(|| self.cannot_write())
+    /// Itself, and the file for the lines that no longer hold.
+    pub fn paths(&self) -> [PathBuf; 2] {
+        [self.path.clone(), self.path.with_added_extension("replaced")]
     }
 
-    pub fn finish(self) -> Result<()> {
-        self.file.sync_all().with_context(|| self.cannot_write())
+    pub fn add(&mut self, line: &str) -> Result<()> {
+        let written = self.file.write_all(format!("{line}\n").as_bytes());
+        // The file may now end within a line, so it must stay as it is for the next run to mend.
+        written.inspect_err(|_| self.outdated.clear()).with_context(|| self.cannot_write())
+    }
+
+    pub fn outdate(&mut self, line: Earlier) {
+        self.outdated.push(line.number);
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        self.file.sync_all().with_context(|| self.cannot_write())?;
+        if self.outdated.is_empty() {
+            return Ok(());
+        }
+        let [_, replaced] = self.paths();
+        let moving = format!("{} outdated lines to `{}`", self.outdated.len(), replaced.display());
+        self.move_outdated(&replaced)
+            .with_context(|| format!("cannot move {moving}; mend that, and run this again"))?;
+        eprintln!("moved {moving}");
+        Ok(())
+    }
+
+    /// Wherever this is stopped, each line is in one of the two files.
+    fn move_outdated(&mut self, replaced: &Path) -> Result<()> {
+        let (folder, old) = (self.path.parent().expect("it is a file's"), self.file.metadata()?);
+        let replaced =
+            OpenOptions::new().append(true).create(true).mode(old.mode()).open(replaced)?;
+        let new = NamedTempFile::new_in(folder)?;
+        // Only root may give a file away.
+        _ = fchown(&new, Some(old.uid()), Some(old.gid()));
+        new.as_file().set_permissions(old.permissions())?;
+
+        self.outdated.sort_unstable();
+        self.file.rewind()?;
+        let mut writers = [new.as_file(), &replaced].map(BufWriter::new);
+        for (number, text) in (1..).zip(BufReader::new(&self.file).split(b'\n')) {
+            let writer = &mut writers[usize::from(self.outdated.binary_search(&number).is_ok())];
+            writer.write_all(&[&text?[..], b"\n"].concat())?;
+        }
+        for writer in writers {
+            writer.into_inner().map_err(|it| it.into_error())?.sync_all()?;
+        }
+        new.persist(&self.path)?;
+        Ok(File::open(folder)?.sync_all()?)
     }
 
     fn cannot_write(&self) -> String {
         format!("cannot write `{}`; mend that, and run this again to carry on", self.path.display())
     }
-}
-
-/// A kill or a full disk leaves the start of a line, and a power cut may leave zeros after it.
-fn is_cut_short(text: &[u8], is_first: bool) -> bool {
-    let written = text.split(|&byte| byte == 0).next().unwrap_or_default();
-    let is_ours = written.starts_with(START) || START.starts_with(written);
-    is_ours && !text.ends_with(b"\n") && !(is_first && written.is_empty())
 }

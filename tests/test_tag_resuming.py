@@ -1,0 +1,120 @@
+"""What `tag` records is true of a file's content, and it destroys nothing."""
+
+import hashlib
+import os
+import resource
+import shutil
+import subprocess
+import time
+
+import pytest
+from PIL import Image
+
+import debian
+from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
+from test_pixels import saved
+from test_tag import lines_in, tag
+
+
+@pytest.fixture
+def folder(tmp_path, images):
+    (folder := tmp_path / "photos").mkdir()
+    for number in range(6):
+        Image.fromarray(images[number, 0]).save(folder / f"{number}.png", compress_level=0)
+    return folder
+
+
+@pytest.fixture
+def out(tmp_path):
+    return tmp_path / "tags.jsonl"
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b'{"path":{"0":"0.png"},"label":{"0":"boot"}}',
+        b'{"path":["0.png"],"label":["bo',
+        b'{"path":"0.png","label":"bo',
+        b'{"path":"0.png","label":"boot"}\n',
+        b'{"path":"0.png","results":[1,2]}',
+        '{"path":"0.png"}'.encode("utf-16-le"),
+    ],
+)
+def test_a_file_that_only_starts_like_ours_is_left_alone(fleet, nodes, folder, out, content):
+    out.write_bytes(content)
+    result = nodes.run(*tag(fleet, folder), check=False)
+    assert result.returncode and "line 1 of" in result.stderr and out.read_bytes() == content
+
+
+def test_a_replaced_photo_gets_its_own_tags_and_the_old_ones_are_kept(fleet, nodes, folder, out):
+    wait_until(lambda: time.time() > (folder / "5.png").stat().st_ctime + 2.1, "settled files")
+    nodes.run(*tag(fleet, folder))
+    before, old = lines_in(out), (folder / "0.png").stat()
+    (folder / "0.png").write_bytes(other := (folder / "1.png").read_bytes())
+    os.utime(folder / "0.png", ns=(old.st_atime_ns, old.st_mtime_ns))
+    assert len(other) == old.st_size and before["0.png"]["scores"] != before["1.png"]["scores"]
+
+    assert "tagged 1 files" in nodes.run(*tag(fleet, folder)).stderr
+    after = lines_in(out)
+    assert after["0.png"]["sha256"] == hashlib.sha256(other).hexdigest()
+    assert after.pop("0.png")["scores"] == before["1.png"]["scores"]
+    assert lines_in(out.with_name("tags.jsonl.replaced")) == {"0.png": before.pop("0.png")}
+    assert after == before
+
+    copy = shutil.copytree(folder, folder.with_name("copy"))
+    assert "tagged 0 files" in nodes.run(*tag(fleet, copy)).stderr
+
+
+def test_a_missing_disk_and_a_low_limit_leave_photos_for_the_next_run(fleet, nodes, folder, out):
+    photo = (ROOT / "demo/photo.jpg").read_bytes()
+    (folder / "linked.jpg").symlink_to(away := folder.with_name("away.jpg"))
+    (folder / "motion.jpg").write_bytes(photo + b"video" * 300_000)
+    result = nodes.run(*tag(fleet, folder, "--max-body-mb=1"), check=False)
+    assert result.returncode and "linked.jpg" in result.stderr and "motion.jpg" in result.stderr
+    assert len(lines_in(out)) == 6
+
+    away.write_bytes(photo)
+    nodes.run(*tag(fleet, folder))
+    assert [line["kind"] for line in lines_in(out).values()] == ["exact"] * 8
+
+
+def test_a_frontend_with_no_libheif_leaves_photos_for_one_that_has_it(nodes, folder, out, tmp_path):
+    (folder / "new.avif").write_bytes(saved("AVIF"))
+    (tmp_path / "libheif.so.1").write_bytes(b"not a library")
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    nodes.environment["LD_LIBRARY_PATH"] = str(tmp_path)
+    run = nodes.start(*tag(nodes.frontend(), folder))
+    assert run.process.wait(120) == 1 and "`libheif1`" in run.log.read_text()
+    assert "new.avif" not in lines_in(out)
+
+    nodes.environment["LD_LIBRARY_PATH"] = debian.heif_encoder()[1]
+    nodes.run(*tag(nodes.frontend(), folder))
+    assert lines_in(out)["new.avif"]["kind"] == "exact"
+
+
+def test_few_descriptors_cost_no_photo(fleet, folder, out):
+    for number in range(6, 600):
+        shutil.copy(folder / "0.png", folder / f"{number}.png")
+    subprocess.run(
+        [TAILCUT, *tag(fleet, folder, "--concurrency=2000")],
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 256)),
+        check=True,
+    )
+    assert [line.get("kind") for line in lines_in(out).values()] == ["exact"] * 600
+
+
+def test_the_lines_of_release_0_4_are_kept_unless_they_are_in_doubt(fleet, nodes, folder, out):
+    (folder / "linked.png").symlink_to(away := folder.with_name("away.png"))
+    subprocess.run([ROOT / ".venv/bin/tailcut-previous", *tag(fleet, folder)], check=True)
+    before = lines_in(out)
+    assert "error" in before["linked.png"]
+    for path in away, folder / "0.png":
+        shutil.copy2(folder / "1.png", path)
+
+    assert "tagged 2 files" in nodes.run(*tag(fleet, folder)).stderr
+    after = lines_in(out)
+    for path in "linked.png", "0.png":
+        assert after.pop(path)["scores"] == before["1.png"]["scores"]
+    assert len(after) == 5 and all(line == before[path] for path, line in after.items())
+    assert "tagged 0 files" in nodes.run(*tag(fleet, folder)).stderr
