@@ -97,7 +97,9 @@ def in_int8(path: Path, images) -> Path:
             return next(self.rows, None)
 
     types = {"activation_type": QuantType.QUInt8, "weight_type": QuantType.QInt8}
-    quantize_static(DEMO_BUNDLE / "model.onnx", path, Samples(), per_channel=True, **types)
+    # It writes a scratch file beside its input.
+    path.write_bytes((DEMO_BUNDLE / "model.onnx").read_bytes())
+    quantize_static(path, path, Samples(), per_channel=True, **types)
     return path
 
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tailcut_core::Role;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until};
@@ -202,12 +203,16 @@ impl Follower {
     }
 
     fn placements(&self) -> Placements {
-        let mut placements = Placements { all: self.view.placements(), by_bundle: Vec::new() };
+        let mut placements = Placements { all: self.view.placements(), ..Placements::default() };
         for model in self.models() {
             let own = Vec::from_iter(self.view.settings_of(model).placements().cloned());
-            if !own.iter().any(Placement::is_everywhere) {
-                let bundles = model.live().filter_map(|version| self.loads.bundle(version));
-                placements.by_bundle.extend(bundles.map(|bundle| (bundle.digest(), own.clone())));
+            for bundle in model.live().filter_map(|version| self.loads.bundle(version)) {
+                if !own.iter().any(Placement::is_everywhere) {
+                    placements.by_bundle.push((bundle.digest(), own.clone()));
+                }
+                let is_coarse = bundle.graph(Role::Model).rounds_coarsely;
+                let coarse = if is_coarse { own.clone() } else { Vec::new() };
+                placements.coarse.push((bundle.digest(), coarse));
             }
         }
         placements

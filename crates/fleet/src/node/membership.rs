@@ -43,6 +43,7 @@ pub async fn follow(context: Arc<Context>) {
     let mut directory = Directory::open(session.clone()).await;
     let (mut roster, mut cell) = (Roster::default(), String::new());
     let (mut routed, mut calls, mut placements) = (None, JoinSet::new(), Default::default());
+    let mut unlike = BTreeSet::<String>::new();
     loop {
         tokio::select! {
             () = directory.changed() => {}
@@ -85,6 +86,16 @@ pub async fn follow(context: Arc<Context>) {
         let view = (servers, frontends, placements.clone(), fenced);
         if routed.as_ref() != Some(&view) {
             host.route(ring::build(&view.0, &view.1, &view.2).with_fences(view.3.clone()));
+            let names =
+                view.2.unlike(&view.0).flat_map(|it| it.1).map(|it| it.name.clone()).collect();
+            let known = std::mem::replace(&mut unlike, names);
+            for server in unlike.difference(&known) {
+                tracing::warn!(
+                    server,
+                    "its processor is not of the commonest kind, so it gets no queries for models in \
+                     8 or 16 bits; give it `--tolerance` if its other scores will do"
+                );
+            }
             context.has_ring.send_replace(true);
             routed = Some(view);
         }

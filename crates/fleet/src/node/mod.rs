@@ -14,6 +14,7 @@ mod in_flight;
 mod loader;
 mod loads;
 mod membership;
+mod processors;
 mod pushes;
 mod ring;
 mod roster;

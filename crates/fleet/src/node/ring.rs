@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use tailcut_core::Digest;
-use tailcut_core::frontend::{Ring, ServerInfo};
+use tailcut_core::frontend::{Ring, ServerId, ServerInfo};
 
+use super::processors;
 use crate::records::{Member, Placement};
 
 #[derive(Clone, Default, PartialEq)]
@@ -13,6 +14,23 @@ pub struct Placements {
     pub all: BTreeSet<Placement>,
     /// Of each loaded bundle that is not held everywhere.
     pub by_bundle: Vec<(Digest, Vec<Placement>)>,
+    /// Of each loaded bundle, if its model computes in 8 or 16 bits, and otherwise none.
+    pub coarse: Vec<(Digest, Vec<Placement>)>,
+}
+
+impl Placements {
+    /// For each bundle, its servers whose [kind of processor](processors) does not serve it.
+    pub fn unlike<'a>(
+        &self,
+        servers: &'a [Member],
+    ) -> impl Iterator<Item = (Digest, Vec<&'a Member>)> {
+        let minority = |own| processors::minority(holders(servers, own).collect());
+        self.coarse.iter().map(move |(bundle, own)| (*bundle, minority(own)))
+    }
+}
+
+fn holders<'a>(servers: &'a [Member], own: &[Placement]) -> impl Iterator<Item = &'a Member> {
+    servers.iter().filter(|server| own.iter().any(|it| it.includes(server)))
 }
 
 /// This frontend is among the `frontends`, once.
@@ -21,6 +39,10 @@ pub fn build(servers: &[Member], frontends: &[Member], placements: &Placements) 
     let ring = Ring::new(servers.iter().map(server_info).collect(), names.collect());
     let zoned = frontends.iter().filter(|frontend| !frontend.zone.is_empty());
     let ring = ring.with_zones(zoned.map(|it| ((*it.name).into(), (*it.zone).into())).collect());
+    let ids = |list: Vec<&Member>| list.iter().map(|it| ServerId::of(&it.address)).collect();
+    let unlike = placements.unlike(servers).map(|(bundle, list)| (bundle, ids(list)));
+    let ring =
+        ring.with_unlike(unlike.collect(), ids(processors::minority(servers.iter().collect())));
     if placements.all.iter().all(Placement::is_everywhere) {
         return ring;
     }
@@ -28,8 +50,7 @@ pub fn build(servers: &[Member], frontends: &[Member], placements: &Placements) 
         servers.iter().filter(|server| placement.includes(server)).map(server_info).collect()
     };
     let home = |(bundle, own): &(Digest, Vec<Placement>)| {
-        let holders = servers.iter().filter(|server| own.iter().any(|it| it.includes(server)));
-        (*bundle, holders.map(|server| (*server.name).into()).collect())
+        (*bundle, holders(servers, own).map(|server| (*server.name).into()).collect())
     };
     ring.with_pools(placements.all.iter().map(pool).collect())
         .with_homes(placements.by_bundle.iter().map(home).collect())

@@ -31,7 +31,7 @@ impl Servers {
         for link in &self.links {
             excluded.extend(link.notices.current.iter().map(|it| link.culprit(it.0)));
             let offered = link.offered.iter().map(|&bundle| link.culprit(bundle));
-            excluded.extend(offered.filter(|&it| self.fences().against(it).is_some()));
+            excluded.extend(offered.filter(|&it| self.is_barred(it)));
         }
         let new = excluded.difference(&self.excluded).map(|it| it.bundle).collect();
         if excluded != self.excluded {
@@ -42,7 +42,11 @@ impl Servers {
     }
 
     pub fn is_excluded(&self, culprit: Culprit) -> bool {
-        self.excluded.contains(&culprit) || self.fences().against(culprit).is_some()
+        self.excluded.contains(&culprit) || self.is_barred(culprit)
+    }
+
+    fn is_barred(&self, culprit: Culprit) -> bool {
+        self.fences().against(culprit).is_some() || self.ring.is_unlike(culprit)
     }
 
     pub fn is_link_excluded(&self, id: LinkId, bundle: Digest) -> bool {
