@@ -336,7 +336,6 @@ def test_the_rows_of_one_request_never_crash_every_backend(nodes, deploy):
     assert ask(fleet, dim_pixels(8))[0] == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each frontend keeps its own back")
 def test_nor_do_they_through_a_proxy(tmp_path_factory):
     # Two frontends may keep the same backend back by chance, so one fleet shows nothing.
     for _ in range(6):

@@ -260,7 +260,8 @@ fn a_call_that_servers_have_had_for_most_of_its_time_is_taken_to_no_more_of_them
         (true, 35, Refusal::Overloaded, 1),
         (true, 25, Refusal::Overloaded, 2),
         (false, 35, Refusal::Overloaded, 2),
-        (true, 35, Refusal::Unavailable, 2),
+        (true, 1, Refusal::Unavailable, 1),
+        (false, 35, Refusal::Unavailable, 2),
     ] {
         let mut scene = Scene::new(3);
         scene.call(None);

@@ -234,9 +234,13 @@ impl<C: Payload> Client<C> {
             return;
         }
         // A busy frontend gives up early, as `overloaded`, even on an input that has hung its servers.
-        let had_its_time = call.receipt.take().is_some() && now - call.arrived > timeout / 2;
-        let is_final =
-            refusal == Refusal::Deadline || refusal == Refusal::Overloaded && had_its_time;
+        // If its servers were lost under it, it may have crashed them, and would crash the rest.
+        let was_sent = call.receipt.take().is_some();
+        let is_final = match refusal {
+            Refusal::Overloaded => was_sent && now - call.arrived > timeout / 2,
+            Refusal::Unavailable => was_sent,
+            _ => true,
+        };
         let is_worth_it = call.tried.len() == 1 && is_rare && !is_final;
         if !(is_worth_it && self.send(id, Health::Resting, now)) {
             self.finish(id, Err(refusal), now);

@@ -31,6 +31,8 @@ const HEADROOM: f32 = 1.25;
 const CONFINED_TO: (f32, f32) = (0.25, 0.94);
 /// One server in this many is kept from a small tenant or one request, and half as many from the largest.
 const ONE_IN: usize = 8;
+/// From this many on, one is kept from each request. A single query may reach all of fewer.
+const FEWEST: usize = 5;
 /// Beyond this share of lanes in use, the largest tenant would miss any server.
 const BUSY: f32 = 0.5;
 const LEAST_WORK: Duration = Duration::from_micros(1);
@@ -100,7 +102,7 @@ impl Isolation {
         if let Some(request) = request {
             if kept.is_empty() {
                 let all = in_order(servers.places(bundle), request);
-                kept = all[..all.len() / ONE_IN].into();
+                kept = all[..(all.len() / ONE_IN).max((all.len() >= FEWEST).into())].into();
             }
             self.tenants.entry(tenant).or_default().request = Some((request, kept.clone()));
         }

@@ -135,6 +135,15 @@ fn the_rows_of_one_request_never_reach_every_server() {
 }
 
 #[test]
+fn nor_do_they_in_a_small_fleet() {
+    for servers in 5..8 {
+        let h = &mut Harness::with_backends(Policy::Resend, servers, servers);
+        ask_in_one_request(h, 0, 0..128);
+        assert_eq!(crash_all_reached(h), servers - 1);
+    }
+}
+
+#[test]
 fn nor_do_their_resends() {
     for tenant in 0..8 {
         let h = &mut warm_fleet();

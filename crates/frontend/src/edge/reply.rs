@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use tailcut_bundle::Bundle;
-use tailcut_core::frontend::Miss;
+use tailcut_core::frontend::{Miss, Refusal};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::Lease;
 
@@ -38,7 +38,8 @@ impl Reply {
     pub fn new(request: Request, rows: Vec<Row>, lease: Lease) -> Result<Self, Error> {
         let Request { target: Target { bundle, .. }, id, options, selection, .. } = request;
         let refusals = || rows.iter().filter_map(|row| row.as_ref().err());
-        match refusals().next() {
+        // Rows that crash their servers leave none for the others, and a proxy must not retry that.
+        match refusals().min_by_key(|it| it.refusal == Refusal::Overloaded) {
             Some(&miss) if refusals().count() == rows.len() => return Err(miss.into()),
             Some(&Miss { refusal, cause }) if !options.allow_partial => {
                 let advice = format!(
