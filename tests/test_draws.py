@@ -8,9 +8,9 @@ from bit_flips import flip
 from clients import INFER, json_request, request
 from test_seals import BLACK, assert_no_false_alarm, deploy_at_opset_20, exploring
 from test_self_checks import deploy, start_behind
-from test_uncompared import TRUSTED, noisy_if_black
+from test_uncompared import TRAINING, TRUSTED, noisy_if_black
 from test_wrong_backends import PAST_PROBATION, OffOnQueries, scores_for
-from variants import constant, node
+from variants import SLOW, constant, node
 
 
 def test_a_dropout_that_a_draw_switches_on_is_no_damage(nodes, images):
@@ -65,3 +65,19 @@ def test_no_answer_leaves_with_a_fault_in_a_random_operators_own_attribute(nodes
         pytest.fail("the attribute was not found")
     code, body = request(nodes.frontend(), INFER, json_request(BLACK))
     assert code != 200 or body["outputs"][0]["data"][0] == pytest.approx(mean, abs=100)
+
+
+@pytest.mark.parametrize("seed", [None, 7], ids=["unseeded", "seeded"])
+@pytest.mark.parametrize("operator", ["RandomNormalLike", "Dropout"])
+def test_workers_do_not_repeat_each_others_draws(nodes, images, operator, seed):
+    if operator == "Dropout":
+        draw = node(operator, ["broad", "ratio", "on"], ["scores"], seed=seed)
+    else:
+        draw = node(operator, ["broad"], ["scores"], seed=seed and float(seed))
+    slowly = [*SLOW[:-1], node("Min", ["raw", "high"], ["late"])]
+    widen, _, *settings = TRAINING
+    deploy(nodes, [*slowly, widen, node("MatMul", ["late", "widen"], ["broad"]), *settings, draw])
+    nodes.server(lanes=4).ready()
+    code, body = request(nodes.frontend(), INFER, json_request(images[[0] * 32]))
+    assert code == 200
+    assert len(np.unique(np.reshape(body["outputs"][0]["data"], (32, -1)), axis=0)) == 32

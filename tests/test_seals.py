@@ -331,47 +331,6 @@ def test_no_answer_leaves_with_a_fault_beside_a_draw_that_another_decides_on(nod
     server.wait_for_log("have changed in memory")
 
 
-def hanging_in_a_fresh_copy(is_bright=False) -> list:
-    """A fresh copy's first query gets this generator's third draw, which makes the pool endless."""
-    steps = in_training("normal")
-    steps += [constant("third", np.float32(0.7556)), constant("near", np.float32(1e-4))]
-    steps += [node("Sub", ["lot", "third"], ["gap"]), node("Abs", ["gap"], ["far"])]
-    steps += [node("Less", ["far", "near"], ["is_third"])]
-    steps += [constant("huge", [1, 1, 3000, 3000]), constant("small", [1, 1, 300, 300])]
-    steps += [node("Where", ["is_third", "huge", "small"], ["size"])]
-    steps += [node("Expand", ["lot", "size"], ["wide"])]
-    steps += [node("LpPool", ["wide"], ["pooled"], kernel_shape=[300, 300])]
-    steps += [node("ReduceMin", ["pooled"], ["least"], keepdims=0)]
-    steps += [node("Min", ["normal", "least"], ["dark"])]
-    lot = node("RandomUniform", [], ["lot"], shape=[1], seed=1.0)
-    return [lot, *if_black(*steps, is_bright=is_bright)]
-
-
-def test_a_query_that_hangs_only_in_the_fresh_copy_is_stopped(nodes, images):
-    deploy(nodes, hanging_in_a_fresh_copy())
-    (server := nodes.server("--inference-timeout-ms=1000", lanes=1)).ready()
-    fleet = nodes.frontend()
-    # Until each worker has drawn for a probe.
-    time.sleep(A_FEW_CHECKS_S)
-    assert request(fleet, INFER, json_request(BLACK, {"timeout": 5_000_000}))[0] != 200
-    server.wait_for_log("it was stopped at")
-    assert request(fleet, INFER, json_request(images[:1]))[0] == 200
-
-
-def test_a_probe_that_hangs_in_its_fresh_copy_holds_up_no_query(nodes):
-    deploy(nodes, if_black(*in_training("dark")))
-    (server := nodes.server(lanes=1)).ready()
-    fleet, pid = nodes.frontend(), server.process.pid
-    # Only the later probes, whose stripes are wide, have no black pixel.
-    steps = hanging_in_a_fresh_copy(is_bright=True)
-    steps[2] = node("ReduceMin", ["pixels"], ["light"], keepdims=0)
-    before = cpu_s(pid)
-    hanging = ending_in(nodes.folder / "hanging.onnx", steps, ["scores"])
-    nodes.run("deploy", hanging, "--no-known-answers")
-    wait_until(lambda: cpu_s(pid) > before + 2, "a hang")
-    assert request(fleet, INFER, json_request(BLACK))[0] == 200
-
-
 def test_an_endless_input_that_changes_the_model_is_not_run_again(nodes, images):
     def port(name, element=onnx.TensorProto.BOOL, shape=()):
         return onnx.helper.make_tensor_value_info(name, element, shape)

@@ -1,6 +1,7 @@
 """Backends whose answers cannot each be compared: the model is random, or slow on the CPU."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -8,7 +9,7 @@ import pytest
 from backends.stand_in import StandIn
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
-from test_self_checks import A_FEW_CHECKS_S, deploy, start_behind, status
+from test_self_checks import A_FEW_CHECKS_S, deploy, is_in, start_behind, status
 from test_wrong_backends import OffOnQueries, count_wrong, other_version, scores_for
 from variants import PAST_A_SLOW_PROBATION, SLOW, UNIT_VECTOR, constant, node, run, widened
 
@@ -105,7 +106,6 @@ def test_a_dropout_layer_hides_no_error_in_a_few_values(nodes, images):
     assert "`--trust-draws fashion`" in server.log.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes running each query twice")
 def test_a_slow_model_that_changes_inside_a_running_backend_gives_no_wrong_answer(nodes, images):
     bundle = deploy(nodes, SLOW)
     start_behind(nodes, [backend := OffOnQueries(bundle, images, np.positive)])
@@ -135,3 +135,42 @@ def test_a_backend_that_was_given_other_weights_once_serves_as_soon_as_it_is_men
     server.wait_for_log("serves again")
     time.sleep(A_FEW_CHECKS_S)
     assert server.log.read_text().count("out of service") == 1
+
+
+def test_one_wrong_answer_ends_sampling(nodes, images):
+    bundle = deploy(nodes, SLOW)
+    backend = nodes.enter_context(OffOnQueries(bundle, images[1:3], np.negative))
+    nodes.server(*backend.flags, "--backend-sampling").ready()
+    fleet = nodes.frontend()
+    assert count_wrong(fleet, bundle, images[1:2]) == 0
+    for _ in range(PAST_A_SLOW_PROBATION):
+        wait_until(lambda: scores_for(fleet, images[0]) is not None, "an answer")
+    assert count_wrong(fleet, bundle, images[2:3]) == 0
+
+
+def test_nothing_is_rebuilt_from_a_parity_model_that_is_right_only_on_its_probes(nodes, images):
+    class Backend(StandIn):
+        def scores(self, name, inputs):
+            key = b"".join(it.tobytes() for it in inputs.values())
+            if not has_loaded:
+                probes.add(key)
+            elif is_in(inputs, late):
+                time.sleep(1)
+            elif name == "parity" and key not in probes:
+                return -super().scores(name, inputs)
+            return super().scores(name, inputs)
+
+    def rebuilt():
+        with ThreadPoolExecutor(4) as pool:
+            group = [json_request(it[None]) for it in [late, *images[-3:]]]
+            code, body = list(pool.map(lambda it: request(fleet, INFER, it), group))[0]
+        return code == 200 and body["parameters"]["kind"] == "reconstructed" and body
+
+    probes, has_loaded, late, agreed = set(), False, images[0], 0
+    nodes.run("deploy", DEMO_BUNDLE)
+    has_loaded = start_behind(nodes, [Backend(DEMO_BUNDLE) for _ in range(5)])
+    fleet = nodes.frontend(policy="parm", deadline_ms=2000)
+    for late in images[:10]:
+        [right] = run(DEMO_BUNDLE / "model.onnx", late[None]).values()
+        agreed += np.argmax(wait_until(rebuilt, "one")["outputs"][0]["data"]) == right.argmax()
+    assert agreed > 5

@@ -7,4 +7,4 @@ mod library;
 pub mod recorder;
 mod runtime;
 
-pub use runtime::{CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime};
+pub use runtime::{Alignment, CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime};

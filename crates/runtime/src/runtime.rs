@@ -3,6 +3,7 @@
 mod class;
 mod device;
 mod generators;
+mod inputs;
 mod kernels;
 mod outputs;
 mod seal;
@@ -15,14 +16,13 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use ort::session::{RunOptions, Session, SessionInputValue};
-use ort::value::{Tensor, TensorRef};
-use tailcut_bundle::{
-    Bundle, BundleError, Datatype, Endless, InputTensor, MODEL_FILE, Output, PARITY_FILE, floats,
-};
+use ort::session::{RunOptions, Session};
+use tailcut_bundle::{Bundle, BundleError, Endless, MODEL_FILE, Output, PARITY_FILE};
 use tailcut_core::Role;
 
 pub use self::device::{Device, Provider};
+pub use self::inputs::Alignment;
+pub(crate) use self::inputs::value;
 use self::kernels::Kernels;
 pub(crate) use self::outputs::element;
 use self::seal::Seal;
@@ -45,6 +45,7 @@ pub struct Runtime {
     kernels: Option<Kernels>,
     may_change_itself: bool,
     interrupter: Interrupter,
+    pub alignment: Alignment,
 }
 
 /// A model's convolutions, and the session for the rest of it.
@@ -130,6 +131,7 @@ impl Runtime {
             bundle: bundle.clone().into(),
             may_change_itself: bundle.roles().any(may_change),
             interrupter: Interrupter(Arc::new((RunOptions::new()?, false.into()))),
+            alignment: Alignment::Aligned,
         })
     }
 
@@ -171,6 +173,12 @@ impl Runtime {
             self.kernels.as_mut().filter(|_| role == Role::Model).and_then(Kernels::change),
         );
         changes
+    }
+
+    /// Gives its random operators draws that no other copy has. A dropout with no seed of its own
+    /// draws from its process's generator, which this cannot reach.
+    pub fn reseed(&mut self) -> Result<()> {
+        self.sessions.iter_mut().try_for_each(|(_, seal)| seal.fill_masked(generators::state))
     }
 
     pub fn seal_code(&self) -> CodeSeal {
@@ -221,13 +229,21 @@ impl Runtime {
     pub fn run(&mut self, role: Role, input: &[u8]) -> Result<Output> {
         let kernels = self.kernels.as_mut().filter(|_| role == Role::Model);
         let session = &mut self.sessions[usize::from(role.is_parity())].0;
-        run_session(&self.bundle, (role, input), kernels, session, &self.interrupter.0)
+        run_session(
+            &self.bundle,
+            (role, input),
+            self.alignment,
+            kernels,
+            session,
+            &self.interrupter.0,
+        )
     }
 }
 
 fn run_session(
     bundle: &Bundle,
     (role, input): (Role, &[u8]),
+    alignment: Alignment,
     kernels: Option<&mut Kernels>,
     session: &mut Session,
     (options, stop): &(RunOptions, AtomicBool),
@@ -235,8 +251,10 @@ fn run_session(
     let tensors = bundle.tensors(role, input)?;
     let run = || {
         let features = kernels.map(|it| it.run(&tensors[0], stop)).transpose()?;
-        let inputs =
-            tensors.iter().chain(&features).map(|tensor| Ok((tensor.name, value(tensor)?)));
+        let mut room = Vec::new();
+        let image = (tensors[0].name, alignment.value(&tensors[0], &mut room)?);
+        let others = tensors[1..].iter().chain(&features).map(|it| Ok((it.name, value(it)?)));
+        let inputs = [Ok(image)].into_iter().chain(others);
         let given = session.run_with_options(inputs.collect::<Result<Vec<_>>>()?, options)?;
         outputs::read(bundle, role, |name| {
             given.get(name).with_context(|| format!("it has no output named `{name}`"))
@@ -244,15 +262,4 @@ fn run_session(
     };
     let file = FILES[usize::from(role.is_parity())];
     run().map_err(|error| anyhow!("`{}` failed to run: {error}", bundle.dir().join(file).display()))
-}
-
-pub(crate) fn value<'a>(tensor: &'a InputTensor) -> ort::Result<SessionInputValue<'a>> {
-    let (shape, data) = (&tensor.shape[..], &tensor.data[..]);
-    Ok(match tensor.datatype {
-        Datatype::Uint8 => TensorRef::from_array_view((shape, data))?.into(),
-        Datatype::Fp32 => match bytemuck::try_cast_slice::<_, f32>(data) {
-            Ok(aligned) => TensorRef::from_array_view((shape, aligned))?.into(),
-            Err(_) => Tensor::from_array((shape, Vec::from_iter(floats(data))))?.into(),
-        },
-    })
 }

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
+use rand::seq::IndexedRandom;
 use rustix::thread::sched_getcpu;
 use tailcut_bundle::Bundle;
 use tailcut_core::{Output, Role};
@@ -15,7 +16,7 @@ use tailcut_runtime::Provider;
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
-use crate::process::{Failure, Lease, Limits, Pool, Reply, Runner, Wake, exit_to_restart};
+use crate::process::{Failure, Lease, Limits, Pool, Prober, Reply, Runner, Wake, exit_to_restart};
 use crate::settings::Settings;
 use crate::tolerance::Tolerance;
 
@@ -37,6 +38,7 @@ pub struct Embedded {
     /// It has a worker of its own, so that no job waits for a probe.
     checker: Mutex<Runner>,
     wake: Wake,
+    prober: Prober,
     probes: Vec<Probe>,
     /// Probes miss most of a model and all of another worker's own memory. So checks repeat a recent
     /// query too: the older of these two, which was answered before the last check.
@@ -81,12 +83,14 @@ impl Embedded {
         // Other devices have a reference for their queries.
         let takes_samples =
             device.execution_provider == Provider::Cpu && probes::is_repeatable(bundle, &probes);
+        let prober = prober(bundle, settings.drift_on(device), &probes);
         let embedded = Self {
             bundle: bundle.clone(),
-            pool: start_pool(&mut runner, &settings, cost, &wake)?.into(),
+            pool: start_pool(&mut runner, &settings, cost, &wake, &prober)?.into(),
             settings,
             checker: runner.into(),
             wake,
+            prober,
             probes,
             samples: Mutex::default(),
             takes_samples,
@@ -115,6 +119,7 @@ impl Embedded {
     ) -> Result<Option<Lease>, Mishap> {
         self.has_had_jobs_since_check.store(true, Relaxed);
         let pool = self.pool();
+        pool.check().map_err(Mishap::Wrong)?;
         let core = (is_alone && self.cost < QUICK && pool.source.forks()).then(sched_getcpu);
         pool.start_job(role, input, yields, core).map_err(|failure| self.mishap(role, failure))
     }
@@ -160,6 +165,7 @@ impl Embedded {
     /// A copy is checked just before its turn in service, so one that is wrong never has another.
     fn check_copies(&self, checker: &mut Runner, probes: &[&Probe]) -> Result<()> {
         checker.source.check()?;
+        self.pool().check()?;
         (0..self.copies()).try_for_each(|_| {
             check(&self.bundle, checker, self.settings.drift_on(self.settings.device), probes)
                 .map(|()| self.pool().exchange_with(checker))
@@ -187,6 +193,7 @@ impl Engine for Embedded {
         !self.has_had_jobs_since_check.load(Relaxed)
             && since_check < self.cost * REST_IN_RUNS * self.copies()
             && self.pool().source.check().is_ok()
+            && self.pool().check().is_ok()
     }
 
     fn check(&self, probes: &[&Probe]) -> Result<()> {
@@ -210,7 +217,7 @@ impl Engine for Embedded {
     fn reload(&self, probes: &[&Probe], priority: Priority) -> Result<()> {
         let Self { bundle, settings, .. } = self;
         let mut fresh = Runner::load(bundle, settings.device, settings, priority)?;
-        let pool = start_pool(&mut fresh, settings, self.cost, &self.wake)?;
+        let pool = start_pool(&mut fresh, settings, self.cost, &self.wake, &self.prober)?;
         for _ in 0..self.copies() {
             check(bundle, &mut fresh, settings.drift_on(settings.device), probes)?;
             pool.exchange_with(&mut fresh);
@@ -236,10 +243,25 @@ fn start_pool(
     settings: &Settings,
     cost: Duration,
     wake: &Wake,
+    prober: &Prober,
 ) -> Result<Arc<Pool>> {
     runner.limits = Limits::for_runs_of(cost, settings.loading_limit() * PATIENCE_WITH_PROBES);
     let limits = Limits::for_runs_of(cost, settings.timeout());
-    Pool::start(runner.source.clone(), settings.workers(), limits, runner.priority, wake.clone())
+    let (source, lanes) = (runner.source.clone(), settings.workers());
+    Pool::start(source, lanes, limits, runner.priority, wake.clone(), prober.clone())
+}
+
+/// For the workers that serve. One has only a job's time for it, so to overrun is not to be wrong.
+fn prober(bundle: &Arc<Bundle>, tolerance: Tolerance, probes: &[Probe]) -> Prober {
+    let bundle = bundle.clone();
+    let probes = Vec::from_iter(probes.iter().filter(|it| it.role == Role::Model).cloned());
+    Arc::new(move |runner| {
+        let Some(probe) = probes.choose(&mut rand::rng()) else { return Ok(()) };
+        probe.check(&bundle, tolerance, || match runner.run(probe.role, &probe.input) {
+            Err(Failure::Failed(how)) => Err(Wrong { how, is_steady: true }.into()),
+            result => result.map_err(Failure::into_error),
+        })
+    })
 }
 
 /// A model ran all of its probes when it was loaded, so to fail on one is to be wrong too.
@@ -251,12 +273,7 @@ fn check(
 ) -> Result<()> {
     probes.iter().try_for_each(|probe @ Probe { role, input, .. }| {
         probe.check(bundle, tolerance, || {
-            // Anyone may kill a worker, but hardly two in a row.
-            let result = match runner.run(*role, input) {
-                Err(Failure::Crashed) => runner.run(*role, input),
-                result => result,
-            };
-            match result {
+            match runner.run_probe(*role, input) {
                 // If the output is off, that tells more than the seal does.
                 Ok(output) | Err(Failure::Damaged(_, Some(output))) => Ok(output),
                 Err(failure @ (Failure::Failed(_) | Failure::Crashed | Failure::Endless(_))) => {

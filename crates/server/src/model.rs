@@ -112,9 +112,9 @@ impl Inference {
     /// It may wait for the model's reference.
     pub(crate) fn conclude(self, result: Result<Output, Mishap>) -> Outcome {
         let Self { lane, ref model, role, ref input, loads, .. } = self;
-        let result = match (result, model.reference.as_ref().filter(|_| role == Role::Model)) {
-            (Ok(output), Some(reference)) => reference.vet(input, output, &*model.engine),
-            (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) => {
+        let result = match (result, &model.reference) {
+            (Ok(output), Some(reference)) => reference.vet(role, input, output, &*model.engine),
+            (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) if role == Role::Model => {
                 Err(Mishap::Dropped(reference.blame(input)))
             }
             (result, _) => result,

@@ -5,6 +5,7 @@ use anyhow::{Result, bail, ensure};
 use tailcut_bundle::Bundle;
 use tailcut_bundle::answers::{self, Answer, Outcome};
 use tailcut_core::{Code, Output, Role};
+use tailcut_runtime::Alignment;
 
 use crate::draws::Middle;
 use crate::process::{Failure, Runner};
@@ -26,7 +27,7 @@ pub struct Probe {
 }
 
 /// The model answered, and not as it should.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{}{how}", if *is_steady { "" } else { "it is right at times and wrong at others: " })]
 pub struct Wrong {
     pub how: String,
@@ -41,22 +42,17 @@ pub struct NoRoom;
 
 /// The model's probes, and then the parity model's. It fails unless they get the known answers.
 pub fn record(bundle: &Bundle, runner: &mut Runner, settings: &Settings) -> Result<Vec<Probe>> {
-    let (device, mut setback) = (runner.source.device, None);
-    let drift = settings.drift_on(device);
-    let run = |role, input: &[u8]| match runner.run(role, input) {
-        Err(it @ (Failure::Failed(_) | Failure::Crashed | Failure::Endless(_))) => {
-            Err(it.into_error())
-        }
-        // That is the machine's doing, and must not pass for the model's answer.
-        Err(failure) => bail!("{}", setback.get_or_insert(failure)),
-        Ok(output) => Ok(output),
-    };
-    let is_same = |role, a: &_, b: &_| drift.allows_for_a_probe(role, bundle.difference(a, b));
-    let ours = answers::record(bundle, run, is_same);
-    setback.map_or(Ok(()), |it| Err(it.into_error()))?;
+    let ours = answer(bundle, runner, settings)?;
     if let Some(known) = bundle.answers() {
         let tolerated = settings.tolerance().between_servers().unwrap_or_default();
-        known.check(bundle, &ours, &device.numeric_class()?, tolerated)?;
+        let class = runner.source.device.numeric_class()?;
+        // They are for shifted inputs. Few models can tell, so most are spared those runs.
+        if known.check(bundle, &ours, &class, tolerated).is_err() {
+            runner.alignment = Alignment::Shifted;
+            let shifted = answer(bundle, runner, settings);
+            runner.alignment = Alignment::Aligned;
+            known.check(bundle, &shifted?, &class, tolerated)?;
+        }
     } else {
         let (model, version) = (&bundle.manifest().model, &bundle.manifest().version);
         tracing::warn!(
@@ -73,6 +69,21 @@ pub fn record(bundle: &Bundle, runner: &mut Runner, settings: &Settings) -> Resu
         middle: None,
     };
     Ok(answered.map(probe).collect())
+}
+
+fn answer(bundle: &Bundle, runner: &mut Runner, settings: &Settings) -> Result<Vec<Answer>> {
+    let (drift, mut setback) = (settings.drift_on(runner.source.device), None);
+    let run = |role, input: &[u8]| match runner.run_probe(role, input) {
+        Err(it @ (Failure::Failed(_) | Failure::Crashed | Failure::Endless(_))) => {
+            Err(it.into_error())
+        }
+        // That is the machine's doing, and must not pass for the model's answer.
+        Err(failure) => bail!("{}", setback.get_or_insert(failure)),
+        Ok(output) => Ok(output),
+    };
+    let is_same = |role, a: &_, b: &_| drift.allows_for_a_probe(role, bundle.difference(a, b));
+    let ours = answers::record(bundle, run, is_same);
+    setback.map_or(Ok(ours), |it| Err(it.into_error()))
 }
 
 /// Learns what to expect of the probes that have no one output.

@@ -1,26 +1,31 @@
 //! The bundle's own model on the CPU, for a backend or an accelerator whose weights we cannot see.
 //!
-//! Probes miss most of a model, so real answers are compared too. On *probation*, each is compared
-//! before it leaves, and the reference's goes in place of a wrong one. That makes one odd input no
-//! reason to leave service. A cheap model's answers are compared so at other times too, while that
-//! takes little of a core. The examiner compares the latest of the rest, after they have left.
+//! Probes miss most of a model, so each real answer is compared before it leaves, and the reference's
+//! goes in place of a wrong one. That makes one odd input no reason to leave service.
+//!
+//! Where the settings allow sampling, that holds only on *probation*, and from a wrong answer until
+//! the next load. A cheap model's answers are compared at other times too, while that takes little
+//! of a core. The examiner compares the latest of the rest, after they have left.
+
+mod runners;
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use tailcut_bundle::Bundle;
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, ROUNDING, Role};
 use tailcut_runtime::Device;
 
+use self::runners::{Runners, Turn};
 use crate::engine::{Engine, Mishap};
 use crate::label_budget::LabelBudget;
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
-use crate::process::{Failure, Limits, Runner, exit_to_restart};
+use crate::process::{Failure, Limits, Runner, Source, exit_to_restart};
 use crate::settings::Settings;
 use crate::spare_time::{Check, SpareTime};
 use crate::tolerance::{Off, Tolerance};
@@ -51,13 +56,15 @@ pub struct Reference {
     /// Whether any output will do for an input that the model draws random numbers for.
     trusts_draws: bool,
     cost: Duration,
-    runner: Mutex<Runner>,
+    runners: Runners,
     record: Mutex<Record>,
 }
 
 #[derive(Default)]
 struct Record {
     probation: Option<Probation>,
+    /// It has given a wrong answer since it was last loaded.
+    is_caught: bool,
     /// The engine's counts, when we last looked.
     doubts: u64,
     loads: u64,
@@ -91,7 +98,7 @@ impl Reference {
         probes::record_draws(bundle, &mut runner, &mut probes);
         let cost = runner.cost([Role::Model]);
         runner.priority = Priority::normal();
-        runner.limits = Limits::for_runs_of(cost, settings.timeout());
+        runner.limits = Limits::for_runs_of(runner.cost(bundle.roles()), settings.timeout());
         let labels = LabelBudget::new(settings.label_budget);
         let reference = Self {
             bundle: bundle.clone(),
@@ -100,7 +107,7 @@ impl Reference {
             was_seen_to_draw: probes::was_seen_to_draw(&probes),
             trusts_draws: settings.trust_draws.contains(&bundle.manifest().model),
             cost,
-            runner: Mutex::new(runner),
+            runners: Runners::new(runner, settings.cores().min(settings.workers())),
             record: Mutex::new(Record { labels, ..Record::default() }),
         };
         reference.doubt();
@@ -120,9 +127,10 @@ impl Reference {
         record.probation = Some(Probation::default());
     }
 
-    /// The output that may leave, given the engine's for a query.
+    /// The output that may leave, given the engine's for a job.
     pub fn vet(
         &self,
+        role: Role,
         input: &Bytes,
         output: Output,
         engine: &dyn Engine,
@@ -131,11 +139,20 @@ impl Reference {
             return Ok(output);
         }
         let (doubts, loads) = (engine.doubts(), engine.loads());
-        let must_compare = || self.record.lock().unwrap().must_compare(input, doubts, loads);
+        let must_compare = || {
+            self.record.lock().unwrap().must_compare(input, doubts, loads)
+                || !self.settings.samples()
+        };
         // Its probation may end while this answer waits for its turn.
-        let turn = must_compare().then(|| self.runner.lock().unwrap());
+        let turn = must_compare().then(|| self.runners.take());
         if let Some(mut runner) = turn.filter(|_| must_compare()) {
-            return self.compare(&mut runner, input, output);
+            return match role {
+                Role::Model => self.compare(&mut runner, input, output),
+                // Sound engines round a parity model differently, so this counts against none.
+                Role::Parity(_) => self.run_as(role, &mut runner, input).map_err(Mishap::Dropped),
+            };
+        } else if role.is_parity() {
+            return Ok(output);
         }
         if SpareTime::get().begin(self.cost, Instant::now()) {
             let compared = SpareTime::spend(Check::Comparison, || {
@@ -153,12 +170,12 @@ impl Reference {
     }
 
     /// The right to compare an answer that need not be.
-    fn spare_turn(&self) -> Option<MutexGuard<'_, Runner>> {
+    fn spare_turn(&self) -> Option<Turn<'_>> {
         if self.bundle.graph(Role::Model).may_hang {
             // One client's slow input must not hold up the other lanes.
-            self.runner.try_lock().ok()
+            self.runners.try_take()
         } else {
-            Some(self.runner.lock().unwrap())
+            Some(self.runners.take())
         }
     }
 
@@ -171,7 +188,7 @@ impl Reference {
         let latest = std::mem::take(&mut record.latest);
         drop(record);
         for (input, output) in latest {
-            let compare = || self.compare(&mut self.runner.lock().unwrap(), &input, output);
+            let compare = || self.compare(&mut self.runners.take(), &input, output);
             let compared = SpareTime::spend(Check::Audit, compare);
             if let Err(Mishap::Wrong(error)) = compared {
                 return Err(error);
@@ -186,7 +203,7 @@ impl Reference {
 
     /// Whose fault it is that the engine has failed on this query.
     pub fn blame(&self, input: &[u8]) -> DropReason {
-        self.run(&mut self.runner.lock().unwrap(), input).err().unwrap_or(DropReason::Faulty)
+        self.run(&mut self.runners.take(), input).err().unwrap_or(DropReason::Faulty)
     }
 
     /// Returns the right output.
@@ -226,10 +243,10 @@ impl Reference {
         } else {
             (format!("its output for a query is {}", Off(difference)), "--tolerance")
         };
-        if record.odd.is_empty() || record.probation.is_none() {
+        if !record.is_caught {
             tracing::warn!(
                 bundle = %self.bundle.digest(),
-                "{how}, so each answer is compared with the CPU's for a while (see `{flag}`)"
+                "{how}, so each answer is compared with the CPU's until the next load (see `{flag}`)"
             );
         }
         // Other answers must not leave uncompared while we find out how bad this one is.
@@ -295,14 +312,21 @@ impl Reference {
     }
 
     fn run(&self, runner: &mut Runner, input: &[u8]) -> Result<Output, DropReason> {
-        let (before, result) = (runner.spent, runner.run(Role::Model, input));
+        self.run_as(Role::Model, runner, input)
+    }
+
+    fn run_as(&self, role: Role, runner: &mut Runner, input: &[u8]) -> Result<Output, DropReason> {
+        let (before, result) = (runner.spent, runner.run(role, input));
         SpareTime::count_worker(runner.spent - before);
-        if let (Err(_), Err(why)) = (&result, runner.source.check()) {
+        let load = |why: anyhow::Error| {
             tracing::warn!(bundle = %self.bundle.digest(), "reloading the CPU's copy: {why}");
-            match Runner::load(&self.bundle, Device::ONE_CORE, &self.settings, Priority::normal()) {
-                Ok(fresh) => runner.limits = std::mem::replace(runner, fresh).limits,
-                Err(error) => exit_to_restart(&format!("{why}: {error:#}")),
-            }
+            Source::load(&self.bundle, Device::ONE_CORE, &self.settings, &mut Priority::normal())
+                .context(why)
+        };
+        if result.is_err()
+            && let Err(error) = self.runners.mend(load)
+        {
+            exit_to_restart(&format!("{error:#}"));
         }
         result.as_ref().map_err(Failure::drop_reason).cloned()
     }
@@ -311,7 +335,7 @@ impl Reference {
 impl Record {
     fn must_compare(&mut self, input: &Bytes, doubts: u64, loads: u64) -> bool {
         if loads > self.loads {
-            self.loads = loads;
+            (self.loads, self.is_caught) = (loads, false);
             self.labels.reset();
             self.doubt();
         }
@@ -319,7 +343,7 @@ impl Record {
             self.doubts = doubts;
             self.doubt();
         }
-        self.probation.is_some() || self.odd.contains(input)
+        self.is_caught || self.probation.is_some() || self.odd.contains(input)
     }
 
     fn doubt(&mut self) -> &mut Probation {
@@ -353,6 +377,7 @@ impl Record {
 
     /// Returns whether it must leave service.
     fn was_wrong(&mut self, input: &Bytes, is_far_off: bool) -> bool {
+        self.is_caught = true;
         self.odd.truncate(KEPT - 1);
         self.odd.push_front(input.clone());
         let probation = self.doubt();

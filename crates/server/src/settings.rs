@@ -97,6 +97,12 @@ pub struct BackendArgs {
     // backend's batching off (journal 080).
     #[arg(long)]
     pub(crate) backend_never_batches: bool,
+    /// Compare only a sample of the backend's answers with the CPU's, until one is wrong. If its
+    /// weights change, wrong answers then leave as exact for some seconds [default: compare each]
+    // Lets a backend be quicker than this machine's cores. Off, as weights that changed gave 14 to
+    // 171 wrong answers. Turn it on only if nothing else can load models into the backend (journal 2033).
+    #[arg(long)]
+    pub(crate) backend_sampling: bool,
 }
 
 fn share(text: &str) -> Result<f32, &'static str> {
@@ -127,7 +133,8 @@ impl Settings {
     pub(crate) fn class(&self) -> anyhow::Result<NumericClass> {
         let backend = self.backend.backend.as_ref().map(|_| "a backend".to_owned());
         let tolerance = self.tolerance.map(|share| format!("tolerance {share}"));
-        let settings = backend.into_iter().chain(tolerance);
+        // Servers that do not align their inputs give other bits, and must not be compared with us.
+        let settings = ["aligned inputs".to_owned()].into_iter().chain(backend).chain(tolerance);
         Ok(settings.fold(self.device.numeric_class()?, NumericClass::with))
     }
 
@@ -136,6 +143,11 @@ impl Settings {
         self.device == Device::ONE_CORE
             && self.backend.backend.is_none()
             && self.tolerance.is_none()
+    }
+
+    /// Whether answers may leave uncompared. Only we can load a model into an execution provider.
+    pub(crate) fn samples(&self) -> bool {
+        self.backend.backend.is_none() || self.backend.backend_sampling
     }
 
     pub(crate) fn is_on_cores(&self) -> bool {
@@ -157,7 +169,7 @@ impl Settings {
     }
 
     /// How many inferences this machine can compute at once.
-    fn cores(&self) -> usize {
+    pub(crate) fn cores(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         (cores / self.device.inference_threads).max(1)
     }

@@ -15,7 +15,7 @@ use tailcut_bundle::Bundle;
 use tailcut_bundle::answers::{Answer, Known, KnownAnswers, pixel_count, record};
 use tailcut_core::{Code, Role};
 
-use crate::{Device, Runtime};
+use crate::{Alignment, Device, Runtime};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
 /// A model that may loop has this part of the timeout for each of its first runs.
@@ -32,8 +32,8 @@ pub struct Args {
     /// reproduce. That is about sixty inferences
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT.as_secs())]
     answers_timeout_s: u64,
-    /// Record no known answers, because this machine cannot run the model. A server that is wrong
-    /// from its start then answers until a spot check finds it
+    /// Record no known answers, because this machine cannot run the model. Any that the version
+    /// has are kept. With none, a server that is wrong from its start answers until a spot check finds it
     // Lets a machine without the runtime or the memory deploy a bundle. Off, as servers are then
     // held only to their own first outputs. Use it only if no machine can record them (journal 1220).
     #[arg(long)]
@@ -125,6 +125,7 @@ pub fn run_recorder(args: RecorderArgs) -> Result<()> {
 /// Also returns the median time of the model's runs, or zero if none gave an output.
 pub(super) fn record_here(bundle: &Bundle, limit: Duration) -> Result<(KnownAnswers, Duration)> {
     let mut runtime = Runtime::open(bundle, Device::ONE_CORE)?.warm_within(limit)?;
+    runtime.alignment = Alignment::Shifted;
     let began = Instant::now();
     runtime.run_within(limit, Role::Model, &vec![1; bundle.input_bytes(Role::Model)])?;
     let limit = LEAST_LIMIT.max(LIMIT_IN_RUNS * began.elapsed());

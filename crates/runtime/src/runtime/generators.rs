@@ -6,6 +6,7 @@
 use anyhow::Result;
 use ort::session::{Session, SessionInputValue};
 use prost::Message;
+use rustix::rand::{GetRandomFlags, getrandom};
 use tailcut_bundle::onnx::{self, Attribute, Graph, Model, Node, Opset, Port, Tensor};
 
 use super::Read;
@@ -18,6 +19,16 @@ pub fn masks(open: impl Fn(Read) -> Result<(Session, Seal)>, seeds: &[i64]) -> R
         session.run(Vec::<(&str, SessionInputValue)>::new())?;
         Ok(())
     })
+}
+
+/// A state that suits any of them. It comes from the kernel, since a fork copies every other source.
+pub fn state() -> Result<u64> {
+    /// That of C++'s default engine, whose state is never zero.
+    const MODULUS: u64 = (1 << 31) - 1;
+
+    let mut bytes = [0; 8];
+    getrandom(&mut bytes, GetRandomFlags::empty())?;
+    Ok(1 + u64::from_ne_bytes(bytes) % (MODULUS - 1))
 }
 
 fn model(seeds: &[i64]) -> Model {

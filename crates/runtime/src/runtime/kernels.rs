@@ -15,7 +15,7 @@ use tailcut_core::Role;
 use tailcut_kernels::{Failure, InstructionSet, Network, WorkingSpace};
 
 use super::class::instruction_sets;
-use super::{Device, Split, outputs, run_session, value};
+use super::{Alignment, Device, Split, outputs, run_session, value};
 use crate::library;
 
 /// Of the probes that the two are compared on: noise, and stripes as wide as an image.
@@ -126,6 +126,15 @@ fn probe(
     let stop = (RunOptions::new()?, AtomicBool::new(false));
     let inputs = STRIPES.iter().map(|&it| stripes(bundle, Role::Model, it));
     inputs
-        .map(|it| run_session(bundle, (Role::Model, &it), kernels.as_deref_mut(), session, &stop))
+        .map(|it| {
+            run_session(
+                bundle,
+                (Role::Model, &it),
+                Alignment::Aligned,
+                kernels.as_deref_mut(),
+                session,
+                &stop,
+            )
+        })
         .collect()
 }

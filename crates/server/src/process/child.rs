@@ -134,6 +134,7 @@ impl Loaded {
         let [socket, file] = descriptors.try_into().or(Err(anyhow!("it got no socket")))?;
         let (server, mut buffer) = (Channel(socket), Buffer::map(&File::from(file))?);
         rustix::thread::set_name(c"tailcut-worker")?;
+        self.runtime.reseed()?;
         let is_whole =
             self.bundle.roles().take(2).all(|it| self.runtime.take_changes(it).is_empty());
         server.send(&Started { pid: getpid().as_raw_pid(), is_whole }, &[])?;
@@ -146,12 +147,13 @@ impl Loaded {
 
     fn run(
         &mut self,
-        Run { parity_size, input_bytes, .. }: Run,
+        Run { parity_size, input_bytes, alignment, .. }: Run,
         buffer: &mut Buffer,
         code: &mut CodeReader,
     ) -> Reply {
         let role = parity_size.map_or(Role::Model, |size| Role::Parity(SizeId(size)));
         let (began, cpu_before) = (Instant::now(), thread_cpu_time());
+        self.runtime.alignment = alignment;
         buffer.flags().has_begun.store(true, SeqCst);
         // A signal that came before this may have been for the last job. The flag tells.
         self.runtime.interrupter().reset();

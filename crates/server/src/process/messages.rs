@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailcut_bundle::floats;
 use tailcut_core::Output;
-use tailcut_runtime::Device;
+use tailcut_runtime::{Alignment, Device};
 
 /// A loader's first message, which comes with the descriptors of these files.
 #[derive(Serialize, Deserialize)]
@@ -40,6 +40,7 @@ pub struct Started {
 pub struct Run {
     pub parity_size: Option<u8>,
     pub input_bytes: usize,
+    pub alignment: Alignment,
     pub in_idle_time: bool,
 }
 

@@ -1,24 +1,28 @@
 //! The workers that run a model's queries. Nothing here makes the serving loop wait.
 
+mod probing;
+
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use tailcut_core::Role;
 use tailcut_wire::Vital;
 
+pub use self::probing::Prober;
 use super::failure::Failure;
 use super::runner::Runner;
 use super::source::Source;
 use super::timer::Limits;
 use super::worker::Worker;
 use crate::priority::Priority;
+use crate::probes::Wrong;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
@@ -34,6 +38,10 @@ pub struct Pool {
     losses: Sender<()>,
     cannot_replace: AtomicBool,
     wake: Wake,
+    prober: Prober,
+    to_probe: Sender<Worker>,
+    /// How one of its workers has failed a probe.
+    fault: OnceLock<Wrong>,
 }
 
 impl Pool {
@@ -44,6 +52,7 @@ impl Pool {
         limits: Limits,
         priority: Priority,
         wake: Wake,
+        prober: Prober,
     ) -> Result<Arc<Self>> {
         let workers: Result<_> = match source.forks() {
             true => thread::scope(|scope| {
@@ -56,6 +65,7 @@ impl Pool {
             false => (0..lanes).map(|_| source.worker()).collect(),
         };
         let (idle, (losses, lost)) = (Mutex::new(workers?), mpsc::channel());
+        let (to_probe, unprobed) = mpsc::channel();
         let pool = Arc::new(Self {
             source,
             limits: limits.into(),
@@ -63,9 +73,16 @@ impl Pool {
             losses,
             cannot_replace: false.into(),
             wake,
+            prober,
+            to_probe,
+            fault: OnceLock::new(),
         });
         let ours = Arc::downgrade(&pool);
         thread::Builder::new().name("pool".into()).spawn(move || replace(&ours, &lost))?;
+        let ours = Arc::downgrade(&pool);
+        thread::Builder::new()
+            .name("probes".into())
+            .spawn(move || probing::run(&ours, &unprobed))?;
         Ok(pool)
     }
 
@@ -95,6 +112,9 @@ impl Pool {
         while let worker @ Some(_) = take() {
             let mut lease = Lease { pool: self.clone(), worker, is_replaced: false };
             lease.keep_to(core);
+            lease
+                .term_ends
+                .get_or_insert_with(|| Instant::now() + rand::random_range(probing::TERM));
             match lease.start(role, input, self.limits()) {
                 Err(Failure::NoWorker(_)) => {}
                 started => return started.map(|()| Some(lease)),
@@ -109,7 +129,8 @@ impl Pool {
     /// Takes the runner's worker for the one that has waited longest, so that checks reach each in turn.
     pub fn exchange_with(&self, runner: &mut Runner) {
         let idle = &mut *self.idle.lock().unwrap();
-        if let Some(checked) = runner.worker.take_if(|it| !it.is_in_idle_class) {
+        if let Some(mut checked) = runner.worker.take_if(|it| !it.is_in_idle_class) {
+            checked.term_ends = None;
             idle.push_back(checked);
             runner.worker = idle.pop_front();
         }
@@ -119,7 +140,11 @@ impl Pool {
 fn replace(pool: &Weak<Pool>, lost: &Receiver<()>) {
     let _vital = Vital::default();
     while let Some(pool) = lost.recv().ok().and_then(|()| pool.upgrade()) {
-        let added = pool.source.worker().map(|it| pool.idle.lock().unwrap().push_front(it));
+        let added = pool.source.worker().map(|worker| match pool.source.forks() {
+            true => pool.idle.lock().unwrap().push_front(worker),
+            // A seal cannot show that a copy was damaged while it loaded.
+            false => _ = pool.to_probe.send(worker),
+        });
         let had_failed = pool.cannot_replace.swap(added.is_err(), Relaxed);
         (pool.wake)();
         if let Err(error) = added {
@@ -166,6 +191,7 @@ impl DerefMut for Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         match self.worker.take().filter(|it| it.is_ready() && !self.is_replaced) {
+            Some(worker) if worker.is_due() => _ = self.pool.to_probe.send(worker),
             Some(worker) => self.pool.idle.lock().unwrap().push_back(worker),
             None => self.replace(),
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tailcut_bundle::Bundle;
 use tailcut_core::{Output, Role};
-use tailcut_runtime::Device;
+use tailcut_runtime::{Alignment, Device};
 
 use super::failure::Failure;
 use super::messages::Ending;
@@ -22,6 +22,7 @@ pub struct Runner {
     pub source: Arc<Source>,
     pub limits: Limits,
     pub priority: Priority,
+    pub alignment: Alignment,
     pub(super) worker: Option<Worker>,
     /// The quickest run in each role. The others also measure cold caches.
     costs: HashMap<Role, Duration>,
@@ -38,7 +39,22 @@ impl Runner {
     ) -> Result<Self> {
         let source = Source::load(bundle, device, settings, &mut priority)?;
         let (worker, limits) = (Some(source.worker()?), Limits::of(settings.loading_limit()));
-        Ok(Self { source, limits, priority, worker, costs: HashMap::new(), spent: Duration::ZERO })
+        Ok(Self { priority, worker, ..Self::of(source, limits) })
+    }
+
+    /// It has no worker until its first run.
+    pub fn of(source: Arc<Source>, limits: Limits) -> Self {
+        let (priority, alignment) = (Priority::normal(), Alignment::Aligned);
+        let (worker, costs, spent) = Default::default();
+        Self { source, limits, priority, alignment, worker, costs, spent }
+    }
+
+    /// Runs it again after a crash. Anyone may kill a worker, but hardly two in a row.
+    pub fn run_probe(&mut self, role: Role, input: &[u8]) -> Result<Output, Failure> {
+        match self.run(role, input) {
+            Err(Failure::Crashed) => self.run(role, input),
+            result => result,
+        }
     }
 
     pub fn run(&mut self, role: Role, input: &[u8]) -> Result<Output, Failure> {
@@ -47,6 +63,7 @@ impl Runner {
         let is_fresh = kept.is_none();
         let mut worker =
             kept.map_or_else(|| self.source.worker(), Ok).map_err(Failure::without_worker)?;
+        worker.alignment = self.alignment;
         let result = worker.run((role, input), self.limits, &mut self.priority).and_then(|reply| {
             if let Ending::Output { .. } = reply.ending {
                 let cost = self.costs.entry(role).or_insert(reply.took);

@@ -34,7 +34,8 @@ impl Source {
         settings: &Arc<Settings>,
         priority: &mut Priority,
     ) -> Result<Arc<Self>> {
-        let forks = device == Device::ONE_CORE;
+        // Forks would repeat each other's dropouts, whose generator is seeded once in a process.
+        let forks = device == Device::ONE_CORE && !bundle.graph(Role::Model).drops_out;
         if !forks {
             // Every worker will serve queries, and could never leave the idle class.
             *priority = Priority::normal();

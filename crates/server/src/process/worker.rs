@@ -3,13 +3,14 @@
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tailcut_core::{Role, Time};
+use tailcut_runtime::Alignment;
 
 use super::channel::{Buffer, Channel};
 use super::failure::{Damaged, Failure, LoaderEnded};
@@ -39,6 +40,10 @@ pub struct Worker {
     pub has_unexplained_changes: bool,
     /// The serving loop wakes for its replies.
     pub is_watched: bool,
+    /// For its next job only.
+    pub(super) alignment: Alignment,
+    /// `None` until its first job since it was last probed.
+    pub(super) term_ends: Option<Instant>,
 }
 
 impl Worker {
@@ -66,12 +71,19 @@ impl Worker {
             writers: Vec::new(),
             has_unexplained_changes: false,
             is_watched: false,
+            alignment: Alignment::Aligned,
+            term_ends: None,
         })
     }
 
     /// Whether it can take another job.
     pub fn is_ready(&self) -> bool {
         self.timer.is_none() && !self.has_ended && !self.has_unexplained_changes
+    }
+
+    /// Whether it must be probed.
+    pub(super) fn is_due(&self) -> bool {
+        self.term_ends.is_some_and(|it| it <= Instant::now())
     }
 
     fn enter_idle_class(&mut self) {
@@ -109,8 +121,13 @@ impl Worker {
         self.buffer.flags().is_cancelled.store(false, SeqCst);
         self.buffer.flags().has_begun.store(false, SeqCst);
         self.timer = Some(Timer::start(self.pid, self.loader.device, limits));
-        let job =
-            Run { parity_size: role.size().map(|it| it.0), input_bytes: input.len(), in_idle_time };
+        let alignment = std::mem::replace(&mut self.alignment, Alignment::Aligned);
+        let job = Run {
+            parity_size: role.size().map(|it| it.0),
+            input_bytes: input.len(),
+            alignment,
+            in_idle_time,
+        };
         let sent = self.channel.send(&job, &[]);
         self.has_ended = sent.is_err();
         sent.map_err(|error| Failure::NoWorker(error.into()))

@@ -77,6 +77,7 @@ pub struct Seal {
 struct Sealed {
     block: Arc<Block>,
     pieces: Vec<Piece>,
+    masked: Vec<usize>,
 }
 
 impl Sealed {
@@ -86,7 +87,7 @@ impl Sealed {
         let spans = starts.zip(masked.iter().chain([&block.len]));
         // SAFETY: a seal reads only the pieces of blocks that it holds.
         let pieces = spans.map(|(from, &to)| unsafe { Piece::of(&block.contents()[from..to]) });
-        Self { pieces: pieces.collect(), block }
+        Self { pieces: pieces.collect(), masked: masked.into(), block }
     }
 }
 
@@ -155,6 +156,19 @@ impl Seal {
             }
         }
         *self = self.blocks.drain(..).collect();
+    }
+
+    /// Overwrites the masked word of each operator that has just one, which is its generator's state.
+    pub fn fill_masked(&mut self, mut word: impl FnMut() -> Result<u64>) -> Result<()> {
+        for Sealed { block, masked, .. } in &self.blocks {
+            if let [offset] = masked[..]
+                && offset + WORD <= block.len
+            {
+                // SAFETY: it lies within the block, whose session is idle, and holds a plain number.
+                unsafe { block.data.add(offset).cast().write_unaligned(word()?) };
+            }
+        }
+        Ok(())
     }
 
     pub fn has_operators(&self) -> bool {

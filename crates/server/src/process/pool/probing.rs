@@ -1,0 +1,76 @@
+//! A worker serves for a *term* from its first job, and must then pass a probe before it serves again.
+//!
+//! No seal covers all of a worker's own memory, and no other process can show a fault in that.
+
+use std::ops::Range;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use tailcut_wire::Vital;
+
+use super::{Pool, Runner, Worker};
+use crate::probes::Wrong;
+
+/// Each is drawn from this, so that a server's workers are not all probed at once.
+pub const TERM: Range<Duration> = Duration::from_millis(2500)..Duration::from_millis(3300);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// Puts a probe to the runner's worker.
+pub type Prober = Arc<dyn Fn(&mut Runner) -> Result<()> + Send + Sync>;
+
+/// Probes the workers that it is sent, and those whose term ends while they are idle.
+pub fn run(pool: &Weak<Pool>, sent: &Receiver<Worker>) {
+    let _vital = Vital::default();
+    loop {
+        let sent = match sent.recv_timeout(LOOK_EVERY) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            sent => sent.ok(),
+        };
+        let Some(pool) = pool.upgrade() else { return };
+        for worker in sent.into_iter().chain(pool.take_due()) {
+            let ours = pool.clone();
+            if thread::Builder::new()
+                .name("probe".into())
+                .spawn(move || ours.probe(worker))
+                .is_err()
+            {
+                _ = pool.losses.send(());
+            }
+        }
+    }
+}
+
+impl Pool {
+    /// Once this fails, only another load will do.
+    pub fn check(&self) -> Result<()> {
+        self.fault.get().map_or(Ok(()), |wrong| Err(wrong.clone().into()))
+    }
+
+    fn take_due(&self) -> impl IntoIterator<Item = Worker> + use<> {
+        let (idle, due) = (&mut *self.idle.lock().unwrap(), Worker::is_due);
+        let (due, others) = idle.drain(..).partition(due);
+        *idle = others;
+        due
+    }
+
+    fn probe(&self, worker: Worker) {
+        let mut runner = Runner::of(self.source.clone(), self.limits());
+        runner.worker = Some(worker);
+        let result = (self.prober)(&mut runner);
+        let passed = runner.worker.filter(|_| result.is_ok());
+        if let Err(Ok(wrong)) = result.map_err(|error| error.downcast::<Wrong>()) {
+            _ = self.fault.set(wrong);
+        }
+        match passed {
+            Some(mut worker) => {
+                worker.term_ends = None;
+                self.idle.lock().unwrap().push_back(worker);
+            }
+            None => _ = self.losses.send(()),
+        }
+        (self.wake)();
+    }
+}

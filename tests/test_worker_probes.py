@@ -1,0 +1,92 @@
+"""The workers that serve are probed themselves, since no seal covers all of their memory."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fleets import wait_until
+from processes import cpu_s, named
+from test_known_answers import scores, server_on
+from test_seals import LIGHT
+from test_self_checks import deploy
+from variants import SLOW, node, run
+
+PROMISED_S = 4
+SLOW_ARC_TANGENT = [*SLOW[:-1], node("Min", ["raw", "high"], ["late"]), *LIGHT]
+SLOW_ARC_TANGENT += [node("Atan", ["light"], ["angle"]), node("Add", ["late", "angle"], ["scores"])]
+
+
+def arc_tangent_that(effect: str, flag) -> str:
+    """It has that effect in a worker if the file `flag` exists. A `%d` there is its pid."""
+    return f"""
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <signal.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <sys/prctl.h>
+        #include <unistd.h>
+        float atanf(float x) {{
+            char path[999], name[16];
+            snprintf(path, sizeof path, "{flag}", getpid());
+            prctl(PR_GET_NAME, name);
+            if (!access(path, F_OK) && strstr(name, "worker")) {{ {effect}; }}
+            return ((float (*)(float))dlsym(RTLD_NEXT, "atanf"))(x);
+        }}
+        double cos(double), (*needs_libm)(double) = cos;
+    """
+
+
+@pytest.mark.parametrize("threads", [1, 2])
+@pytest.mark.parametrize("clients", [1, 6], ids=["one client", "full"])
+def test_a_wrong_worker_takes_no_query_four_seconds_later(nodes, images, clients, threads):
+    right = run(deploy(nodes, SLOW_ARC_TANGENT) / "model.onnx", images[:1])["scores"][0]
+    library = arc_tangent_that("return -1", nodes.folder / "wrong-%d")
+    (server := server_on(nodes, library, "--lanes=2", f"--inference-threads={threads}")).ready()
+    fleet, workers = nodes.frontend(), named("worker", server.process.pid)
+    before = {it: cpu_s(it) for it in workers}
+    assert all(scores(fleet, images[:1]) for _ in range(10))
+    (nodes.folder / f"wrong-{max(workers, key=lambda it: cpu_s(it) - before[it])}").touch()
+    began = time.monotonic()
+
+    def wrong_until(_) -> float:
+        last = 0
+        while (sent := time.monotonic() - began) < 2 * PROMISED_S:
+            if scores(fleet, images[:1]) not in (None, pytest.approx(right, abs=1e-4)):
+                last = sent
+        return last
+
+    with ThreadPoolExecutor(clients) as pool:
+        assert max(pool.map(wrong_until, range(clients))) < PROMISED_S
+
+
+def test_a_worker_that_is_killed_during_a_load_condemns_no_machine(nodes):
+    deploy(nodes, SLOW_ARC_TANGENT)
+    (flag := nodes.folder / "killed").touch()
+    server = server_on(nodes, arc_tangent_that("unlink(path); raise(SIGKILL)", flag))
+    assert server.ready() and not flag.exists()
+    assert "known answers" not in server.log.read_text()
+
+
+def test_a_replacement_that_loads_a_wrong_copy_takes_no_query(nodes, images):
+    right = run(deploy(nodes, SLOW_ARC_TANGENT) / "model.onnx", images[:1])["scores"][0]
+    unless_listed = (
+        'sprintf(path + strlen(path), "/%d", getpid()); if (access(path, F_OK)) return -1'
+    )
+    library = arc_tangent_that(unless_listed, nodes.folder / "sound")
+    (server := server_on(nodes, library, "--lanes=1", "--inference-threads=2")).ready()
+    fleet, workers = nodes.frontend(deadline_ms=2000), named("worker", server.process.pid)
+    for it in workers:
+        (nodes.folder / f"listed/{it}").mkdir(parents=True)
+    (nodes.folder / "listed").rename(nodes.folder / "sound")
+    for it in workers:
+        os.kill(it, signal.SIGKILL)
+
+    def is_found() -> bool:
+        assert scores(fleet, images[:1]) in (None, pytest.approx(right, abs=1e-4))
+        return "its output for a known input is off" in server.log.read_text()
+
+    wait_until(is_found, "the fault to be found")
