@@ -146,7 +146,9 @@ impl Node {
             (Registration::new(session.clone()), watch::channel(Arc::default()));
         let (registered, mut renewals) = (registration.registered(), registration.registered());
         let (suspects, partners) = (watch::Sender::default().subscribe(), Default::default());
-        let inputs = Inputs { report: self.report.subscribe(), bundles, suspects, partners };
+        let quorum = watch::Sender::default().subscribe();
+        let inputs =
+            Inputs { report: self.report.subscribe(), bundles, quorum, suspects, partners };
         let note_renewals = async {
             let mut last = None;
             while renewals.changed().await.is_ok() {

@@ -97,6 +97,11 @@ pub async fn answers(dialer: &Dialer, server: &Member) -> bool {
     ServerLink::open(dialer, server).await.is_ok()
 }
 
+/// What the server announces now, if it can be reached.
+pub async fn announcement_of(dialer: &Dialer, server: &Member) -> Option<Announcement> {
+    ServerLink::open(dialer, server).await.ok()?.announcement
+}
+
 /// A link whose closing tells the server that we have ended, until this is dropped.
 struct Watched(ServerLink);
 

@@ -8,8 +8,8 @@ use anyhow::{Result, bail, ensure};
 use tailcut_secure::Dialer;
 use tokio::time::{Instant, sleep};
 
-use crate::processes::{Process, Processes, with_partners};
-use crate::records::{Contents, GRACE, Kind, Member, Report};
+use crate::processes::{Process, Processes, with_partners, without_outvoted};
+use crate::records::{Contents, GRACE, Kind, Member, Report, VOTE_TERM};
 use crate::server_link::{Reply, push};
 use crate::status::warnings;
 use crate::store::Store;
@@ -81,7 +81,7 @@ impl Order<'_> {
         warnings::foreign(self.contents.models.get(self.model)?, &nodes)
     }
 
-    /// Those of the `unheard` that nothing stops.
+    /// Those of the `unheard` that nothing but a vote can stop.
     fn unconfirmed<'a>(&self, processes: &Processes, unheard: &[&'a Process]) -> Vec<&'a Process> {
         let paired = with_partners(unheard, |model, digest| self.concerns(model, digest));
         let unbound = processes
@@ -173,11 +173,17 @@ pub async fn confirm(
         if are_down {
             processes.write_off_absent();
         }
-        let unheard = processes.running().filter(is_unheard);
-        let unheard = Vec::from_iter(unheard.filter(|it| !acknowledged.contains(&it.key)));
-        let unconfirmed = now.unconfirmed(&processes, &unheard);
+        let unaware = processes.running().filter(|it| !it.report.as_ref().is_some_and(has_heard));
+        let mut unheard = Vec::from_iter(unaware.filter(|it| !acknowledged.contains(&it.key)));
+        // A server may vote though it never had what has ended.
+        let mut unstopped = without_outvoted(&unheard);
+        let has_present_voter = unheard.iter().any(|it| it.is_server() && is_present(it));
+        unheard.retain(|it| now.concerns_process(it));
+        unstopped.retain(|it| now.concerns_process(it));
+        let unconfirmed = now.unconfirmed(&processes, &unstopped);
+        let may_settle = unconfirmed.iter().any(|it| has_present_voter || is_present(it));
         // One that has only just died may be no cause for doubt once its lease has ended.
-        if unconfirmed.iter().any(is_present) && began.elapsed() < processes.time_to_be_missed() {
+        if may_settle && began.elapsed() < processes.time_to_be_missed() {
             sleep(rest).await;
             continue;
         }
@@ -187,7 +193,8 @@ pub async fn confirm(
             Ok(()) => {}
         }
         if relies_on_servers && unconfirmed.is_empty() {
-            sleep(GRACE + LETTING_GO).await;
+            let relies_on_votes = !now.unconfirmed(&processes, &unheard).is_empty();
+            sleep(GRACE + LETTING_GO + VOTE_TERM * u32::from(relies_on_votes)).await;
         }
         let node = |it: &Process| it.record.node.clone();
         let behind = unheard.into_iter().filter(|it| is_present(it) && ended != Ended::Terms);

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use tailcut_secure::Dialer;
 use tokio::sync::{Notify, watch};
 
+use super::cleanup::Peers;
 use super::host::Host;
 use super::ring::Placements;
 use super::view::View;
-use crate::records::{Epoch, Report};
+use crate::processes::Quorum;
+use crate::records::{Announcement, Epoch, Report, Vouched};
 use crate::session::{Registered, Session};
 
 pub struct Context {
@@ -26,6 +28,12 @@ pub struct Context {
     /// How many frontends come before this one by name, if it is one of the first few.
     pub rank: watch::Sender<Option<usize>>,
     pub has_ring: watch::Sender<bool>,
+    pub peers: watch::Sender<Peers>,
+    /// The one that our record should have.
+    pub quorum: watch::Sender<Quorum>,
+    pub vouched: watch::Sender<Vouched>,
+    /// What the host was last told.
+    pub announced: watch::Sender<Announcement>,
 }
 
 impl Context {
@@ -38,8 +46,24 @@ impl Context {
         let report = watch::Sender::new(Report::new(session.me.clone()));
         let (host, (view, has_read, applied, rank, has_ring)) =
             (Box::new(host), Default::default());
-        Self { session, host, dialer, registered, view, has_read, applied, report, rank, has_ring }
-            .into()
+        let (peers, quorum, vouched, announced) = Default::default();
+        Self {
+            session,
+            host,
+            dialer,
+            registered,
+            view,
+            has_read,
+            applied,
+            report,
+            rank,
+            has_ring,
+            peers,
+            quorum,
+            vouched,
+            announced,
+        }
+        .into()
     }
 }
 

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use tailcut_secure::Dialer;
 use tailcut_wire::vital;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
 
 use super::context::Context;
@@ -16,7 +17,7 @@ use super::coordinator::Coordinator;
 use super::follower::Follower;
 use super::host::Host;
 use super::loader::Loader;
-use super::{cleanup, contact, membership, sync};
+use super::{cleanup, contact, membership, sync, votes};
 use crate::bundles::Cache;
 use crate::processes::{Liveness, LivenessGuard, ProcessRecord};
 use crate::records::{Announcement, Kind, Member};
@@ -69,7 +70,7 @@ pub struct Node {
     context: Arc<Context>,
     /// It ends once no frontend is awaited.
     contact: JoinHandle<()>,
-    _stop: oneshot::Sender<()>,
+    _stop: watch::Sender<()>,
     _held: LivenessGuard,
 }
 
@@ -90,35 +91,38 @@ impl Node {
         let context = Context::new(session.clone(), host, dialer, registration.registered());
         let (declare, bundles) = watch::channel(Arc::default());
         let (suspects, partners) = (context.host.suspects(), context.host.partners());
-        let report = context.report.subscribe();
-        let inputs = Inputs { report, bundles, suspects, partners: partners.clone() };
+        let (report, quorum) = (context.report.subscribe(), context.quorum.subscribe());
+        let inputs = Inputs { report, bundles, quorum, suspects, partners: partners.clone() };
         let (cache, tried) = (Cache(args.cache()), Notify::new());
         let loader = Loader { context: context.clone(), address, cache, tried };
 
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let stop = watch::Sender::new(());
+        let runtime = Builder::new_current_thread().enable_all().build()?;
         runtime.spawn(vital(report_findings(context.clone())));
         runtime.spawn(vital(registration.keep(inputs)));
         runtime.spawn(cleanup::retire_predecessors(session.store.clone(), handles));
         let contact = runtime.spawn(vital(contact::await_frontend(context.clone())));
-        runtime.spawn(vital(sync::announce(context.clone(), announced)));
         runtime.spawn(vital(sync::follow_store(context.clone(), declare)));
         runtime.spawn(vital(Follower::new(loader).run()));
         if session.me.kind == Kind::Frontend {
+            // These must go on while a store in a folder holds the other thread up.
+            let apart = Builder::new_current_thread().enable_all().build()?;
+            apart.spawn(vital(sync::announce(context.clone(), announced)));
+            apart.spawn(vital(votes::collect(context.clone())));
+            run_until_dropped(apart, &stop)?;
             runtime.spawn(vital(sync::follow_servers(context.clone(), partners)));
             runtime.spawn(vital(membership::follow(context.clone())));
             let split_above = args.split_above.get();
             runtime.spawn(vital(Coordinator { context: context.clone(), split_above }.run()));
         } else {
+            runtime.spawn(vital(sync::announce(context.clone(), announced)));
             let pushes = context.host.pushes();
             runtime
                 .spawn(vital(cleanup::report_ends(session.store.clone(), pushes.ends.subscribe())));
             runtime.spawn(vital(sync::follow_pushes(context.clone(), pushes)));
             runtime.spawn(vital(cleanup::sweep_servers(session)));
         }
-        let (stop, stopped) = oneshot::channel();
-        std::thread::Builder::new()
-            .name("fleet".into())
-            .spawn(move || runtime.block_on(stopped))?;
+        run_until_dropped(runtime, &stop)?;
         Ok(Self { context, contact, _stop: stop, _held: held })
     }
 
@@ -142,6 +146,14 @@ impl Node {
         let mut changes = self.context.registered.clone();
         changes.wait_for(|now| now.state == state).await.expect("the fleet thread has died");
     }
+}
+
+fn run_until_dropped(runtime: Runtime, stop: &watch::Sender<()>) -> Result<()> {
+    let mut stopped = stop.subscribe();
+    std::thread::Builder::new()
+        .name("fleet".into())
+        .spawn(move || runtime.block_on(stopped.changed()))?;
+    Ok(())
 }
 
 async fn report_findings(context: Arc<Context>) {

@@ -31,7 +31,7 @@ pub async fn follow(context: Arc<Context>) {
     let Context { session, host, dialer, .. } = &*context;
     session.wait_for_layout().await;
     let (me, mut applied) = (&session.me, context.applied.subscribe());
-    let (tell_peers, peers) = watch::channel(Peers::default());
+    let (tell_peers, peers) = (&context.peers, context.peers.subscribe());
     let (tell_fences, mut fences) = watch::channel(None);
     tokio::spawn(vital(cleanup::watch_servers(context.clone(), peers.clone())));
     tokio::spawn(vital(drive_rollouts(context.clone())));
@@ -83,6 +83,8 @@ pub async fn follow(context: Arc<Context>) {
             servers: roster.registered(Kind::Server).cloned().collect(),
             frontends: roster.registered(Kind::Frontend).count(),
         });
+        let quorum = context.quorum.borrow().next(&me.name, &tell_peers.borrow().servers);
+        publish(&context.quorum, quorum);
         let view = (servers, frontends, placements.clone(), fenced);
         if routed.as_ref() != Some(&view) {
             host.route(ring::build(&view.0, &view.1, &view.2).with_fences(view.3.clone()));

@@ -22,6 +22,7 @@ mod suspects;
 mod sync;
 mod trials;
 mod view;
+mod votes;
 
 pub use handle::{Node, NodeArgs};
 pub use host::{Host, Served};

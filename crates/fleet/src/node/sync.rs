@@ -117,6 +117,7 @@ pub async fn announce(context: Arc<Context>, mut announced: Announcement) {
     let (mut applied, mut registered) = (context.applied.subscribe(), context.registered.clone());
     let delay = if session.me.kind == Kind::Server { GRACE } else { Duration::ZERO };
     let (mut latest, mut waiting) = (Epoch::default(), VecDeque::new());
+    let mut vouched = context.vouched.subscribe();
     let lease_end = announced.lease_end.insert(LeaseEnd::new()).clone();
     loop {
         let (now, epoch) = (Instant::now(), applied.borrow_and_update().epoch.clone());
@@ -124,11 +125,15 @@ pub async fn announce(context: Arc<Context>, mut announced: Announcement) {
             let is_first = std::mem::replace(&mut latest, epoch.clone()) == Epoch::default();
             waiting.push_back((if is_first { now } else { now + delay }, epoch));
         }
-        let Registered { until, round, partners, .. } = registered.borrow_and_update().clone();
+        let Registered { until, round, partners, quorums, .. } =
+            registered.borrow_and_update().clone();
         let until = until.filter(|until| *until > now);
         lease_end.set(until.map(Instant::into_std));
         let mut next =
             Announcement { has_lease: until.is_some(), round, partners, ..announced.clone() };
+        let needs_votes = quorums.iter().any(|it| !it.is_trivial());
+        next.vouched = Some(vouched.borrow_and_update().clone()).filter(|_| needs_votes);
+        next = next.corrected().unwrap_or(next);
         while let Some((_, epoch)) = waiting.pop_front_if(|(due, _)| *due <= now) {
             next.epoch = epoch;
         }
@@ -138,6 +143,7 @@ pub async fn announce(context: Arc<Context>, mut announced: Announcement) {
         }
         if next != announced || !next.has_lease {
             host.announce(next.clone());
+            context.announced.send_replace(next.clone());
             announced = next;
         }
         let until = until.unwrap_or(now + REPEAT_EVERY);
@@ -145,6 +151,7 @@ pub async fn announce(context: Arc<Context>, mut announced: Announcement) {
         tokio::select! {
             Ok(()) = applied.changed() => {}
             Ok(()) = registered.changed() => {}
+            Ok(()) = vouched.changed() => {}
             () = has_read.notified() => {}
             () = sleep_until(wake_at) => {}
         }

@@ -7,6 +7,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::liveness::Liveness;
+use super::quorum::Quorum;
 use crate::records::{Bundles, Kind, Member, Part};
 
 /// It lies among the reports, under no lease.
@@ -24,6 +25,9 @@ pub struct ProcessRecord {
     pub handles: Liveness,
     /// As in [`Host::needs_store`](crate::Host::needs_store).
     pub needs_store: bool,
+    /// A frontend's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quorum: Option<Quorum>,
     /// Differs at each write, so that a process which has come back is not taken for long gone.
     pub nonce: u32,
 }

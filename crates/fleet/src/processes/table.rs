@@ -19,8 +19,6 @@ pub const ROUND: Duration = Duration::from_secs(15);
 /// Two processes serve together if the last rounds that they read are one apart at most. Each is
 /// missed one or two rounds after that, or three if an election in etcd has extended its lease.
 const ROUNDS_APART: u64 = 3;
-/// Only the records that were missed in the latest this many rounds with any losses are kept.
-const MOST_LOSSES: usize = 64;
 
 // These lie among the frontends' reports, where frontends may write.
 pub const ROUND_KEY: &str = "frontend-[round]";
@@ -82,21 +80,24 @@ struct Profile<'a> {
 }
 
 impl Profile<'_> {
-    fn may_serve_with(&self, other: &Self, matters: impl Fn(&str, &str) -> bool) -> bool {
+    fn may_link(&self, other: &Self) -> bool {
         let names = |one: &Self, other: &Self| other.id.is_some_and(|id| one.partners.contains(id));
         let are_named = names(self, other) || names(other, self);
-        let may_link = self.round.zip(other.round).is_none_or(|(ours, theirs)| {
+        self.round.zip(other.round).is_none_or(|(ours, theirs)| {
             (are_named || ours.abs_diff(theirs) <= ROUNDS_APART)
                 && !self.needs_store
                 && !other.needs_store
-        });
+        })
+    }
+
+    fn may_serve_with(&self, other: &Self, matters: impl Fn(&str, &str) -> bool) -> bool {
         let are_shared = |(ours, theirs): (&Bundles, &Bundles)| {
             let mut both =
                 ours.iter().filter_map(|(name, own)| Some((name, own, theirs.get(name)?)));
             both.any(|(name, own, other)| own.intersection(other).any(|it| matters(name, it)))
         };
         self.is_server != other.is_server
-            && may_link
+            && self.may_link(other)
             && self.bundles.as_deref().zip(other.bundles.as_deref()).is_none_or(are_shared)
     }
 }
@@ -111,6 +112,21 @@ pub fn with_partners<'a>(
     let paired = all.iter().filter(|one| all.iter().any(|it| one.may_serve_with(it, &matters)));
     let paired = BTreeSet::from_iter(paired);
     processes.iter().copied().filter(|it| paired.contains(&it.profile(&named))).collect()
+}
+
+/// Leaves out the absent frontends for which these servers are no quorum. A server with a lease needs none.
+pub fn without_outvoted<'a>(processes: &[&'a Process]) -> Vec<&'a Process> {
+    let named = BTreeSet::from_iter(processes.iter().flat_map(|it| &it.record.partners));
+    let servers = processes.iter().filter(|it| it.is_server());
+    let servers = servers.map(|it| (layout::hash(&it.record.node.name), it.profile(&named)));
+    let servers = Vec::from_iter(servers);
+    let is_any_enough = servers.iter().any(|(_, server)| server.round.is_none());
+    let may_win = |process: &&Process| {
+        let own = process.profile(&named);
+        let voters = servers.iter().filter(|(_, server)| own.may_link(server)).map(|it| it.0);
+        own.round.is_none() || process.record.quorum.is_none_or(|it| it.is_met_by(voters))
+    };
+    processes.iter().copied().filter(|it| is_any_enough || may_win(it)).collect()
 }
 
 /// For each absent record's key, its nonce and the round in which it was first missed.
@@ -225,7 +241,7 @@ impl Processes {
 
     /// The absent that could be answering by an old epoch.
     pub fn unchecked(&self) -> Vec<&Process> {
-        let paired = with_partners(&Vec::from_iter(self.absent()), |_, _| true);
+        let paired = with_partners(&without_outvoted(&Vec::from_iter(self.absent())), |_, _| true);
         let keys = BTreeSet::from_iter(
             paired.into_iter().chain(self.unbound_frontends()).map(|it| &it.key),
         );
@@ -273,17 +289,25 @@ impl Processes {
         Ok(())
     }
 
-    /// Records come first, since the proof that a process has ended must outlast its record.
-    fn unneeded(&self) -> Vec<(&String, &String)> {
-        let unchecked = self.unchecked();
-        let losses = BTreeSet::from_iter(unchecked.iter().map(|it| it.missed_in));
-        let oldest = losses.into_iter().nth_back(MOST_LOSSES - 1).unwrap_or(0);
-        let kept = unchecked.into_iter().filter(|it| it.missed_in >= oldest);
+    /// The keys of those that could be serving, or could yet find a partner, and of their voters.
+    fn absent_to_keep(&self) -> BTreeSet<&String> {
         let present = self.running().filter(|it| it.report.is_some());
         let named = BTreeSet::from_iter(present.flat_map(|it| &it.record.partners));
-        let kept = kept
-            .chain(self.absent().filter(|it| self.is_recent(it) || it.id_among(&named).is_some()));
-        let kept = BTreeSet::from_iter(kept.map(|it| &it.key));
+        let mut kept = self.unchecked();
+        kept.extend(self.absent().filter(|it| self.is_recent(it) || it.id_among(&named).is_some()));
+
+        let named = BTreeSet::from_iter(self.absent().flat_map(|it| &it.record.partners));
+        let frontends = kept.iter().filter(|it| it.record.quorum.is_some());
+        let frontends = BTreeSet::from_iter(frontends.map(|it| it.profile(&named)));
+        let servers = self.absent().filter(|it| it.is_server());
+        let voters =
+            servers.filter(|it| frontends.iter().any(|own| own.may_link(&it.profile(&named))));
+        kept.iter().copied().chain(voters).map(|it| &it.key).collect()
+    }
+
+    /// Records come first, since the proof that a process has ended must outlast its record.
+    fn unneeded(&self) -> Vec<(&String, &String)> {
+        let kept = self.absent_to_keep();
         let (kept, gone): (Vec<_>, Vec<_>) =
             self.all.iter().partition(|it| it.report.is_some() || kept.contains(&it.key));
 

@@ -22,10 +22,15 @@ use super::settings::Defaults;
 /// How long a server takes to enforce a new epoch. It is time for the frontends to hear of it from
 /// the store, and for the queries that they have sent to arrive.
 pub const GRACE: Duration = Duration::from_secs(2);
+/// How long a [quorum](crate::processes::Quorum) of servers stands in for a frontend's lease.
+pub(crate) const VOTE_TERM: Duration = Duration::from_secs(10);
 const ALL_TRAFFIC: u32 = 1_000_000;
 
 /// The digests of each model's live bundles.
 pub type Bundles = BTreeMap<String, BTreeSet<String>>;
+
+/// By digest, until when a quorum has vouched for each bundle.
+pub(crate) type Vouched = BTreeMap<String, Instant>;
 
 /// It follows from the store's contents, and is not stored itself.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -123,6 +128,9 @@ pub struct Announcement {
     /// As in [`Host::needs_store`](crate::Host::needs_store).
     #[serde(skip)]
     pub(crate) needs_store: bool,
+    /// `None` if it needs no quorum.
+    #[serde(skip)]
+    pub(crate) vouched: Option<Vouched>,
 }
 
 impl Announcement {
@@ -143,7 +151,12 @@ impl Announcement {
     /// What it should say by now, if that differs.
     pub fn corrected(&self) -> Option<Self> {
         let has_lease = self.has_lease_now();
-        (has_lease != self.has_lease).then(|| Self { has_lease, ..self.clone() })
+        let mut terms = self.vouched.iter().flat_map(BTreeMap::values);
+        (has_lease != self.has_lease || terms.any(|end| *end <= Instant::now())).then(|| {
+            let mut now = Self { has_lease, ..self.clone() };
+            now.vouched.iter_mut().for_each(|all| all.retain(|_, end| *end > Instant::now()));
+            now
+        })
     }
 
     /// Whether its terms for the model are from a reading that it asked for after that time.
@@ -171,22 +184,38 @@ impl Announcement {
     /// Whether this frontend may send queries for a bundle to a `server`, whose epoch it has known
     /// `since` then.
     pub fn may_use(&self, server: &Self, since: Instant, bundle: Digest) -> bool {
-        // Two without leases serve together only if the store knows that they might. That is what
-        // lets a command succeed though frontends and servers have died.
-        let are_known_pair = self.round.abs_diff(server.round) <= 1
-            || self.partners.contains(&server.process)
-            || server.partners.contains(&self.process);
         let digest = bundle.to_string();
-        let is_allowed = |(name, ours): (&String, &Terms)| {
-            !ours.shares.contains_key(&digest)
+        let may_do_without = !self.needs_store
+            && self.is_known_partner(server)
+            && self.vouched.as_ref().is_none_or(|all| all.contains_key(&digest));
+        (self.has_lease || server.has_lease || may_do_without)
+            && self.keeps_to(server, since, &digest)
+    }
+
+    /// Those of this frontend's bundles for which a `server` that has just announced this votes.
+    pub(crate) fn vouched_by(&self, server: &Self) -> BTreeSet<String> {
+        let ours = self.epoch.bundles().into_values().flatten();
+        ours.filter(|it| self.is_known_partner(server) && self.keeps_to(server, Instant::now(), it))
+            .collect()
+    }
+
+    /// Two without leases serve together only if the store knows that they might. That is what
+    /// lets a command succeed though frontends and servers have died.
+    fn is_known_partner(&self, server: &Self) -> bool {
+        self.round.abs_diff(server.round) <= 1
+            || self.partners.contains(&server.process)
+            || server.partners.contains(&self.process)
+    }
+
+    fn keeps_to(&self, server: &Self, since: Instant, digest: &str) -> bool {
+        self.epoch.models.iter().all(|(name, ours)| {
+            !ours.shares.contains_key(digest)
                 || self.has_read(name, since)
                 || match server.epoch.models.get(name) {
-                    Some(theirs) => theirs.allow(ours, &digest),
+                    Some(theirs) => theirs.allow(ours, digest),
                     None => self.epoch.number >= server.epoch.number,
                 }
-        };
-        (self.has_lease || server.has_lease || are_known_pair && !self.needs_store)
-            && self.epoch.models.iter().all(is_allowed)
+        })
     }
 }
 

@@ -13,7 +13,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::partners::Partners;
 use super::state::Session;
 use crate::backoff::{Backoff, jittered};
-use crate::processes::{Liveness, ProcessRecord, ROUND_KEY, Round, legacy, parse_or_default};
+use crate::processes::{
+    Liveness, ProcessRecord, Quorum, ROUND_KEY, Round, legacy, parse_or_default,
+};
 use crate::records::{Bundles, Kind, Member, Part, Report, layout};
 use crate::store::{Lease, Put, Section};
 
@@ -37,6 +39,8 @@ pub struct Registered {
     pub bundles: Option<Arc<Bundles>>,
     /// Its record names these, and theirs were still there once it did.
     pub partners: BTreeSet<String>,
+    /// Its record has one of these.
+    pub quorums: BTreeSet<Quorum>,
 }
 
 impl Registered {
@@ -52,6 +56,7 @@ pub struct Inputs {
     pub report: watch::Receiver<Report>,
     /// Those that it may serve once its record has them.
     pub bundles: watch::Receiver<Arc<Bundles>>,
+    pub quorum: watch::Receiver<Quorum>,
     pub suspects: watch::Receiver<Vec<Suspect>>,
     pub partners: Partners,
 }
@@ -120,6 +125,8 @@ impl Registration {
             let report = inputs.report.borrow_and_update().clone();
             let suspects = inputs.suspects.borrow_and_update().clone();
             self.declare(inputs.bundles.borrow_and_update().clone());
+            self.record.quorum =
+                Some(*inputs.quorum.borrow_and_update()).filter(|it| !it.is_trivial());
             self.record.node.leaving = report.member.leaving;
             self.record.partners = inputs.partners.behind(self.registered.borrow().round);
             if let Err(error) = self.update(&report, &suspects).await {
@@ -152,6 +159,7 @@ impl Registration {
                 true = async { inputs.report.wait_for(is_news).await.is_ok() } => {}
                 Ok(()) = inputs.suspects.changed() => {}
                 Ok(()) = inputs.bundles.changed() => {}
+                Ok(()) = inputs.quorum.changed(), if !is_large => {}
             }
         }
     }
@@ -257,8 +265,10 @@ impl Registration {
         self.written_report = None;
         if is_record_due {
             self.written_record = None;
-            self.registered
-                .send_modify(|it| it.partners.retain(|id| self.record.partners.contains(id)));
+            self.registered.send_modify(|it| {
+                it.partners.retain(|id| self.record.partners.contains(id));
+                it.quorums.extend(self.record.quorum);
+            });
             // A process that says goodbye takes its record with it.
             let lease = if me.leaving { lease } else { Lease::NONE };
             let record = ProcessRecord { nonce: rand::random(), ..self.record.clone() };
@@ -299,7 +309,10 @@ impl Registration {
         self.put(puts).await?;
         self.written_report = inputs;
         if is_record_due {
-            self.registered.send_modify(|it| it.bundles.clone_from(&self.record.bundles));
+            self.registered.send_modify(|it| {
+                it.bundles.clone_from(&self.record.bundles);
+                it.quorums = self.record.quorum.into_iter().collect();
+            });
             let kind = if me.kind == Kind::Server { Kind::Frontend } else { Kind::Server };
             let new = &self.record.partners - &self.registered.borrow().partners;
             for id in new {

@@ -181,6 +181,9 @@ impl Driver {
                 self.links.check()?;
                 self.hear().await;
             }
+            if let Some(ours) = self.offers.corrected() {
+                self.announce(ours);
+            }
             let ends_round = (1..COMMANDS_PER_TURN).contains(&commands.len());
             for command in commands.drain(..) {
                 self.execute(command).await?;

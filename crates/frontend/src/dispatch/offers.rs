@@ -60,6 +60,11 @@ impl Offers {
         (self.ours, self.needs_review) = (ours, true);
     }
 
+    /// Our announcement, if time has changed it.
+    pub fn corrected(&self) -> Option<Announcement> {
+        self.ours.corrected()
+    }
+
     /// The offers that our announcement, or another link's, has changed since the last call.
     pub fn take_changed(&mut self) -> Vec<(LinkId, Message)> {
         if !std::mem::take(&mut self.needs_review) {

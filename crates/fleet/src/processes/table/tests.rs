@@ -1,4 +1,5 @@
 use super::*;
+use crate::processes::Quorum;
 use crate::store::{Address, Lease};
 
 fn store() -> (Arc<dyn Store>, tempfile::TempDir) {
@@ -6,12 +7,15 @@ fn store() -> (Arc<dyn Store>, tempfile::TempDir) {
     (Address::Folder(dir.path().into()).open().unwrap(), dir)
 }
 
-/// A server's name begins with `s`.
+/// A server's name begins with `s`, and that of a frontend which needs two votes with `q`.
 async fn vanish(store: &dyn Store, name: &str, digest: &str) {
     let kind = if name.starts_with('s') { Kind::Server } else { Kind::Frontend };
     let node = Member { kind, process: Some(name.into()), ..Member::frontend(name, name) };
     let bundles = Some(Arc::new([("m".into(), [digest.into()].into())].into()));
-    let record = ProcessRecord { bundles, nonce: rand::random(), ..ProcessRecord::of(node) };
+    let three = [node.clone(), node.clone(), node.clone()];
+    let quorum = name.starts_with('q').then(|| Quorum::default().next(name, &three));
+    let record =
+        ProcessRecord { bundles, quorum, nonce: rand::random(), ..ProcessRecord::of(node) };
     let json = serde_json::to_string(&record).unwrap();
     store
         .put(Section::Reports, &ProcessRecord::key_of(&record.node), &json, Lease::NONE)
@@ -45,15 +49,36 @@ async fn only_those_that_vanished_together_with_a_bundle_in_common_are_kept() {
 }
 
 #[tokio::test]
-async fn pairs_do_not_pile_up_for_ever() {
+async fn minorities_do_not_pile_up() {
     let (store, _dir) = store();
-    for loss in 0..=MOST_LOSSES {
+    for loss in 0..3 {
+        vanish(&*store, &format!("s{loss}"), "a").await;
+        vanish(&*store, &format!("q{loss}"), "a").await;
+        pass_rounds(&*store, ROUNDS_APART + 1).await;
+    }
+    assert!(recorded(&*store).await.is_empty());
+}
+
+#[tokio::test]
+async fn voters_count_though_they_vanish_one_by_one_and_lack_the_bundle() {
+    let (store, _dir) = store();
+    for (name, digest) in [("s1", "b"), ("q", "a"), ("s2", "a")] {
+        vanish(&*store, name, digest).await;
+        pass_rounds(&*store, ROUNDS_APART).await;
+    }
+    pass_rounds(&*store, ROUNDS_APART).await;
+    assert_eq!(recorded(&*store).await, ["q", "s1", "s2"]);
+}
+
+#[tokio::test]
+async fn those_that_could_be_serving_are_kept_however_many_are_lost_after_them() {
+    let (store, _dir) = store();
+    for loss in 0..70 {
         vanish(&*store, &format!("s{loss}"), &loss.to_string()).await;
         vanish(&*store, &format!("f{loss}"), &loss.to_string()).await;
         pass_rounds(&*store, 1).await;
     }
-    let left = recorded(&*store).await;
-    assert!(left.len() == 2 * MOST_LOSSES && !left.contains(&"s0".into()));
+    assert_eq!(recorded(&*store).await.len(), 140);
 }
 
 #[tokio::test]
