@@ -7,3 +7,5 @@ The way back waited for every listed node, a forced undeploy counted as an ordin
 A rollback or a forced undeploy now goes on with half of the nodes after 1 s, and with those that have heard of it after 3 s. The first count of servers holds only during loading. The cost is that traffic may move to fewer servers than it needs, and be refused in part until the others have loaded.
 
 Tests: `a_withdrawal_waits_for_no_lease_to_end`, and `a_canary_is_promoted_though_the_fleet_has_shrunk`.
+
+A quick rollback uncovered another fault, in `test_every_order_works_after_dozens_of_nodes_were_killed_and_replaced`. The next rollout began while the killed servers still had leases, counted them, and waited for most of that count until its timeout. Servers that are known to have ended are no longer counted.

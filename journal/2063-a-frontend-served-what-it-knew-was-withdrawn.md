@@ -4,4 +4,6 @@ A review of the design at 5ad347da found two faults, and fault tests showed both
 
 Each link was judged alone, and the lease was a flag that another task set. Now the latest terms from any link bind all links until the store has been read again, and servers announce undeployed models outright. A frontend checks its lease by the clock as an answer leaves, and a server corrects its announcement before it sends anything.
 
-A pair that nobody reaches still serves on. A rule of majorities was not tried. The clock is monotonic, so it misses a suspension that stops it too. Neither fix has a test in the project yet.
+[2067](2067-a-quorum-stands-in-for-the-store.md) deals with a pair that nobody reaches. The clock is monotonic, so it misses a suspension that stops it too.
+
+The last two tests in `tests/test_quorums.py` cover these. The first fails on 5ad347da. The second is of a race, which that release won in our one run.

@@ -145,9 +145,9 @@ def test_rounds_begin_though_a_lost_nodes_report_outlasts_the_first_look_for_it(
 def test_two_that_vanish_together_fail_only_the_orders_that_they_could_break(nodes, images):
     server, far = island_elsewhere(nodes, "--name=far")
     nodes.run("deploy", SECOND)
-    nodes.server().ready()
-    near = nodes.frontend()
     with frozen(server.pid, *far.pids("frontends")):
+        nodes.server().ready()
+        near = nodes.frontend()
         listed = {(kind, "far"): ["fashion/1"] for kind in ["frontend", "server"]}
         wait_until(lambda: absent(nodes) == listed, "them to be missed")
         assert "  server far  " in nodes.run("status").stdout

@@ -1,10 +1,12 @@
 //! What the commands have in common, most of which is waiting for the nodes.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tailcut_secure::Dialer;
 
+use crate::processes::Processes;
 use crate::records::{Model, Placement, Report, Settings};
 use crate::rollout::Driver;
 use crate::status::ModelStatus;
@@ -37,7 +39,12 @@ pub async fn wait_for_nodes(
 /// For [`Rollout::servers`](crate::rollout::Rollout::servers). A move that is under way may end at
 /// either of its placements, so the smaller counts. It is 0 only if no server has the model.
 pub async fn servers_for_rollout(store: &dyn Store, model: &str, fleet: &[Report]) -> usize {
-    let servers = Vec::from_iter(fleet.iter().filter(|node| node.is_server_of(model)));
+    let mut servers = Vec::from_iter(fleet.iter().filter(|node| node.is_server_of(model)));
+    // A report outlives its server, and the rollout would wait for most of those too.
+    if let Ok(processes) = Processes::read(store).await {
+        let ended = BTreeSet::from_iter(processes.ended().flat_map(|it| &it.record.node.process));
+        servers.retain(|it| it.member.process.as_ref().is_none_or(|id| !ended.contains(id)));
+    }
     let settings = Settings::of(store, model).await.unwrap_or_default();
     let size = |place: &Placement| servers.iter().filter(|it| place.includes(&it.member)).count();
     settings.placements().map(size).min().unwrap_or(0).max(1).min(servers.len())

@@ -229,6 +229,10 @@ impl Processes {
         self.all.iter().filter(|it| !it.has_ended)
     }
 
+    pub fn ended(&self) -> impl Iterator<Item = &Process> {
+        self.all.iter().filter(|it| it.has_ended)
+    }
+
     pub fn absent(&self) -> impl Iterator<Item = &Process> + Clone {
         self.running().filter(|it| it.report.is_none())
     }
