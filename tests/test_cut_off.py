@@ -154,7 +154,9 @@ def test_thousands_of_dead_nodes_leave_no_doubt_for_want_of_descriptors(nodes):
     assert len(records(nodes)) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to a majority the store is only down")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="to a majority the store is only down"
+)
 def test_nodes_that_nobody_reaches_do_not_serve_what_was_undeployed(nodes, images):
     nodes.run("deploy", DEMO_BUNDLE)
     server, fleet = island(nodes)
