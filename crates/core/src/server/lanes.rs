@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::api::PeerId;
 use super::times::{Kind, RunTimes};
 use crate::protocol::{JobId, Keep, Load, Opening, Priority};
-use crate::{Role, Time};
+use crate::{Digest, Role, Time};
 
 /// About how far back the usage figures look.
 const USAGE_WINDOW: Duration = Duration::from_millis(100);
@@ -92,6 +92,10 @@ impl Lanes {
         self.slots.iter().flatten().map(|running| &running.job)
     }
 
+    pub fn bundles(&self) -> impl Iterator<Item = Digest> {
+        self.slots.iter().flatten().map(|running| running.kind.0)
+    }
+
     pub fn job(&self, lane: usize) -> Option<&Held> {
         Some(&self.slots.get(lane)?.as_ref()?.job)
     }
@@ -141,10 +145,17 @@ impl Lanes {
         Some(lane)
     }
 
-    /// See [`Cores::would_stop`](crate::protocol::Cores::would_stop).
-    pub fn would_stop(&self, now: Time) -> Option<Duration> {
-        let (_, running) = self.youngest_yielding().filter(|_| self.in_use == self.count())?;
-        Some(now - running.started)
+    /// See [`Cores::would_stop`](crate::protocol::Cores::would_stop). Jobs that are `queued` take any lane
+    /// that has just come free.
+    pub fn would_stop<'a>(
+        &self,
+        queued: impl ExactSizeIterator<Item = &'a Held>,
+        now: Time,
+    ) -> Option<Duration> {
+        let is_full = self.in_use + queued.len() >= self.count();
+        let running = self.youngest_yielding().map(|(_, it)| now - it.started);
+        let starting = queued.filter(|it| it.yields()).map(|_| Duration::ZERO).take(1);
+        is_full.then(|| starting.chain(running).min())?
     }
 
     /// For each query that runs, when to grant its lane so that a row that takes `lead` to fetch is

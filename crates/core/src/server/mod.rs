@@ -355,6 +355,7 @@ impl<I, O: Clone> Server<I, O> {
         let start_by = last_start.min(start_by + overrun);
         let Job { bundle, role, input, .. } = job;
         self.queue.insert(place, Queued { job: held, bundle, role, input, start_by });
+        self.promise_news_of(bundle);
         // Its own frontend too must learn that a query would now stop a job.
         self.note_change((!priority.yields()).then_some(from));
         if stops {
@@ -564,7 +565,8 @@ impl<I, O: Clone> Server<I, O> {
         let others = rivals.chain(self.reservations.grants(Priority::LIVE)).filter(|&it| it != to);
         let queue = self.queue.iter().map(Queued::kind);
         let load = self.lanes.load(others.count(), queue, self.is_on_cores, now);
-        let cores = Cores { reports_changes, would_stop: self.lanes.would_stop(now) };
+        let would_stop = self.lanes.would_stop(self.queue.iter().map(|queued| &queued.job), now);
+        let cores = Cores { reports_changes, would_stop };
         let holds_ours = held().any(|job| job.peer == to);
         let (cores, has_backend) = (self.is_on_cores.then_some(cores), self.has_backend);
         let load = Load { cores, holds_ours, has_backend, ..load };
@@ -572,10 +574,24 @@ impl<I, O: Clone> Server<I, O> {
     }
 
     fn can_report_changes(&self, to: PeerId) -> bool {
-        let frontends = self.peers.iter().filter(|peer| peer.bundle.is_some()).count() as u32;
         let bundle = self.peers.iter().find(|peer| peer.id == to).and_then(|peer| peer.bundle);
-        bundle.is_some_and(|it| {
-            self.lanes.usual((it, Role::Model)) >= INFERENCE_PER_REPORT * frontends
+        let held = self.lanes.bundles().chain(self.queue.front().map(|queued| queued.bundle));
+        bundle.is_some_and(|own| {
+            self.is_worth_reports(own)
+                || held.filter(|&it| it != own).any(|it| self.is_worth_reports(it))
         })
+    }
+
+    fn is_worth_reports(&self, bundle: Digest) -> bool {
+        let frontends = self.peers.iter().filter(|peer| peer.bundle.is_some()).count() as u32;
+        self.lanes.usual((bundle, Role::Model)) >= INFERENCE_PER_REPORT * frontends
+    }
+
+    /// A slow model's job concerns the frontends of a quick one too.
+    fn promise_news_of(&mut self, bundle: Digest) {
+        if self.is_worth_reports(bundle) {
+            let frontends = self.peers.iter_mut().filter(|peer| peer.bundle.is_some());
+            frontends.filter(|it| it.news == News::None).for_each(|it| it.news = News::Promised);
+        }
     }
 }

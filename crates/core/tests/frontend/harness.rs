@@ -112,11 +112,15 @@ pub struct Sent {
 
 /// These servers, each on a rack of its own.
 pub fn ring_of(servers: &[usize]) -> Ring {
+    ring_among(&["f"], servers)
+}
+
+pub fn ring_among(frontends: &[&str], servers: &[usize]) -> Ring {
     let info = |it: &usize| {
         let name: Arc<str> = it.to_string().into();
         ServerInfo { address: name.clone(), rack: name.clone(), name, zone: Default::default() }
     };
-    Ring::new(servers.iter().map(info).collect(), vec!["f".into()])
+    Ring::new(servers.iter().map(info).collect(), frontends.iter().map(|&it| it.into()).collect())
 }
 
 pub struct Harness {

@@ -12,6 +12,7 @@ mod gray;
 mod harness;
 mod late_binding;
 mod lost_backends;
+mod neighbours;
 mod network;
 mod planning;
 mod quarantine;

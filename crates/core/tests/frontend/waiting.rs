@@ -137,3 +137,36 @@ fn a_query_that_waits_for_a_lane_outlasts_a_long_pause_of_all_its_servers() {
         assert_eq!(h.outcome(input), Some(&Outcome::Exact(input)));
     }
 }
+
+#[test]
+fn a_background_job_that_is_granted_lanes_and_refused_is_sent_ever_more_seldom() {
+    let h = &mut on_cpus(1);
+    let began = h.warm_up(10);
+    patient(h, 5, Priority::BACKGROUND);
+    let mut sends = 0;
+    for ms in 1..=5000 {
+        h.tell(h.link_to(0), Update::Granted);
+        if let Some(sent) = h.sent.pop() {
+            sends += 1;
+            h.turn_away(&sent);
+        }
+        h.run_until(began + ms, &[]);
+    }
+    assert!(sends < 20, "{sends}");
+    h.run_until(began + 10_000, &[]);
+    h.tell(h.link_to(0), Update::Granted);
+    h.answer(5);
+    assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
+}
+
+#[test]
+fn rows_that_came_before_their_version_was_timed_may_use_all_of_their_time() {
+    let h = &mut on_cpus(1);
+    (1..=55).for_each(|input| patient(h, input, Priority::BACKGROUND));
+    for input in 1..=55 {
+        h.tell(h.link_to(0), Update::Granted);
+        h.run_until(h.now_ms() + 1000, &[]);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        assert_eq!(h.outcome(input), Some(&Outcome::Exact(input)));
+    }
+}

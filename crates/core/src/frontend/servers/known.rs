@@ -189,6 +189,28 @@ impl Servers {
         })
     }
 
+    /// Whether one more job would leave no lane that a query could have at once, of several.
+    pub fn have_one_lane_left(&self, bundle: Digest) -> bool {
+        self.healthy(bundle).map(Link::free_lanes).sum::<usize>() <= 1
+            && self.healthy(bundle).map(|link| usize::from(link.lanes)).sum::<usize>() > 1
+    }
+
+    /// The bundles that share servers with this one, each as often as it does.
+    pub fn neighbours(&self, bundle: Digest) -> impl Iterator<Item = Digest> {
+        let links = self.links.iter().filter(move |link| link.serves(bundle));
+        links.flat_map(|link| &link.bundles).copied().filter(move |&it| it != bundle)
+    }
+
+    pub fn have_other_frontends(&self) -> bool {
+        self.ring.frontends() > 1
+    }
+
+    /// Whether one of our jobs for this bundle has a lane that it need not give up.
+    pub fn hold_a_lane_for(&self, bundle: Digest) -> bool {
+        let mut flights = self.healthy(bundle).flat_map(Link::flights);
+        flights.any(|it| it.bundle == bundle && !it.priority.yields())
+    }
+
     pub fn info(&self, id: LinkId) -> Option<&ServerInfo> {
         Some(&self.link(id)?.server)
     }

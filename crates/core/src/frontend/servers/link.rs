@@ -400,7 +400,11 @@ impl Link {
 
     /// Whether its last report, and what we have sent since, leave a lane for a query.
     pub fn has_free_lane(&self) -> bool {
-        usize::from(self.load.others) + self.own_jobs() < self.lanes.into()
+        self.free_lanes() > 0
+    }
+
+    pub fn free_lanes(&self) -> usize {
+        usize::from(self.lanes).saturating_sub(usize::from(self.load.others) + self.own_jobs())
     }
 
     /// Whether its load may have changed without our hearing of it.
@@ -521,8 +525,10 @@ impl Link {
             let rows = f32::from(self.load.busy_percent) / 100.0 * lanes;
             turn.mul_f32(BATCH_TOLL * booked * crowding / rows.max(1.0))
         } else if let Some(age) = self.would_stop() {
-            // It is that job's loss, so it counts for less than a wait.
-            (age + (now - self.last_heard)).min(turn) / 16
+            // It is that job's loss, so it counts for less than a wait. Queries thus keep stopping the
+            // youngest job, and the others end. One whose end we would not hear of may have ended.
+            let since = now - self.last_heard;
+            (age + if self.reports_changes() { since } else { since.min(turn) }) / 16
         } else if self.is_out_of_touch() && fullness * lanes >= lanes - 1.0 {
             // It tells us nothing while it has no job of ours, and others may have taken its last lane.
             (now - self.queue.opens()).min(turn).mul_f32(UNSEEN_WAIT * self.shared / lanes)

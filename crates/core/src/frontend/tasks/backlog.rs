@@ -11,15 +11,19 @@ use smallvec::SmallVec;
 use super::Tasks;
 use super::task::{Setback, Task, Ticket, Why};
 use super::timers::Timer;
+use crate::backoff::retry_after;
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::plan::Schedule;
-use crate::frontend::servers::{LaneNeeds, Needs};
-use crate::protocol::{JobId, LinkId, Priority, QUEUED_PER_LANE, Reservation, ToServer};
+use crate::frontend::servers::{Flight, LaneNeeds, Needs};
+use crate::protocol::{
+    DropReason, JobId, LinkId, Priority, QUEUED_PER_LANE, Reservation, ToServer,
+};
 use crate::{Code, Role, Time};
 
 /// After this many, a query takes its place in a server's queue, so that it is not turned away for ever.
+/// A job that yields waits before each further try.
 const MOST_COLLISIONS: usize = 6;
-/// A query yields only while it has time for this many of its jobs.
+/// A query yields on any lane only while it has time for this many of its jobs.
 const JOBS_TO_SPARE: u32 = 3;
 
 impl<C: Code, T> Tasks<C, T> {
@@ -53,13 +57,29 @@ impl<C: Code, T> Tasks<C, T> {
         };
         let until =
             expires - JOBS_TO_SPARE * if timing.measured { timing.nearly_all } else { takes };
-        if now < until
+        task.makes_way = (now < until || slack >= (JOBS_TO_SPARE - 1) * takes)
             && version.can_bind_late(self.rules)
-            && self.cx.versions.would_hold_up_another(task.code.digest(), takes, now)
+            && self.cx.versions.would_hold_up_another(
+                (task.code.digest(), takes),
+                &self.cx.servers,
+                now,
+            );
+        if task.makes_way
+            && std::mem::take(&mut self.cx.versions.get_or_add(&task.code).is_owed_a_turn)
         {
+            (task.makes_way, task.goes_first) = (false, true);
+        } else if task.makes_way && now < until {
             task.priority = Priority::PATIENT;
             self.timers.set(until, Timer::Hurry(id));
         }
+    }
+
+    /// On the last lane, a query that makes way yields however little time it has left. Otherwise a few
+    /// that come together would shut the other model out.
+    pub(super) fn priority_of_job(&self, id: JobId) -> Priority {
+        let Task { code, makes_way, priority, .. } = &self.table[&id];
+        let yields = *makes_way && self.cx.servers.have_one_lane_left(code.digest());
+        if yields { Priority::PATIENT } else { *priority }
     }
 
     pub(super) fn hurry(&mut self, id: JobId, now: Time) {
@@ -79,7 +99,7 @@ impl<C: Code, T> Tasks<C, T> {
         let (bundle, Schedule { timing, expires, .. }) = (task.code.digest(), task.schedule);
         let queue = (task.priority, bundle, !task.tried.is_empty());
         // One that goes last is refused at once if it would be late though every lane were ours.
-        let is_last = |jobs: &&BTreeSet<_>| jobs.last() < Some(&(expires, id));
+        let is_last = |jobs: &&BTreeSet<_>| jobs.last() < Some(&(task.due(), id));
         if let Some(jobs) = self.backlog.queues.get(&queue).filter(is_last)
             && let Some(room) = self.cx.servers.room(bundle, now)
         {
@@ -96,7 +116,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
         task.suffer(Setback::Queued);
         task.awaits_a_lane = Some(Ticket { why, queue });
-        self.backlog.queues.entry(queue).or_default().insert((expires, id));
+        self.backlog.queues.entry(queue).or_default().insert((task.due(), id));
         Ok(())
     }
 
@@ -105,7 +125,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.table.get_mut(&id)?;
         let Ticket { why, queue, .. } = task.awaits_a_lane.take()?;
         let jobs = self.backlog.queues.get_mut(&queue)?;
-        jobs.remove(&(task.schedule.expires, id));
+        jobs.remove(&(task.due(), id));
         if jobs.is_empty() {
             self.backlog.queues.remove(&queue);
         }
@@ -132,9 +152,10 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
+    /// Queries that make way would only stop each other.
     fn may_stop_others(&self, id: JobId, now: Time) -> bool {
         let task = &self.table[&id];
-        now >= task.schedule.stops_others_at()
+        now >= task.schedule.stops_others_at() && !task.makes_way
             || task.priority.yields()
             || task.had_trouble()
             || !self.cx.servers.have_jobs_to_stop()
@@ -149,12 +170,28 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Its server had just given the lane to another, or has stopped it for a query. That says
-    /// nothing of the server's next lane.
-    pub(super) fn forgive_collision(&mut self, id: JobId, link: LinkId) {
-        if let Some(task) = self.table.get_mut(&id) {
-            task.collisions += usize::from(!task.priority.yields());
-            task.tried.retain(|tried| *tried != link);
+    /// nothing of the server's next lane. Returns whether the task must wait before it asks again.
+    pub(super) fn forgive_collision(
+        &mut self,
+        link: LinkId,
+        flight: &Flight,
+        why: DropReason,
+        now: Time,
+    ) -> bool {
+        let task = self.table.get_mut(&flight.job).expect("its job has just been dropped");
+        task.tried.retain(|tried| *tried != link);
+        // It takes a query to stop a job, so stops cannot come faster than those do.
+        if why == DropReason::Cancelled && flight.priority.yields() {
+            return false;
         }
+        task.collisions += 1;
+        let must_wait = flight.priority.yields() && task.collisions >= MOST_COLLISIONS;
+        if must_wait {
+            task.is_owed_a_job = true;
+            task.retry_at = now + retry_after((task.collisions - MOST_COLLISIONS) as u32);
+            self.timers.set(task.retry_at, Timer::Retry(flight.job));
+        }
+        must_wait
     }
 
     /// To follow every event, so that no job waits while it could have a lane.
@@ -173,11 +210,22 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
+    /// A task that began before its version was timed goes by what is known now.
+    fn revise_guess(&mut self, id: JobId) {
+        let Task { code, role, schedule, .. } = self.table.get_mut(&id).expect("it is waiting");
+        if !schedule.timing.measured {
+            let Schedule { began, expires, .. } = *schedule;
+            let timing = self.cx.versions.get_or_add(code).latency.timing(*role, expires - began);
+            *schedule = Schedule::new(timing, began, expires);
+        }
+    }
+
     /// Returns whether the task has left the backlog.
     fn try_to_start(&mut self, id: JobId, is_review: bool, now: Time) -> bool {
         let Task { priority, awaits_a_lane: Some(Ticket { why, .. }), .. } = self.table[&id] else {
             unreachable!("it is in the backlog")
         };
+        self.revise_guess(id);
         let sent = if self.is_hopeless(id, now) {
             self.leave_backlog(id);
             Err(Refusal::Overloaded)

@@ -275,6 +275,8 @@ impl<C: Code, T> Tasks<C, T> {
                 if task.priority != Priority::BACKGROUND =>
             {
                 version.budget.crowded_out();
+                version.is_owed_a_turn =
+                    task.makes_way && !self.cx.servers.hold_a_lane_for(task.code.digest());
             }
             _ => {}
         }

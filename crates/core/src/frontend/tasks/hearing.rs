@@ -249,8 +249,9 @@ impl<C: Code, T> Tasks<C, T> {
         task.servers_left += 1;
         if (flight.had_lane || flight.priority.yields())
             && matches!(why, DropReason::Busy | DropReason::Cancelled)
+            && self.forgive_collision(link, flight, why, now)
         {
-            self.forgive_collision(id, link);
+            return;
         }
         // If it was written off, it was replaced then.
         let is_replaced = flight.written_off && self.counted_on(id) > 0;

@@ -18,7 +18,7 @@ const TRUSTED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Backlog {
-    /// By when each expires. None is empty.
+    /// By when each is due. None is empty.
     pub queues: BTreeMap<QueueId, BTreeSet<(Time, JobId)>>,
     pub is_due_a_review: bool,
     /// When a server that one of them waits for will have been quiet for too long.
@@ -38,7 +38,7 @@ impl Backlog {
     /// The first few of each queue, the most urgent first.
     pub fn first(&self) -> SmallVec<[(Priority, Time, JobId); 8]> {
         let mut first = SmallVec::from_iter(self.queues.iter().flat_map(|(queue, jobs)| {
-            jobs.iter().take(LOOK_AHEAD).map(|&(expires, id)| (queue.0, expires, id))
+            jobs.iter().take(LOOK_AHEAD).map(|&(due, id)| (queue.0, due, id))
         }));
         first.sort_unstable();
         first

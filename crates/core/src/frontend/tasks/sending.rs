@@ -240,6 +240,7 @@ impl<C: Code, T> Tasks<C, T> {
         let patience = if takes_any_queue { start_by - now } else { patience };
 
         let is_alone = self.counted_on(id) == 0;
+        let priority = self.priority_of_job(id);
         let task = self.table.get_mut(&id).expect("it was just there");
         task.tried.push(route.place.link);
         task.servers_left -= 1;
@@ -273,7 +274,7 @@ impl<C: Code, T> Tasks<C, T> {
             start_by,
             patience,
             extra,
-            priority: task.priority,
+            priority,
             heartbeat: Some(heartbeat.unwrap_or(Duration::MAX).min(SLOWEST_HEARTBEAT)),
             quiet,
             keep: task.keep(role),

@@ -26,6 +26,10 @@ pub struct Task<C: Code, T> {
     pub schedule: Schedule,
     pub plan: Plan,
     pub priority: Priority,
+    /// Whether it has time to spare, and its job takes longer than another model's queries can wait.
+    pub makes_way: bool,
+    /// Whether it would, but that its model is owed a turn.
+    pub goes_first: bool,
     /// Whose input it is.
     pub owner: Tenant,
     /// See [`Query::batch`](crate::frontend::Query::batch).
@@ -47,7 +51,7 @@ pub struct Task<C: Code, T> {
     pub collisions: usize,
     /// When it is next to ask for a job, having been refused one.
     pub retry_at: Time,
-    /// We closed a link that it was counting on, though the server may only have been paused.
+    /// It is without a job by our own doing, so every policy asks again.
     pub is_owed_a_job: bool,
     /// Those whose model failed on it.
     pub failed_on: Vec<LinkId>,
@@ -123,6 +127,8 @@ impl<C: Code, T> Task<C, T> {
             schedule,
             plan,
             priority: Priority::LIVE,
+            makes_way: false,
+            goes_first: false,
             owner: Tenant::default(),
             batch: None,
             tenant: None,
@@ -152,6 +158,11 @@ impl<C: Code, T> Task<C, T> {
         let own = (self.role == Role::Model).then(|| self.fingerprint());
         let all = self.members.iter().map(|it| self.code.fingerprint(it)).chain(own);
         all.map(|it| if role.is_parity() { it.in_parity() } else { it }).collect()
+    }
+
+    /// Its place in the backlog.
+    pub fn due(&self) -> Time {
+        if self.goes_first { self.schedule.began } else { self.schedule.expires }
     }
 
     pub fn kept_back(&self) -> &[ServerId] {

@@ -13,7 +13,7 @@ use super::groups::{Agreement, ParityMode};
 use super::plan::{
     Budget, LateChoice, Latency, Plan, Planner, Policy, Rules, Schedule, Timing, Tools, Use,
 };
-use super::servers::Usage;
+use super::servers::{Servers, Usage};
 use super::status::{LeastTimes, VersionStatus};
 use crate::{Code, Digest, Role, SMALLER, SizeId, Time};
 
@@ -30,6 +30,8 @@ const CONGESTED: u32 = 8;
 
 /// For this long, a query shows that more as hasty may come.
 const HASTE_LASTS: Duration = Duration::from_secs(10);
+/// Queries that only other frontends see are taken to have the default deadline, and so about this.
+const UNSEEN_SLACK: Duration = Duration::from_millis(40);
 
 pub struct Version<C> {
     pub code: Arc<C>,
@@ -38,6 +40,8 @@ pub struct Version<C> {
     pub latency: Latency,
     pub budget: Budget,
     pub tenants: Tenants,
+    /// A query that made way has missed while none had a lane, so the next goes first.
+    pub is_owed_a_turn: bool,
     /// Sizes with less agreement than this are never used.
     least_agreement: f32,
     queries: u64,
@@ -295,11 +299,20 @@ impl<C: Code> Versions<C> {
     }
 
     /// Whether another version's queries cannot wait for a job of this one that `takes` so long.
-    pub fn would_hold_up_another(&self, bundle: Digest, takes: Duration, now: Time) -> bool {
+    pub fn would_hold_up_another(
+        &self,
+        (bundle, takes): (Digest, Duration),
+        servers: &Servers,
+        now: Time,
+    ) -> bool {
+        let slack_of = |it: &Version<C>| {
+            it.least_slack.filter(|&(_, at)| now < at + HASTE_LASTS).map(|(slack, _)| slack)
+        };
         let others = self.iter().filter(|it| it.code.digest() != bundle);
-        others
-            .filter_map(|it| it.least_slack)
-            .any(|(slack, at)| slack < takes && now < at + HASTE_LASTS)
+        others.filter_map(slack_of).any(|slack| slack < takes)
+            || UNSEEN_SLACK < takes
+                && servers.have_other_frontends()
+                && servers.neighbours(bundle).any(|it| self.get(it).and_then(slack_of).is_none())
     }
 
     pub fn get_mut(&mut self, bundle: Digest) -> Option<&mut Version<C>> {
@@ -315,6 +328,7 @@ impl<C: Code> Versions<C> {
                 latency: Latency::new(code.sizes()),
                 budget: Budget::new(self.spare, self.rules),
                 least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
+                is_owed_a_turn: false,
                 queries: 0,
                 copies: 0,
                 overruns: 0,
