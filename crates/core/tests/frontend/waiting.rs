@@ -7,7 +7,7 @@ use tailcut_core::frontend::{Event, Health, Policy, Priority, Ring, ServerInfo};
 use tailcut_core::protocol::{DropReason, Load, Update};
 
 use crate::cores::on_cores;
-use crate::harness::{Harness, LANES, Outcome};
+use crate::harness::{Harness, LANES, Multiply, Outcome, sizes};
 use crate::planning::{CPU, Stream};
 
 fn cpu() -> Load {
@@ -169,4 +169,36 @@ fn rows_that_came_before_their_version_was_timed_may_use_all_of_their_time() {
         std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
         assert_eq!(h.outcome(input), Some(&Outcome::Exact(input)));
     }
+}
+
+#[test]
+fn a_patient_query_takes_a_place_in_a_queue_however_many_servers_are_full() {
+    let h = &mut Harness::new(Policy::Auto, 14, 14);
+    h.warm_up(30);
+    patient(h, 5, Priority::LIVE);
+    while let Some(sent) = h.sent.pop_if(|it| it.job.patience < Duration::from_secs(2)) {
+        h.turn_away(&sent);
+    }
+    std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
+}
+
+#[test]
+fn a_member_of_a_group_that_has_time_to_run_again_is_not_rebuilt() {
+    let h = &mut Harness::new(Policy::Auto, 8, 8);
+    h.versions[0] = Arc::new(Multiply { sizes: sizes(|_| 0.3), ..Multiply::new(1) });
+    h.warm_up_with(100, 10);
+    for input in 1..4000 {
+        h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(5));
+        h.run_until(h.now_ms() + 10, &[]);
+        let sent = std::mem::take(&mut h.sent);
+        if let [own, parity] = &sent[..] {
+            h.complete(parity);
+            h.handle(Event::LinkDown(own.link));
+            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+            return assert_eq!(h.outcome(input), Some(&Outcome::Exact(input)));
+        }
+        h.complete(&sent[0]);
+    }
+    panic!("no group was tried");
 }

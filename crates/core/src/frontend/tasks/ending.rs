@@ -10,7 +10,7 @@ use super::timers::Timer;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
 use crate::frontend::checks::Unchecked;
 use crate::frontend::groups::Group;
-use crate::frontend::plan::Schedule;
+use crate::frontend::plan::{Schedule, Use};
 use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::Flight;
 use crate::frontend::versions::Version;
@@ -95,7 +95,15 @@ impl<C: Code, T> Tasks<C, T> {
             |it: &Flight| !it.written_off && it.sent_at + schedule.timing.median < schedule.expires;
         let holds =
             exact.map(|(_, it)| if is_likely(it) { schedule.expires } else { schedule.overdue_at });
-        holds.max().unwrap_or(schedule.began).min(self.release_by(id))
+        let for_a_lane = self.table[&id].awaits_a_lane.map(|_| self.can_run_again_until(id));
+        holds.chain(for_a_lane).max().unwrap_or(schedule.began).min(self.release_by(id))
+    }
+
+    /// Until then a query that loses its job gets another, though it could be rebuilt. Whoever asks
+    /// for parity on every query has chosen otherwise.
+    fn can_run_again_until(&self, id: JobId) -> Time {
+        let Schedule { timing, began, expires, .. } = self.table[&id].schedule;
+        if self.rules.parity == Use::Always { began } else { expires - 2 * timing.nearly_all }
     }
 
     /// An answer that leaves for a proxy at the last moment often comes too late. So a reconstruction
@@ -118,6 +126,7 @@ impl<C: Code, T> Tasks<C, T> {
         // A reconstruction is no hope if its client may not have it.
         let has_hope = self.flights_of(id).any(|(_, flight)| could_answer(flight))
             || may_rebuild
+                && now >= self.can_run_again_until(id)
                 && self.group_of(id).is_some_and(Group::can_rebuild)
                 && (task.waiting.is_none() || self.reconstruction(id).is_some());
         let task = &self.table[&id];

@@ -226,13 +226,14 @@ impl<C: Code, T> Tasks<C, T> {
         // A job that we have written off still takes up a lane, so its replacement is extra work.
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
         let tries = task.tried.len() + 1;
-        let patience =
-            if tries + task.kept_back().len() < self.cx.servers.holding(task.code.digest()) {
-                // Each server that turns it away makes a free lane elsewhere less likely.
-                (wait + schedule.patience() * (tries as u32 + 1) / 2).min(longest_wait)
-            } else {
-                longest_wait
-            };
+        let patience = if tries < MOST_TRIES
+            && tries + task.kept_back().len() < self.cx.servers.holding(task.code.digest())
+        {
+            // Each server that turns it away makes a free lane elsewhere less likely.
+            (wait + schedule.patience() * (tries as u32 + 1) / 2).min(longest_wait)
+        } else {
+            longest_wait
+        };
 
         let overdue_at = now + schedule.overdue_after(patience);
         // With no idea of the queues, a query is as well off in this one as in any other.
