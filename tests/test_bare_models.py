@@ -14,7 +14,8 @@ from fleets import DEMO_BUNDLE, ROOT, TAILCUT
 from linear_bundle import MEAN, STD, Linear, random_pixels
 from tailcut.train import Unusable
 from tailcut.train.model import Model
-from variants import SIGMOID, UNIT_VECTOR, ending_in, node, widened
+from test_outputs import write_tagger
+from variants import SIGMOID, UNIT_VECTOR, constant, ending_in, node, widened
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
 UNCLEAR = "unclear"
@@ -27,6 +28,17 @@ def stored_manifest(nodes) -> dict:
 
 def named(name: str) -> list:
     return [node("Identity", ["raw"], [name])]
+
+
+def reshaped(name: str, *sides: int) -> list:
+    return [constant("sides", [0, *sides]), node("Reshape", ["raw", "sides"], [name])]
+
+
+TWO_SOFTMAXES = [
+    *reshaped("each", 2, 5),
+    node("Softmax", ["each"], ["shares"], axis=-1),
+    node("Flatten", ["shares"], ["y"]),
+]
 
 
 @pytest.mark.parametrize(
@@ -42,7 +54,13 @@ def named(name: str) -> list:
         (UNIT_VECTOR, ["scores"], None, None),
         (widened("raw", "y", 128), ["y"], None, UNCLEAR),
         (widened("raw", "y", 128), ["y"], "logits", "logits"),
-        (widened("raw", "y", 128), ["y", "raw"], None, "logits"),
+        (widened("raw", "y", 128), ["y", "raw"], None, UNCLEAR),
+        (widened("raw", "features", 128), ["features", "raw"], None, "logits"),
+        (widened("raw", "box", 4), ["box"], None, None),
+        ([*widened("raw", "y", 4), *reshaped("map", 10, 1, 1)], ["y", "map"], None, UNCLEAR),
+        (TWO_SOFTMAXES, ["y"], None, UNCLEAR),
+        (TWO_SOFTMAXES, ["y"], "tag-probabilities", "tag-probabilities"),
+        ([constant("k", [5]), node("TopK", ["raw", "k"], ["y", "at"])], ["y", "at"], None, UNCLEAR),
         ([node("Relu", ["raw"], ["y"])], ["y"], None, UNCLEAR),
         ([node("ArgMax", ["raw"], ["y"], axis=1)], ["y"], None, None),
     ],
@@ -71,6 +89,28 @@ def test_a_form_that_the_model_disproves_is_refused(nodes, tmp_path, ending, fla
     assert phrase in nodes.run("deploy", model, f"--form={flag}", check=False).stderr
     with pytest.raises(Unusable, match=phrase):
         Model(model, form=flag)
+
+
+@pytest.mark.parametrize(
+    "problem, expected",
+    [
+        ("single_label_classification", "logits"),
+        ("multi_label_classification", "tag-logits"),
+        ("regression", None),
+    ],
+)
+def test_a_configuration_says_what_the_scores_mean(nodes, tmp_path, problem, expected):
+    model = ending_in(tmp_path / "m.onnx", named("logits"), ["logits"])
+    (tmp_path / "config.json").write_text(json.dumps({"problem_type": problem}))
+    nodes.run("deploy", model)
+    for manifest in stored_manifest(nodes), Model(model).outputs.spec(None):
+        assert manifest.get("output", {}).get("form") == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a classifier")
+def test_a_taggers_bare_logits_are_not_taken_for_a_classifiers(nodes, tmp_path):
+    nodes.run("deploy", write_tagger(tmp_path / "m.onnx", "Identity"))
+    assert stored_manifest(nodes).get("output", {}).get("form") != "logits"
 
 
 def test_an_embedding_that_is_named_is_the_only_output_served(nodes, tmp_path, images):

@@ -45,7 +45,7 @@ def green(tmp_path) -> bytes:
 
 @pytest.mark.parametrize(("element", "ones"), [(HALF, ()), (FLOAT, (1, 1)), (HALF, (1, 1))])
 def test_fp16_and_scores_with_sides_of_one_give_labels(nodes, tmp_path, green, element, ones):
-    nodes.run("deploy", colours(tmp_path / "m.onnx", element, ones), "--std=255")
+    nodes.run("deploy", colours(tmp_path / "m.onnx", element, ones), "--mean=0", "--std=255")
     nodes.server().ready()
     _, answer = request(nodes.frontend(), "/classify", green)
     odds = np.exp([3, 0.6, 0])
@@ -58,14 +58,20 @@ def test_such_a_model_is_trained_too(nodes, tmp_path, green):
     for number, colour in enumerate(np.random.default_rng(0).integers(0, 256, (120, 3))):
         Image.new("RGB", (8, 8), tuple(colour)).save(data / f"{number}.png")
     model = colours(tmp_path / "m.onnx", HALF, (1, 1))
-    report = train(model, data, tmp_path / "out", std=255, k=2, steps=0, threads=2)
+    report = train(model, data, tmp_path / "out", mean=0, std=255, k=2, steps=0, threads=2)
     nodes.run("deploy", report.bundle)
     nodes.server().ready()
     assert request(nodes.frontend(), "/classify", green)[1]["classes"] == [1, 2, 0]
 
 
 def test_an_embedding_keeps_its_type_and_shape(nodes, tmp_path, green):
-    nodes.run("deploy", colours(tmp_path / "m.onnx", HALF, (1, 1)), "--std=255", "--form=embedding")
+    nodes.run(
+        "deploy",
+        colours(tmp_path / "m.onnx", HALF, (1, 1)),
+        "--mean=0",
+        "--std=255",
+        "--form=embedding",
+    )
     [output] = stored_manifest(nodes)["other_outputs"]
     assert (output["datatype"], output["shape"]) == ("FP16", [-1, 3, 1, 1])
     nodes.server().ready()

@@ -89,6 +89,41 @@ def test_a_transformers_folder_gives_its_own_labels_or_tags(nodes, tmp_path, pho
     assert ("tags" in answer) == bool(problem)
 
 
+@pytest.mark.parametrize("kind", ["CLIPVisionModel", "TimmWrapperModel", "a timm tagger"])
+def test_a_saved_model_answers_as_its_pipeline_does(nodes, tmp_path, photo, kind):
+    import timm
+    import transformers
+
+    if kind == "CLIPVisionModel":
+        sizes = {"hidden_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2}
+        model = transformers.CLIPVisionModel(transformers.CLIPVisionConfig(**sizes))
+        images = transformers.CLIPImageProcessor(image_mean=[0.1] * 3)
+        processor = transformers.CLIPProcessor(images, transformers.CLIPTokenizer())
+    else:
+        backbone = timm.create_model("test_resnet", num_classes=3)
+        timm.models.save_for_hf(backbone, base := tmp_path / "base", safe_serialization=True)
+        processor = transformers.AutoImageProcessor.from_pretrained(base)
+        model = transformers.AutoModel.from_pretrained(base)
+    if kind == "a timm tagger":
+        model = transformers.AutoModelForImageClassification.from_pretrained(
+            base, problem_type="multi_label_classification", id2label=dict(enumerate(NAMES))
+        )
+    for part in model, processor:
+        part.save_pretrained(folder := tmp_path / "saved")
+    export_apart(folder)
+    nodes.run("deploy", folder)
+    if kind == "a timm tagger":
+        own = transformers.pipeline("image-classification", str(folder))(str(photo))
+        found, expected = answer_for(nodes, photo, "/classify")["scores"], [x["score"] for x in own]
+    else:
+        own = transformers.pipeline("image-feature-extraction", str(folder))
+        found, [expected] = (
+            answer_for(nodes, photo, "/embed")["embedding"],
+            own(str(photo), pool=True),
+        )
+    np.testing.assert_allclose(found, expected, atol=0.02 * np.abs(expected).max())
+
+
 def test_a_timm_folder_is_trained_and_gets_imagenets_labels(nodes, tmp_path, photo):
     import timm
     import torch

@@ -38,6 +38,8 @@ READABLE = {
     "synsets": lines("n0144076{number} {name}", range(3)),
     "Python dict": repr({x: NAMES[x] for x in (2, 0, 1)}).replace(", 0", ",\n 0"),
     "Python list": repr(NAMES)[:-1] + ",\n]",
+    "Python assignment": "classes = " + repr(NAMES).replace("', ", "',\n").replace('", ', '",\n'),
+    "Python tuple": "CLASSES: tuple[str, ...] = " + repr(tuple(NAMES)),
     "JSON list": json.dumps(NAMES, indent=1),
     "id2label": json.dumps({"model_type": "vit", "id2label": {x: NAMES[x] for x in (2, 0, 1)}}),
     "class_to_idx": json.dumps({name: NAMES.index(name) for name in sorted(NAMES)}),
@@ -50,13 +52,15 @@ WITH_NUMBERS += [["001.Cat", "002.Dog", "003.Cow"], ["Boeing 747", "Airbus 320",
 @pytest.mark.parametrize(
     ("text", "names"),
     [pytest.param(text, NAMES, id=form) for form, text in READABLE.items()]
-    + [("\n".join(names), names) for names in WITH_NUMBERS],
+    + [("\n".join(names), names) for names in WITH_NUMBERS]
+    + [('{"id2label": {"0": 1, "1": 2, "2": 3}}', list("123")), ("[3, 1, 2]", list("312"))]
+    + [("{0: 5, 1: 7, 2: 9}", list("579")), ("{5: 0, 7: 1, 9: 2}", list("579"))],
 )
 def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
     model = saved_model(tmp_path / "model", {"config.json": {"id2label": {0: "other"}}}, SHAPE)
     (file := tmp_path / "labels").write_bytes(text.encode())
     assert deployed(nodes, model, labels=file)["output"]["labels"] == names
-    assert Model(model, std=255).read_labels(file) == names
+    assert Model(model, mean=0, std=255).read_labels(file) == names
 
 
 @pytest.mark.parametrize(
@@ -78,6 +82,8 @@ def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
         (b"id,name,note\n0,cat,x\n1,dog,y\n2,cow,z", "another column"),
         (b",name,id\n0,cow,2\n1,cat,0\n2,dog,1", "another column"),
         (b'{"a": "b", "c": "d", "e": "f"}', "where a class's number should be"),
+        (b"{0: 1, 1: 2, 2: 3}", "keys or the values"),
+        (b"np.array(['a',\n'b',\n'c'])", "source code"),
         (b'["a" "b" "c"]', "neither JSON nor"),
         (b'["a",\n"b",\n"c"', "neither JSON nor"),
         ("a\nb\nc".encode("utf-16"), "valid UTF-8"),
@@ -91,13 +97,14 @@ def test_a_file_that_leaves_a_doubt_is_refused(nodes, tmp_path, content, phrase)
     said = nodes.run("deploy", model, "--labels", file, check=False).stderr
     assert phrase in said and str(file) in said
     with pytest.raises(Unusable, match=phrase):
-        Model(model, std=255).read_labels(file)
+        Model(model, mean=0, std=255).read_labels(file)
 
 
 @pytest.mark.parametrize(
     ("config", "names"),
     [
         ({"id2label": {x: NAMES[x] for x in (2, 0, 1)}}, NAMES),
+        ({"id2label": {0: 1, 1: 2, 2: 3}}, ["1", "2", "3"]),
         ({"label_names": NAMES}, NAMES),
         ({"id2label": {x: f"LABEL_{x}" for x in range(2)}}, None),
     ],
@@ -105,7 +112,7 @@ def test_a_file_that_leaves_a_doubt_is_refused(nodes, tmp_path, content, phrase)
 def test_a_configuration_names_the_classes(nodes, tmp_path, config, names):
     model = saved_model(tmp_path / "model", {"config.json": config}, SHAPE)
     assert deployed(nodes, model)["output"]["labels"] == names
-    assert Model(model, std=255).read_labels(None) == names
+    assert Model(model, mean=0, std=255).read_labels(None) == names
 
 
 def test_a_configuration_with_another_models_classes_is_refused(nodes, tmp_path):

@@ -14,6 +14,7 @@ from fleets import ROOT, TAILCUT, rewrite_manifest
 from handmade import export
 from nodes import ANY_PORT
 from tailcut.train import Unusable, train
+from tailcut.train.executable import read_photos
 from tailcut.train.model import Model
 from test_upgrade import oldest  # noqa: F401
 
@@ -69,13 +70,14 @@ def recipe(resize, side, interpolation, rounding="even", pad_colour=(0, 0, 0)) -
     return {"resize": resize, "recipe": fields | {"pad_colour": list(pad_colour)}}
 
 
+NESTED = {"processor_config.json": {"image_processor": {"image_processor_type": "Siglip"}}}
 DETR = processor("Detr", size={"shortest_edge": 800, "longest_edge": 1333})
 
 
 @pytest.mark.parametrize(
     ("files", "flags", "expected"),
     [
-        (timm(), {}, recipe("crop", 235, "bicubic") | IMAGENET | {"reduce_to": None}),
+        (timm(), {}, recipe("crop", 235, "bicubic") | IMAGENET | {"reduce_to": 65535}),
         (timm(crop_mode="squash", crop_pct=1), {}, recipe("squeeze", 224, "bicubic")),
         (timm(crop_pct=None, interpolation=None), {}, recipe("crop", 256, "bicubic")),
         (timm(crop_mode="border"), {}, recipe("pad", 235, "bicubic", "even", (124, 116, 104))),
@@ -90,6 +92,10 @@ DETR = processor("Detr", size={"shortest_edge": 800, "longest_edge": 1333})
         (processor("Siglip"), {}, recipe("squeeze", 224, "bicubic", "down") | HALVES),
         (processor("ViT", do_normalize=False), {}, {"mean": [0], "std": [255]}),
         (processor("MobileViT", size=256, crop_size=224), {}, {"channels": "bgr", "std": [255]}),
+        (processor("MobileViT", size=256, crop_size=224, do_normalize=True), {}, {"std": [255]}),
+        (processor("ViT", do_flip_channel_order=True), {}, {"channels": "rgb"}),
+        (processor("CLIP") | NESTED, {}, recipe("squeeze", 224, "bicubic", "down") | HALVES),
+        (processor("ViT") | {"processor_config.json": {"processor_class": "Any"}}, {}, HALVES),
         # A flag overrides only what it names.
         (timm(), {"interpolation": "bilinear"}, recipe("crop", 235, "bilinear") | IMAGENET),
         (timm(), {"crop_share": 0.9}, recipe("crop", 248, "bicubic")),
@@ -98,12 +104,16 @@ DETR = processor("Detr", size={"shortest_edge": 800, "longest_edge": 1333})
         (timm(), {"mean": 100}, IMAGENET | {"mean": [100]}),
         (timm(), {"channels": "bgr"}, {field: x[::-1] for field, x in IMAGENET.items()}),
         (timm(), {"reduce_to": 500}, recipe("crop", 235, "bicubic") | {"reduce_to": 500}),
-        (timm(), {"no_model_config": True, "std": 9, "resize": "crop"}, {"mean": [0]}),
+        (
+            timm(),
+            {"no_model_config": True, "mean": 0, "std": 9, "resize": "crop"},
+            {"mean": [0], "reduce_to": None},
+        ),
         (timm(interpolation="box"), {"interpolation": "lanczos"}, recipe("crop", 235, "lanczos")),
         (DETR, {"resize": "pad"}, recipe("pad", 224, "bilinear", "down") | IMAGENET),
         (
             {"config.json": {"of": "another program"}},
-            {"std": 255, "resize": "pad", "pad_colour": 114},
+            {"mean": 0, "std": 255, "resize": "pad", "pad_colour": 114},
             recipe("pad", 224, "bilinear", "even", [114] * 3),
         ),
     ],
@@ -132,9 +142,12 @@ def test_the_recipe_suits_the_size_of_the_export(nodes, tmp_path, files, shape, 
 @pytest.mark.parametrize(
     ("files", "flags", "phrase"),
     [
-        ({}, {"std": 255}, "or pass `--resize"),
-        ({}, {"std": 255, "interpolation": "bicubic"}, "or pass `--resize"),
+        ({}, {"mean": 0, "std": 255}, "or pass `--resize"),
+        ({}, {"mean": 0, "std": 255, "interpolation": "bicubic"}, "or pass `--resize"),
         ({}, {"resize": "pad"}, "pass `--mean` and `--std`"),
+        ({}, {"resize": "crop", "mean": 127}, "pass both"),
+        ({}, {"resize": "crop", "std": 255}, "pass both"),
+        (processor("CLIP", use_square_size=True), {}, "`use_square_size` in"),
         (timm(), {"crop_share": 87.5}, "`--crop-share` is 87.5"),
         (timm(), {"pad_colour": 114}, "only for `--resize pad`"),
         (timm(), {"mean": "0.485,0.456,0.406"}, "multiply both by 255"),
@@ -147,8 +160,12 @@ def test_the_recipe_suits_the_size_of_the_export(nodes, tmp_path, files, shape, 
         (timm(crop_pct=1.15), {"resize": "crop"}, "`crop_pct` in"),
         (timm(input_size=[3, 256, 256]), {}, "`input_size` in"),
         (timm(mean=IMAGENET["mean"]), {}, "`mean` in"),
-        ({"config.json": {"pretrained_cfg": "a1_in1k"}}, {"std": 255}, "or pass `--resize"),
-        ({"config.json": {"pretrained_cfg": {}}}, {"std": 255}, "or pass `--resize"),
+        (
+            {"config.json": {"pretrained_cfg": "a1_in1k"}},
+            {"mean": 0, "std": 255},
+            "or pass `--resize",
+        ),
+        ({"config.json": {"pretrained_cfg": {}}}, {"mean": 0, "std": 255}, "or pass `--resize"),
         (DETR, {}, "`size` in"),
         (processor("Detr", size=256, do_center_crop=True), {}, "`do_center_crop` in"),
         (processor("EfficientNet"), {}, "`image_processor_type` in"),
@@ -168,6 +185,17 @@ def test_what_cannot_be_followed_is_refused_by_name(nodes, tmp_path, files, flag
     with pytest.raises(Unusable, match=phrase):
         train(model, tmp_path, tmp_path / "out", **flags)
     assert not list(tmp_path.glob("store/bundles/*")) and not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("files", [timm(crop_mode="squash", crop_pct=1), {}])
+def test_a_new_bundle_decodes_a_large_jpeg_whole(nodes, tmp_path, files):
+    model = saved_model(tmp_path / "model", files)
+    spec = deployed(nodes, model, mean=0, std=255, resize="squeeze")["input"]
+    noise = np.random.default_rng(0).integers(0, 256, (800, 800, 3), np.uint8)
+    Image.fromarray(noise).resize((2400, 2400)).save(jpeg := tmp_path / "photo.jpg")
+    Image.open(jpeg).save(png := tmp_path / "photo.png", compress_level=0)
+    ours, pillows = read_photos([jpeg, png], (3, 224, 224), spec)
+    assert np.array_equal(ours, pillows)
 
 
 def test_a_configuration_that_is_cut_off_is_refused(nodes, tmp_path):
@@ -212,14 +240,14 @@ def test_release_0_3_refuses_only_what_it_would_misread(nodes, oldest, tmp_path)
 
     # A version can be deployed again only if it comes to the same digest.
     for name, before, after in [("a", [], "squeeze"), ("b", ["--resize=crop"], "crop")]:
-        deploy = "deploy", model, f"--name={name}", "--std=255"
+        deploy = "deploy", model, f"--name={name}", "--mean=0", "--std=255"
         nodes.run(*deploy, *before, program=oldest)
-        nodes.run(*deploy, f"--resize={after}", "--no-model-config")
+        nodes.run(*deploy, f"--resize={after}", "--no-model-config", "--reduce-to=256")
 
 
 def test_a_fleet_in_mid_upgrade_says_why_a_recipe_cannot_serve(nodes, oldest, tmp_path):  # noqa: F811
     model = saved_model(tmp_path / "model", timm())
-    nodes.run("deploy", model, "--std=255", program=oldest)
+    nodes.run("deploy", model, "--mean=0", "--std=255", program=oldest)
     old = nodes.start("server", f"--listen={ANY_PORT}", program=oldest)
     assert old.ready() and nodes.server().ready()
     fleet, photo = nodes.frontend(), (ROOT / "demo/photo.jpg").read_bytes()

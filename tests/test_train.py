@@ -16,8 +16,10 @@ from torch import nn
 
 from fleets import DEMO_BUNDLE, TAILCUT
 from tailcut.train import Unusable, images, train
+from tailcut.train.balance import Classes
 from tailcut.train.confidence import calibrate, confidence
 from tailcut.train.cost import Stopwatch
+from tailcut.train.forms import Form
 from tailcut.train.measure import Rebuilt
 from tailcut.train.model import Model
 from tailcut.train.scratch.networks import to_onnx
@@ -114,7 +116,7 @@ def test_a_large_model_with_its_weights_in_a_second_file(photos, tmp_path):
     proto = onnx.load(model)
     proto.graph.input[0].type.tensor_type.shape.dim[0].dim_value = 1
     onnx.save(proto, model, save_as_external_data=True)
-    train(model, photos, tmp_path / "bundle", std=1, resize="squeeze", **QUICK)
+    train(model, photos, tmp_path / "bundle", mean=0, std=1, resize="squeeze", **QUICK)
     assert evaluate(tmp_path / "bundle", photos / "red")["images"] == 100
 
 
@@ -168,11 +170,17 @@ class Masked(Colours):
     "network, shape, dtype, settings, phrase",
     [
         (nn.Linear(4, 2), (4,), np.float32, {}, "not a batch of images"),
-        (nn.Conv2d(3, 3, 1), (3, 8, 8), np.float32, {"std": 255, "form": "logits"}, "N, classes"),
+        (
+            nn.Conv2d(3, 3, 1),
+            (3, 8, 8),
+            np.float32,
+            {"mean": 0, "std": 255, "form": "logits"},
+            "N, classes",
+        ),
         (Colours(), (3, 8, 8), np.int64, {}, "float32 or uint8"),
         (Colours(), (3, 8, 8), np.float32, {}, "pass `--mean` and `--std`"),
         (Colours(), (3, 8, 8), np.float32, {"mean": 0.5, "std": 0.25}, "multiply both by 255"),
-        (Colours(), (3, 8, 8), np.float32, {"std": [9, 9]}, "one for each channel"),
+        (Colours(), (3, 8, 8), np.float32, {"mean": 0, "std": [9, 9]}, "one for each channel"),
         (Colours(), (3, 8, 8), np.uint8, {"mean": 128}, "not normalised"),
         (Colours(), (3, 4, 4), np.uint8, {"k": 9}, "too small"),
         (Colours(), (3, 8, 8), np.uint8, {"k": 5}, "not supported"),
@@ -221,3 +229,26 @@ def test_confidence_recovers_a_known_chance():
     curve = calibrate(gap, random.random(len(gap)) < 0.3 + 0.6 * gap**2)
     assert np.abs(confidence(curve, gap) - (0.3 + 0.6 * gap**2)).mean() < 0.015
     assert 0.99 < confidence(calibrate(np.ones(5000), np.ones(5000, bool)), 1) < 1
+
+
+def test_confidence_is_for_classes_as_common_as_they_are():
+    random = np.random.default_rng(0)
+    is_rare = random.random((5000, 4)) < 0.1
+    agrees = random.random(is_rare.shape) < np.where(is_rare, 0.4, 0.9)
+    # Half of the rare photos were sought out.
+    is_random = ~is_rare | (random.random(is_rare.shape) < 0.5)
+    gap, classes = random.random(is_rare.shape), Classes(Form("logits"), np.eye(2)[is_rare * 1])
+    rebuilt = SimpleNamespace(gap=gap, agrees=agrees, is_random=is_random, classes=classes)
+    claimed = confidence(Rebuilt.curve.fget(rebuilt), gap).mean()
+    assert claimed == pytest.approx(agrees[is_random].mean(), abs=0.01)
+
+
+class Halved(Colours):
+    def forward(self, x):
+        return super().forward(x).softmax(1) / 2
+
+
+def test_int8_does_not_rescale_the_scores(photos, tmp_path):
+    flags = {"form": "probabilities", "serve": "int8", "weights": "none"}
+    with pytest.raises(Unusable, match="before any rounding"):
+        train(export(tmp_path, Halved()), photos, tmp_path / "out", **flags)

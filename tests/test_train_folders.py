@@ -9,13 +9,15 @@ from pathlib import Path
 import pytest
 import torch
 
-from fleets import TAILCUT
+from fleets import DEMO_BUNDLE, TAILCUT
 from tailcut.train import Unusable, run, train
+from tailcut.train.images import Images
 from test_train import (  # noqa: F401
     COLOURS,
     QUICK,
     Colours,
     any_parity_is_kept,
+    evaluate,
     export,
     manifest,
     photos,
@@ -82,6 +84,22 @@ def test_a_run_that_an_earlier_release_left_carries_on(photos, model, tmp_path, 
         train(model, photos, first, **QUICK)
     (out / "checkpoint.draft").write_bytes(b"half of the next")
     assert train(model, photos, out, **QUICK | {"steps": 1}).steps == 2
+
+
+def test_another_runs_checkpoint_is_kept(photos, model, tmp_path, monkeypatch):
+    first, out = tmp_path / "first", tmp_path / "out"
+    out.mkdir()
+    just_before_the_end(monkeypatch, lambda: shutil.copy(first / "checkpoint.pt", out))
+    train(model, photos, first, **QUICK)
+    train(model, photos, out, weights="none")
+    assert (out / "checkpoint.pt").exists() and not (first / "checkpoint.pt").exists()
+
+
+@pytest.mark.parametrize("parts", [("train", "valid"), ("Training", "Validation")])
+def test_train_and_eval_each_keep_to_their_part(photos, tmp_path, parts):
+    for part, colour in zip(parts, ["blue", "green"], strict=True):
+        shutil.copytree(photos / colour, tmp_path / part)
+    assert len(Images(tmp_path, (3, 8, 8))) == evaluate(DEMO_BUNDLE, tmp_path)["images"] == 100
 
 
 def test_folders_name_the_classes_only_if_the_model_bears_out_each(photos, model, tmp_path):

@@ -1,5 +1,6 @@
-//! What a model's file shows of the meaning of an output. `python/tailcut/train/outputs.py` follows
-//! the same rules.
+//! What a model's file shows of the meaning of an output.
+
+use std::collections::HashSet;
 
 use crate::Form;
 use crate::onnx::{Graph, Node};
@@ -17,6 +18,8 @@ const KEEP_MEANING: &[&str] = &[
 ];
 const HIDDEN_LAYERS: &[&str] =
     &["Relu", "Clip", "Tanh", "LayerNormalization", "BatchNormalization"];
+/// After these, a place in a row may stand for another thing in each photo.
+const SELECTING: &[&str] = &["NonMaxSuppression", "NonZero", "Compress", "TopK", "Unique"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Meaning {
@@ -29,6 +32,10 @@ pub enum Meaning {
 pub fn guess(graph: &Graph, name: &str, rows: &[Vec<f32>]) -> Meaning {
     let (proven, width) = (proven(graph, name), rows[0].len());
     match proven {
+        Meaning::Scores(form) if !rows.iter().all(|row| is_one_choice(form, row)) => {
+            Meaning::Unclear
+        }
+        _ if is_named(name, &["box", "coord", "keypoint", "regress"]) => Meaning::Embedding,
         Meaning::Scores(Form::TagProbabilities) if is_named_as_vector(name) => Meaning::Unclear,
         Meaning::Scores(Form::TagProbabilities) => proven,
         _ if width == 1 => Meaning::Embedding,
@@ -41,6 +48,7 @@ pub fn guess(graph: &Graph, name: &str, rows: &[Vec<f32>]) -> Meaning {
         _ if width % 16 == 0 && !is_named(name, &["logit", "class"])
             || source(graph, name, &[])
                 .is_some_and(|last| HIDDEN_LAYERS.contains(&&*last.operator))
+            || is_selected(graph, name)
             || is_named(name, &["tag", "multi", "attr", "prob"])
             || are_shares(rows) && rows.iter().flatten().any(|&score| score != 0.0) =>
         {
@@ -70,6 +78,35 @@ pub fn proven(graph: &Graph, name: &str) -> Meaning {
 
 pub fn is_named_as_vector(name: &str) -> bool {
     is_named(name, &["embed", "feat", "latent", "hidden", "vector", "descriptor", "pooler"])
+}
+
+pub fn is_named_as_scores(name: &str) -> bool {
+    is_named(name, &["logit", "score", "class", "prob", "tag"])
+}
+
+/// False for a row that holds several softmaxes side by side. One that is rounded to 8 bits may add
+/// up to a little more than 1, or to much less.
+pub fn is_one_choice(form: Form, row: &[f32]) -> bool {
+    let share = |&score: &f32| if form.is_logits() { score.exp() } else { score };
+    let total: f32 = row.iter().map(share).sum();
+    form.is_tags() || total < 1.5 || total.is_nan()
+}
+
+/// Whether its values may have been picked for each photo, as a detector's are.
+fn is_selected(graph: &Graph, name: &str) -> bool {
+    let mut sources = HashSet::from([name]);
+    for node in graph.nodes.iter().rev() {
+        if node.outputs.iter().any(|output| sources.contains(&**output)) {
+            if SELECTING.contains(&&*node.operator) {
+                return true;
+            }
+            // A layer with weights gives each place a meaning of its own again.
+            if !["Gemm", "MatMul", "Conv"].iter().any(|layer| node.operator.contains(layer)) {
+                sources.extend(node.inputs.iter().map(String::as_str));
+            }
+        }
+    }
+    false
 }
 
 pub fn are_shares(rows: &[Vec<f32>]) -> bool {

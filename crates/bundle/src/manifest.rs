@@ -452,7 +452,7 @@ impl OutputSpec {
         self.classes == 0 && self.name.is_empty()
     }
 
-    fn validate(&self) -> Result<(), String> {
+    pub fn validate(&self) -> Result<(), String> {
         let (classes, fewest) = (self.classes, if self.form.is_tags() { 1 } else { 2 });
         require!(
             (fewest..=MAX_CLASSES).contains(&classes),

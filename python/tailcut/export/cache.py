@@ -8,7 +8,8 @@ from pathlib import Path
 from . import CannotExport
 
 WEIGHTS = "model*.safetensors"
-FILES = ["config.json", "preprocessor_config.json", "model.safetensors.index.json", WEIGHTS]
+PROCESSORS = ["preprocessor_config.json", "processor_config.json"]
+FILES = ["config.json", *PROCESSORS, "model.safetensors.index.json", WEIGHTS]
 """All that is read of a model. None of them can hold code, as a pickle of weights can."""
 
 MODEL = "model.onnx"

@@ -15,6 +15,7 @@ import torch
 from PIL import Image
 
 from . import CannotExport
+from .cache import PROCESSORS
 
 Config = dict[str, Any]
 
@@ -29,7 +30,7 @@ class Loaded:
     """Of one image."""
     config: Config
     output_name: str
-    """tailcut takes an output's meaning from its name and its last operator."""
+    """tailcut takes an output's meaning from its name, its last operator and `config`."""
     output: Callable[[Any], torch.Tensor]
 
 
@@ -47,7 +48,8 @@ def export(source: Path, file: Path) -> None:
     logging.getLogger("torch.onnx").setLevel(logging.ERROR)
     try:
         config = json.loads((source / "config.json").read_bytes())
-        is_timm = "architecture" in config
+        # A timm model that transformers has wrapped has both fields.
+        is_timm = "architecture" in config and not config.get("architectures")
         loaded = (_from_timm if is_timm else _from_transformers)(source, config)
         _write(loaded, file)
     except CannotExport:
@@ -56,8 +58,9 @@ def export(source: Path, file: Path) -> None:
         problem = str(error).strip().partition("\n")[0]
         raise CannotExport(f"its library fails with {type(error).__name__}: {problem}") from None
     file.with_name("config.json").write_text(json.dumps(loaded.config, indent=2))
-    if not is_timm:
-        shutil.copy(source / "preprocessor_config.json", file.parent)
+    for name in PROCESSORS:
+        if (source / name).exists():
+            shutil.copy(source / name, file.parent)
 
 
 def _from_timm(source: Path, config: Config) -> Loaded:
@@ -87,7 +90,7 @@ def _from_transformers(source: Path, config: Config) -> Loaded:
             f"{transformers.__version__}, and tailcut runs none from a model's repository"
         )
     is_classifier = "ForImageClassification" in architecture
-    if not (source / "preprocessor_config.json").exists():
+    if "pretrained_cfg" not in config and not any((source / name).exists() for name in PROCESSORS):
         raise CannotExport(
             "it has no preprocessor_config.json, which says how it takes photos",
             "if it is a model of images, save its processor beside it with `save_pretrained`",
@@ -127,12 +130,19 @@ def _write(loaded: Loaded, file: Path) -> None:
         model,
         (images,),
         input_names=["image"],
-        output_names=[loaded.output_name],
+        output_names=["tailcut.output"],
         dynamic_shapes=({0: "batch"},),
         dynamo=True,
         verbose=False,
     )
     assert program is not None
+    # PyTorch names each value after its operator, and one of those is `embedding`.
+    graph = program.model.graph
+    computed = [value for node in graph.all_nodes() for value in node.outputs]
+    for value in [*computed, *graph.initializers.values()]:
+        if value.name == loaded.output_name:
+            value.name = f"{value.name}.inner"
+    graph.outputs[0].name = loaded.output_name
     # Those hold this machine's paths, which would make the digest differ from another's.
     ClearMetadataAndDocStringPass()(program.model)
     program.save(file, external_data=False)

@@ -12,13 +12,13 @@ PRIOR = 0.05
 """Pulls the coefficients towards 0, so that they exist even if every reconstruction agrees."""
 
 
-def calibrate(gap: np.ndarray, agrees: np.ndarray, weights: np.ndarray | float = 1) -> Curve:
+def calibrate(gap: np.ndarray, agrees: np.ndarray) -> Curve:
     """Logistic regression. With four coefficients, a thousand images are enough."""
     x, y, coefficients = _features(gap.ravel()), agrees.ravel(), np.zeros(4)
     for _ in range(25):
         chance = _sigmoid(x @ coefficients)
-        slope = x.T @ (weights * (y - chance)) - PRIOR * coefficients
-        curvature = (x.T * weights * chance * (1 - chance)) @ x + PRIOR * np.eye(4)
+        slope = x.T @ (y - chance) - PRIOR * coefficients
+        curvature = (x.T * chance * (1 - chance)) @ x + PRIOR * np.eye(4)
         coefficients += np.linalg.solve(curvature, slope)
     # Nothing is known of gaps that never came.
     seen = GAPS.clip(gap.min(), gap.max())

@@ -36,6 +36,12 @@ def read_input(model: Path, port: Fields, flags: Fields) -> tuple[Fields, int, l
     return tuple(json.loads(_run("read-input", *words, model.absolute())))
 
 
+def read_outputs(path: Path, model: bytes, spec: Fields, flags: Fields) -> tuple[Fields, list[str]]:
+    """The model's `scores`, its `others` and any `doubt` about them, and notes for the user."""
+    words = _words(flags | {"input": json.dumps(spec)})
+    return tuple(json.loads(_run("read-outputs", *words, path.absolute(), input=model)))
+
+
 def read_labels(model: Path, classes: int, file: Path | None, flags: Fields) -> list[str] | None:
     """The names in `file`, or else those in the model's configuration."""
     words = _words(flags | {"classes": classes, "labels": file})

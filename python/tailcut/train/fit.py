@@ -17,7 +17,7 @@ import torch
 
 from .console import say
 from .errors import Unusable
-from .folder import DRAFTS, is_checkpoint
+from .folder import DRAFTS, adopt, is_checkpoint
 
 SAVE_EVERY_S = 20
 SHOW_EVERY_S = 10
@@ -85,6 +85,7 @@ def fit(learner: Learner, plan: Any, checkpoint: Checkpoint, *, steps: int, seco
 
     The learning rate follows whichever is running out faster, so either way it ends at zero.
     """
+    adopt(checkpoint.path)
     step, spent, used = 0, 0.0, 0
     if saved := checkpoint.saved:
         learner.load_state_dict(saved["learner"])

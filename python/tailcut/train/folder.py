@@ -10,7 +10,7 @@ import os
 import shutil
 import zipfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .errors import Unusable
@@ -18,6 +18,8 @@ from .errors import Unusable
 MANIFEST_FILE = "manifest.json"
 DRAFTS = ".tailcut-drafts"
 LOCK = "lock"
+ADOPTED = "checkpoints"
+"""Lists those that this run began or resumed. Any other is another run's work."""
 CHECKPOINTS = ("checkpoint.pt", "stem.pt", "tuning.pt", "stem-tuning.pt")
 CHECKPOINT_KEYS = (b"plan", b"spent", b"batches", b"learner", b"settings", b"preprocessing")
 """Every release has saved these."""
@@ -30,7 +32,7 @@ def check_free(out: Path) -> None:
             f"`{out}` already holds a bundle, and a bundle never changes",
             "pass another `--out`, or delete that folder",
         )
-    if not out.is_dir() or (out / DRAFTS / MANIFEST_FILE).exists():
+    if not out.is_dir() or (_belongs(out / DRAFTS) and (out / DRAFTS / MANIFEST_FILE).exists()):
         return
     if others := sorted(path.name for path in out.iterdir() if not _belongs(path)):
         more = f" and {len(others) - 1} more" if others[1:] else ""
@@ -92,6 +94,12 @@ def claimed(out: Path) -> Iterator[None]:
                 shutil.rmtree(drafts, ignore_errors=True)
 
 
+def adopt(checkpoint: Path) -> None:
+    """Has it deleted once the bundle is whole. On a full disk, it may be left behind."""
+    with suppress(OSError), (checkpoint.parent / DRAFTS / ADOPTED).open("a") as adopted:
+        print(checkpoint.name, file=adopted)
+
+
 def publish(out: Path, files: dict[str, bytes], manifest: bytes) -> None:
     """Writes a bundle. A run that is killed meanwhile leaves none, or one to be moved out."""
     drafts = out / DRAFTS
@@ -106,7 +114,7 @@ def publish(out: Path, files: dict[str, bytes], manifest: bytes) -> None:
 
 def _move_out(out: Path) -> None:
     drafts = out / DRAFTS
-    names = sorted({path.name for path in drafts.iterdir()} - {LOCK, MANIFEST_FILE})
+    names = sorted({path.name for path in drafts.iterdir()} - {LOCK, ADOPTED, MANIFEST_FILE})
     for name in [*names, MANIFEST_FILE]:
         if os.path.lexists(out / name):
             raise Unusable(
@@ -118,7 +126,8 @@ def _move_out(out: Path) -> None:
         (drafts / name).rename(out / name)
         _sync(out)
     _sync(out.resolve().parent)
-    for path in (out / name for name in CHECKPOINTS):
+    adopted = (drafts / ADOPTED).read_text().split() if (drafts / ADOPTED).exists() else []
+    for path in (out / name for name in CHECKPOINTS if name in adopted):
         if is_checkpoint(path):
             path.unlink()
 

@@ -66,10 +66,7 @@ class Images:
         return pixels
 
     def _list_files(self) -> list[Path]:
-        # A data set that is already split keeps its test images for `tailcut eval`.
-        root = self.folder / "train" if (self.folder / "train").is_dir() else self.folder
-        if root != self.folder and not any((self.folder / s).is_dir() for s in ("test", "val")):
-            root = self.folder  # `train` is just a class, of the kind that runs on rails
+        root = _training_part(self.folder)
         files = sorted(
             Path(parent, name)
             for parent, _, names in os.walk(root, followlinks=True)
@@ -126,6 +123,14 @@ class Images:
             for file, source in zip(files, sources, strict=True):
                 Image.fromarray(source).save(file)
             return list(read_photos(files, self.shape, self._spec))
+
+
+def _training_part(folder: Path) -> Path:
+    """A data set that is already split keeps its test images for `tailcut eval`."""
+    parts = {path.name.lower(): path for path in sorted(folder.iterdir()) if path.is_dir()}
+    if parts.keys().isdisjoint(("test", "testing", "val", "valid", "validation")):
+        return folder  # `train` is just a class, of the kind that runs on rails
+    return parts.get("train") or parts.get("training") or folder
 
 
 def read_idx(path: Path) -> np.ndarray:

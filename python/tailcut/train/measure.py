@@ -37,7 +37,8 @@ class Rebuilt:
     time: float
     discount: float
     images: np.ndarray
-    """[G, members], as are the next two."""
+    """[G, members], as are the next three."""
+    is_random: np.ndarray
     agrees: np.ndarray
     gap: np.ndarray
     """How far the rebuilt scores are from giving another answer."""
@@ -67,7 +68,8 @@ class Rebuilt:
 
     @property
     def curve(self) -> Curve:
-        return calibrate(self.gap, self.agrees, self.classes.weights)
+        """For traffic whose classes are as common as they are in the data."""
+        return calibrate(self.gap[self.is_random], self.agrees[self.is_random])
 
     def is_worth_offering_after(self, better: "Rebuilt") -> bool:
         """By work and not by time, so that every run comes to the same choice."""
@@ -182,9 +184,11 @@ def _rebuild(
     def decode(discount: float) -> Rebuilt:
         scores = job.code.decode(output, exact, discount)
         agrees = form.same_answer(scores, exact)
-        agreement = float(agrees[job.held_out.is_random[groups]].mean())
+        agreement = float(agrees[is_random].mean())
         gap = form.gap(scores)
-        return Rebuilt(size, time, discount, groups, agrees, gap, scores, classes, agreement)
+        return Rebuilt(
+            size, time, discount, groups, is_random, agrees, gap, scores, classes, agreement
+        )
 
-    classes = Classes(form, exact)
+    classes, is_random = Classes(form, exact), job.held_out.is_random[groups]
     return max(map(decode, discounts), key=lambda rebuilt: rebuilt.worth)

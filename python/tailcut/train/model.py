@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
-import onnx
 import onnxruntime as ort
 
 from . import executable, outputs
@@ -55,10 +54,8 @@ class Model:
                 "pass an ONNX model of under 2 GB that onnxruntime can run",
             ) from None
         self._read_input()
-        graph, samples = onnx.load_from_string(self.bytes).graph, self._sample_scores()
-        self.outputs = found = outputs.read(
-            graph, self.session, samples, output=output, form=form, threshold=threshold
-        )
+        flags = input_flags | {"output": output, "form": form, "threshold": threshold}
+        self.outputs = found = outputs.read(path, self.bytes, self.input, flags)
         self.output_name, self.classes, self.form = found.name, found.classes, found.form
         self.notes += port_notes + found.notes
 

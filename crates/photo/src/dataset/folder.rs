@@ -12,7 +12,7 @@ const EXTENSIONS: [&str; 8] = ["jpg", "jpeg", "png", "webp", "gif", "heic", "hei
 pub(super) fn open(dir: &Path, output: &OutputSpec) -> Result<Found> {
     let mut photos = Vec::new();
     let mut folders = Vec::new();
-    for path in entries(&test_part(dir))? {
+    for path in entries(&test_part(dir)?)? {
         let before = photos.len();
         collect_photos(&path, &mut photos)?;
         if path.is_dir() && photos.len() > before {
@@ -30,10 +30,16 @@ pub(super) fn open(dir: &Path, output: &OutputSpec) -> Result<Found> {
     Ok((photos, labels))
 }
 
-/// All of a folder, unless it is divided into `train` and `test` (or `val`).
-fn test_part(dir: &Path) -> PathBuf {
-    let test = ["test", "val"].into_iter().map(|name| dir.join(name)).find(|path| path.is_dir());
-    test.filter(|_| dir.join("train").is_dir()).unwrap_or(dir.to_path_buf())
+/// All of a folder, unless it is divided into parts. `python/tailcut/train/images.py` takes the other.
+fn test_part(dir: &Path) -> Result<PathBuf> {
+    let inside = entries(dir)?;
+    let part = |names: &[&str]| {
+        names.iter().find_map(|wanted| {
+            inside.iter().find(|path| name(path).eq_ignore_ascii_case(wanted) && path.is_dir())
+        })
+    };
+    let test = part(&["test", "testing", "val", "valid", "validation"]);
+    Ok(part(&["train", "training"]).and(test).map_or(dir, |path| path).to_path_buf())
 }
 
 fn collect_photos(path: &Path, photos: &mut Vec<Image>) -> Result<()> {

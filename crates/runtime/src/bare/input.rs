@@ -14,8 +14,8 @@ use super::recipe;
 #[derive(Debug, Default, PartialEq, clap::Args)]
 #[group(skip)]
 pub struct Flags {
-    /// Ignore the config.json and preprocessor_config.json beside the file. Otherwise they give
-    /// the labels and what the next flags do, and a flag overrides them
+    /// Ignore the configuration beside the file. Otherwise it gives the labels, the form of the
+    /// scores and what the next flags do, and a flag overrides it
     #[arg(long)]
     no_model_config: bool,
     /// A float input is (pixel - mean) / std, for pixels of 0-255: one number, or one for each
@@ -165,6 +165,11 @@ fn scale(
         true => stated(&config.scale, "`--mean` and `--std`")?,
         false => None,
     };
+    ensure!(
+        stated.is_some() || mean.is_empty() == std.is_empty(),
+        "only one of `--mean` and `--std` is given, and no configuration has the other\n\
+         hint: pass both, such as `--mean 0 --std 255` for pixels from 0 to 1"
+    );
     let Some(mut scale) = stated.or(is_flagged.then(Scale::default)) else { return Ok(None) };
     for (values, flag) in [(&mut scale.mean, mean), (&mut scale.std, std)] {
         if !flag.is_empty() {

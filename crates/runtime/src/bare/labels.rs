@@ -3,14 +3,22 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use super::config::Config;
 
 const COLUMN_SEPARATORS: [char; 3] = [',', ';', '\t'];
+const QUOTES: [char; 2] = ['"', '\''];
 
 /// A name, and the number that it was given.
 type Numbered = (usize, String);
+
+/// What the keys of a map are.
+#[derive(Clone, Copy)]
+enum Keys {
+    Classes,
+    Names,
+}
 
 /// Those in `file`, or else the configuration's.
 pub fn choose(file: Option<&Path>, config: &Config, classes: usize) -> Result<Option<Vec<String>>> {
@@ -30,7 +38,7 @@ pub fn choose(file: Option<&Path>, config: &Config, classes: usize) -> Result<Op
         });
     }
     let Some((field, value)) = &config.labels else { return Ok(None) };
-    let names = from_json(value);
+    let names = from_json(value, Some(Keys::Classes));
     // Hugging Face makes these up for classes that nobody named.
     let is_made_up = |(class, name): (usize, &String)| *name == format!("LABEL_{class}");
     if names.as_ref().is_ok_and(|names| names.iter().enumerate().all(is_made_up)) {
@@ -45,12 +53,14 @@ pub fn choose(file: Option<&Path>, config: &Config, classes: usize) -> Result<Op
 }
 
 fn from_text(text: &str, classes: usize) -> Result<Vec<String>> {
-    // A plain name may be in brackets too, as `[background]` is.
-    if text.strip_prefix(['{', '[']).is_some_and(|rest| !rest.starts_with(char::is_alphabetic)) {
+    if let Some(text) = literal(text) {
         let value = serde_json::from_str(text).or_else(|_| serde_json::from_str(&as_json(text)));
-        return from_json(&value.context("it is neither JSON nor a Python list or dict")?);
+        return from_json(&value.context("it is neither JSON nor a Python list or dict")?, None);
     }
     let mut lines = Vec::from_iter(text.lines().flat_map(|it| it.split('\r')).map(str::trim));
+    if let Some(line) = lines.iter().find(|line| opens_a_literal(line)) {
+        bail!("the line {line:?} is source code, and the file holds more than its list");
+    }
     // A blank line holds a class's place only if the count needs it to.
     if lines.len() != classes {
         lines.retain(|line| !line.trim_matches(COLUMN_SEPARATORS).is_empty());
@@ -64,6 +74,30 @@ fn from_text(text: &str, classes: usize) -> Result<Vec<String>> {
     };
     let without_ids = names.iter().map(|name| after_wordnet_id(name).map(unquoted));
     Ok(without_ids.collect::<Option<_>>().unwrap_or(names))
+}
+
+/// The list, tuple or map that is all of the text, or all that it assigns to a name.
+fn literal(text: &str) -> Option<&str> {
+    // A plain name may be in brackets too, as `[background]` is.
+    let is_literal = |text: &&str| match text.split_at_checked(1) {
+        Some(("{" | "[", rest)) => !rest.starts_with(char::is_alphabetic),
+        Some(("(", rest)) => rest.trim_start().starts_with(QUOTES),
+        _ => false,
+    };
+    let assigned = |sign| {
+        let (name, value) = text.split_once(sign)?;
+        let is_name = !name.contains(['\n', '\r']) && !name.starts_with(char::is_numeric);
+        is_name.then(|| value.trim_start())
+    };
+    let found = [Some(text), assigned('='), assigned(':')].into_iter().flatten().find(is_literal);
+    found.map(|literal| literal.trim_end_matches(';'))
+}
+
+fn opens_a_literal(line: &str) -> bool {
+    let mut after_brackets = line.split(['[', '{', '(']).skip(1).map(str::trim_start);
+    let is_left_open =
+        line.matches(['[', '{', '(']).count() > line.matches([']', '}', ')']).count();
+    is_left_open && after_brackets.any(|rest| rest.is_empty() || rest.starts_with(QUOTES))
 }
 
 /// The lines' numbers and names, if they have both. A name may itself begin with a number.
@@ -168,25 +202,53 @@ fn after_wordnet_id(line: &str) -> Option<&str> {
     (id.len() == 8 && id.bytes().all(|it| it.is_ascii_digit())).then_some(name)
 }
 
-fn from_json(value: &Value) -> Result<Vec<String>> {
-    const WRAPPERS: [&str; 6] =
-        ["id2label", "label_names", "label2id", "labels", "names", "classes"];
-    let name = |value: &Value| match (value.as_str(), value.as_array().map(Vec::as_slice)) {
-        (Some(name), _) => Ok(name.to_owned()),
-        // Keras gives each class its WordNet id and then its name.
-        (_, Some([Value::String(_), Value::String(name)])) => Ok(name.clone()),
-        _ => Err(anyhow!("its JSON has {:.60} where a name should be", value.to_string())),
-    };
-    let entry = |(key, value): (&String, &Value)| match (value.as_u64(), key.parse()) {
-        (Some(number), _) => Ok((number as usize, key.clone())),
-        (_, Ok(number)) => Ok((number, name(value)?)),
-        _ => bail!("its JSON has the key {key:?} where a class's number should be"),
-    };
-    let wrapped = WRAPPERS.iter().map(|key| &value[key]).find(|it| it.is_object() || it.is_array());
-    match wrapped.unwrap_or(value) {
-        Value::Array(names) => names.iter().map(name).collect(),
-        Value::Object(entries) => in_order(entries.iter().map(entry).collect::<Result<_>>()?),
+fn from_json(value: &Value, keys: Option<Keys>) -> Result<Vec<String>> {
+    const WRAPPERS: [(&str, Option<Keys>); 6] = [
+        ("id2label", Some(Keys::Classes)),
+        ("label_names", Some(Keys::Classes)),
+        ("label2id", Some(Keys::Names)),
+        ("labels", None),
+        ("names", None),
+        ("classes", None),
+    ];
+    let mut wrapped = WRAPPERS.iter().map(|&(field, keys)| (&value[field], keys));
+    match wrapped.find(|(it, _)| it.is_object() || it.is_array()).unwrap_or((value, keys)) {
+        (Value::Array(names), _) => names.iter().map(json_name).collect(),
+        (Value::Object(map), Some(keys)) => from_map(map, keys),
+        (Value::Object(map), None) => {
+            match [Keys::Classes, Keys::Names].map(|it| from_map(map, it)) {
+                [Ok(one), Ok(other)] if one != other => {
+                    bail!("either the keys or the values of its map could be the classes' numbers")
+                }
+                [Ok(names), _] | [_, Ok(names)] => Ok(names),
+                [_, by_name] if map.values().all(Value::is_u64) => by_name,
+                [by_class, _] => by_class,
+            }
+        }
         _ => bail!("it is not a JSON list or object"),
+    }
+}
+
+fn from_map(map: &Map<String, Value>, keys: Keys) -> Result<Vec<String>> {
+    let entry = |(key, value): (&String, &Value)| match (keys, key.parse(), value.as_u64()) {
+        (Keys::Classes, Ok(class), _) => Ok((class, json_name(value)?)),
+        (Keys::Names, _, Some(class)) => Ok((class as usize, key.clone())),
+        (Keys::Classes, ..) => {
+            bail!("its JSON has the key {key:?} where a class's number should be")
+        }
+        (Keys::Names, ..) => bail!("its JSON has {value} where a class's number should be"),
+    };
+    in_order(map.iter().map(entry).collect::<Result<_>>()?)
+}
+
+fn json_name(value: &Value) -> Result<String> {
+    match (value, value.as_array().map(Vec::as_slice)) {
+        // Keras gives each class its WordNet id and then its name.
+        (Value::String(name), _) | (_, Some([Value::String(_), Value::String(name)])) => {
+            Ok(name.clone())
+        }
+        (Value::Number(name), _) => Ok(name.to_string()),
+        _ => bail!("its JSON has {:.60} where a name should be", value.to_string()),
     }
 }
 
@@ -210,7 +272,9 @@ fn as_json(python: &str) -> String {
                 json.insert(json.trim_end_matches(|it: char| it.is_ascii_digit()).len(), '"');
                 json.push_str("\":");
             }
-            ',' if rest.as_str().trim_start().starts_with(['}', ']']) => {}
+            ',' if rest.as_str().trim_start().starts_with(['}', ']', ')']) => {}
+            '(' => json.push('['),
+            ')' => json.push(']'),
             _ => json.push(next),
         }
     }

@@ -37,16 +37,8 @@ pub struct Args {
     version: Option<String>,
     #[command(flatten)]
     input: input::Flags,
-    /// The output that holds the class scores, if several could. With `--form embedding`, the only
-    /// one to serve
-    #[arg(long, value_name = "NAME")]
-    output: Option<String>,
-    /// What that output means: logits, probabilities, tag-logits, tag-probabilities or embedding
-    #[arg(long, value_parser = FormFlag::parse)]
-    form: Option<FormFlag>,
-    /// The probability at which a photo has a tag [default: 0.5]
-    #[arg(long)]
-    threshold: Option<f32>,
+    #[command(flatten)]
+    outputs: outputs::Flags,
     /// Class names: one a line, numbered or not, or as JSON [default: the configuration's]
     #[arg(long, value_name = "FILE")]
     labels: Option<PathBuf>,
@@ -135,7 +127,8 @@ fn write(
     let write = || {
         let (model, files) = weights::as_one_file(fs::read(path)?, path).context(NOT_ONNX)?;
         let mut notes = Vec::new();
-        let adapted = ports::adapt(&model, args.output.as_deref(), args.form, &mut notes);
+        let adapted =
+            ports::adapt(&model, args.outputs.output.as_deref(), args.outputs.form, &mut notes);
         let model = adapted.context(NOT_ONNX)?.unwrap_or(model);
         let manifest = describe(path, name, &model, args, &mut notes)?;
         if !files.is_empty() {
@@ -153,6 +146,11 @@ fn write(
 
 const NOT_ONNX: &str = "it is not a whole ONNX model that ONNX Runtime can run";
 
+fn load(model: &[u8]) -> Result<(ort::session::Session, onnx::Graph)> {
+    let session = Device::ONE_CORE.open(library::environment()?, model).context(NOT_ONNX)?;
+    Ok((session, onnx::Model::decode(model)?.graph.context(NOT_ONNX)?))
+}
+
 fn describe(
     path: &Path,
     name: Option<String>,
@@ -160,15 +158,19 @@ fn describe(
     args: &Args,
     notes: &mut Vec<String>,
 ) -> Result<Manifest> {
-    let mut session = Device::ONE_CORE.open(library::environment()?, model).context(NOT_ONNX)?;
-    let graph = onnx::Model::decode(model)?.graph.context(NOT_ONNX)?;
+    let (mut session, graph) = load(model)?;
     let config = args.input.config(path)?;
     let input = input::describe(&Port::of(&session)?, &args.input, &config, notes)?;
     if input.tensors_only {
         notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
     }
-    let mut output = outputs::scores(&mut session, &graph, &input, args, notes)?;
-    if !output.is_absent() {
+    let outputs::Outputs { scores: mut output, others: other_outputs, doubt } =
+        outputs::read(&mut session, &graph, &input, &args.outputs, &config, notes)?;
+    if output.is_absent() {
+        let why = doubt.unwrap_or_else(|| outputs::NO_SCORES.into());
+        ensure!(args.labels.is_none(), "{why}");
+        notes.push(format!("it gives no labels, since {why}"));
+    } else {
         output.labels = labels::choose(args.labels.as_deref(), &config, output.classes)?;
     }
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
@@ -179,7 +181,7 @@ fn describe(
         model: args.name.clone().unwrap_or_else(|| model_name(&name)),
         version: args.version.clone().unwrap_or(version),
         input,
-        other_outputs: outputs::others(&session, &output, args, notes)?,
+        other_outputs,
         output,
         code: Default::default(),
         files: [(MODEL_FILE.into(), sha256(model).to_string())].into(),

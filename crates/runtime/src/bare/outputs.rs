@@ -2,17 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ort::session::Session;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use tailcut_bundle::form::{self, Meaning};
 use tailcut_bundle::manifest::{InputSpec, OutputSpec};
-use tailcut_bundle::onnx::Graph;
+use tailcut_bundle::onnx::{FLOAT, FLOAT16, Graph};
 use tailcut_bundle::others::TensorSpec;
 use tailcut_bundle::{Form, InputTensor};
 
-use super::{Args, FormFlag};
+use super::FormFlag;
+use super::config::{Config, Head, stated};
 use crate::runtime::{element, value};
 
 const SAMPLES: usize = 4;
@@ -20,57 +21,100 @@ const SAMPLES: usize = 4;
 /// A few rows of each output that has the type and shape of class scores.
 type Samples = BTreeMap<String, Vec<Vec<f32>>>;
 
-/// The class scores, which only labels need. So a doubt about them is a note, and not an error.
-pub fn scores(
+pub const NO_SCORES: &str = "it has no class scores\n\
+    hint: if it has, name an FP32 output of shape [N, classes] with `--output`, and its `--form`";
+
+#[derive(Debug, Default, PartialEq, clap::Args)]
+#[group(skip)]
+pub struct Flags {
+    /// The output that holds the class scores, if several could. With `--form embedding`, the only
+    /// one to serve
+    #[arg(long, value_name = "NAME")]
+    pub output: Option<String>,
+    /// What that output means: logits, probabilities, tag-logits, tag-probabilities or embedding
+    #[arg(long, value_parser = FormFlag::parse)]
+    pub form: Option<FormFlag>,
+    /// The probability at which a photo has a tag [default: 0.5]
+    #[arg(long)]
+    threshold: Option<f32>,
+}
+
+#[derive(serde::Serialize)]
+pub struct Outputs {
+    pub scores: OutputSpec,
+    pub others: Vec<TensorSpec>,
+    /// Why it may have class scores though none are taken, with a hint. Tensors need none, so that
+    /// is an error only for those who want labels or a parity model.
+    pub doubt: Option<String>,
+}
+
+pub fn read(
     session: &mut Session,
     graph: &Graph,
     input: &InputSpec,
-    args: &Args,
+    flags: &Flags,
+    config: &Config,
     notes: &mut Vec<String>,
-) -> Result<OutputSpec> {
+) -> Result<Outputs> {
     let mut samples = sample(session, input).context("it fails on an image")?;
-    samples.retain(|name, _| args.output.as_ref().is_none_or(|wanted| wanted == name));
-    let wants_scores = matches!(args.form, Some(FormFlag::Scores(_)))
-        || args.output.is_some() && args.form.is_none()
-        || args.threshold.is_some()
-        || args.labels.is_some();
-    let Some((name, form)) = choose(graph, &samples, args.form) else {
-        let advice = "name an FP32 output of shape [N, classes] with `--output`, and its `--form`";
-        ensure!(!wants_scores, "it is unclear what its class scores are\nhint: {advice}");
-        notes.push(format!(
-            "it has no clear class scores, so it gives no labels; for those, {advice}"
-        ));
-        return Ok(OutputSpec::default());
+    samples.retain(|name, _| flags.output.as_ref().is_none_or(|wanted| wanted == name));
+    let head = if flags.form.is_some() { None } else { stated(&config.head, "`--form`")? };
+    let wants_scores = matches!(flags.form, Some(FormFlag::Scores(_)))
+        || flags.output.is_some() && flags.form.is_none()
+        || flags.threshold.is_some();
+    let (scores, doubt) = match choose(graph, &samples, flags, head) {
+        Ok(Some((name, form))) => {
+            if form == Form::Logits && flags.form.is_none() && head.is_none() {
+                notes.push(format!(
+                    "taking `{name}` as logits, with one class for each photo; if a photo can have \
+                     several tags, pass `--form tag-logits`"
+                ));
+            }
+            (checked(graph, name, &samples[name], form, flags.threshold)?, None)
+        }
+        Ok(None) if wants_scores => bail!("the flags are for class scores, and {NO_SCORES}"),
+        Err(doubt) if wants_scores => bail!(doubt),
+        none => (OutputSpec::default(), none.err()),
     };
+    Ok(Outputs { others: others(session, &scores, flags, notes)?, scores, doubt })
+}
 
-    let rows = &samples[name];
+/// Fails if the model shows the form to be wrong.
+fn checked(
+    graph: &Graph,
+    name: &str,
+    rows: &[Vec<f32>],
+    form: Form,
+    threshold: Option<f32>,
+) -> Result<OutputSpec> {
     if form.is_logits()
         && matches!(form::proven(graph, name), Meaning::Scores(proven) if !proven.is_logits())
     {
         bail!("`{name}` holds probabilities, not logits\nhint: leave out `--form`");
     }
     ensure!(
-        form.is_logits() || form::are_shares(rows),
+        form.is_logits() || form::are_shares(rows) || rows.iter().flatten().any(|it| it.is_nan()),
         "`{name}` has values outside 0 to 1\nhint: pass `--form logits` or `--form tag-logits`"
     );
-    ensure!(form.is_tags() || args.threshold.is_none(), "`--threshold` is only for a tagger");
-    if form == Form::Logits && args.form.is_none() {
-        notes.push(format!(
-            "taking `{name}` as logits, with one class for each photo; if a photo can have \
-             several tags, pass `--form tag-logits`"
-        ));
-    }
-    let (classes, threshold) = (rows[0].len(), args.threshold);
-    Ok(OutputSpec { name: name.clone(), classes, form, threshold, labels: None })
+    ensure!(
+        form.is_logits() || rows.iter().all(|row| form::is_one_choice(form, row)),
+        "`{name}` adds up to more than 1, so it names several classes for a photo\n\
+         hint: pass `--form tag-probabilities`"
+    );
+    ensure!(form.is_tags() || threshold.is_none(), "`--threshold` is only for a tagger");
+    let scores =
+        OutputSpec { name: name.into(), classes: rows[0].len(), form, threshold, labels: None };
+    scores.validate().map_err(|problem| anyhow!(problem))?;
+    Ok(scores)
 }
 
-pub fn others(
+fn others(
     session: &Session,
     scores: &OutputSpec,
-    args: &Args,
+    flags: &Flags,
     notes: &mut Vec<String>,
 ) -> Result<Vec<TensorSpec>> {
-    let only = args.output.as_deref().filter(|_| scores.is_absent());
+    let only = flags.output.as_deref().filter(|_| scores.is_absent());
     if let Some(only) = only {
         let names = Vec::from_iter(session.outputs().iter().map(|outlet| outlet.name()));
         ensure!(names.contains(&only), "it has no output `{only}`\nhint: pass one of {names:?}");
@@ -89,22 +133,67 @@ pub fn others(
     Ok(others)
 }
 
+/// The class scores and their form, or the doubt about them. An output that is in doubt still
+/// competes, since the one that is left need not be the scores.
 fn choose<'a>(
-    graph: &Graph,
+    graph: &'a Graph,
     samples: &'a Samples,
-    flag: Option<FormFlag>,
-) -> Option<(&'a String, Form)> {
-    let clear = samples.iter().filter_map(|(name, rows)| match form::guess(graph, name, rows) {
-        Meaning::Scores(form) => Some((name, form)),
-        _ => None,
+    flags: &Flags,
+    head: Option<Head>,
+) -> Result<Option<(&'a String, Form)>, String> {
+    let form = match flags.form {
+        Some(FormFlag::Embedding) => return Ok(None),
+        Some(FormFlag::Scores(form)) => Some(form),
+        None => None,
+    };
+    let mut rivals =
+        Vec::from_iter(samples.iter().map(|(name, rows)| (name, meaning(graph, name, rows, head))));
+    let is_only_output = flags.output.is_some() || graph.outputs.len() == 1;
+    rivals.retain(|rival| rival.1 != Meaning::Embedding || form.is_some() && is_only_output);
+    // Scores may also be in an output whose type or shape keeps it from being sampled.
+    let unsampled = graph.outputs.iter().filter(|port| {
+        [FLOAT, FLOAT16].contains(&port.element())
+            && !samples.contains_key(&port.name)
+            && !form::is_named_as_vector(&port.name)
     });
-    match (&clear.collect::<Vec<_>>()[..], flag) {
-        (&[only], None) => Some(only),
-        (&[(only, _)], Some(FormFlag::Scores(form))) => Some((only, form)),
-        ([], Some(FormFlag::Scores(form))) if samples.len() == 1 => {
-            samples.keys().next().zip(Some(form))
+    if let [(name, meaning)] = rivals[..]
+        && !is_only_output
+        && !form::is_named_as_scores(name)
+        && meaning != Meaning::Scores(Form::Probabilities)
+    {
+        rivals.extend(unsampled.map(|port| (&port.name, Meaning::Unclear)));
+    }
+    match (&rivals[..], form) {
+        ([], _) => Ok(None),
+        (&[(name, _)], Some(form)) | (&[(name, Meaning::Scores(form))], None) => {
+            Ok(Some((name, form)))
         }
-        _ => None,
+        ([(name, _)], None) => Err(format!(
+            "its file does not show what `{name}` means\n\
+             hint: pass `--form`: `logits` or `probabilities` for one class a photo, `tag-logits` \
+             or `tag-probabilities` for any number of tags, or `embedding` for anything else"
+        )),
+        _ => Err(format!(
+            "any of {:?} could hold the class scores\n\
+             hint: name the right one with `--output`, and pass `--form` for it",
+            Vec::from_iter(rivals.iter().map(|rival| rival.0))
+        )),
+    }
+}
+
+/// By the graph, and by the configuration's `head` where the graph leaves it open.
+fn meaning(graph: &Graph, name: &str, rows: &[Vec<f32>], head: Option<Head>) -> Meaning {
+    let guess = form::guess(graph, name, rows);
+    // transformers calls every head's output so.
+    let is_raw = form::proven(graph, name) == Meaning::Unclear
+        && (name == "logits" && guess != Meaning::Scores(Form::Probabilities)
+            || guess == Meaning::Scores(Form::Logits));
+    match (head, guess) {
+        (Some(Head::Regression), _) => Meaning::Embedding,
+        (Some(Head::Classes), _) if is_raw => Meaning::Scores(Form::Logits),
+        (Some(Head::Tags), _) if is_raw => Meaning::Scores(Form::TagLogits),
+        (Some(Head::Tags), Meaning::Scores(form)) if !form.is_tags() => Meaning::Unclear,
+        _ => guess,
     }
 }
 

@@ -82,6 +82,7 @@ fn odd_scores<'a>(graph: &'a Graph, output: Option<&str>, form: Option<FormFlag>
     let is_plain = |port: &Port| {
         output.is_none_or(|name| name == port.name)
             && port.element() == FLOAT
+            && !form::is_named_as_vector(&port.name)
             && port.shape().is_none_or(|shape| shape.len() == 2)
     };
     match graph.outputs.iter().any(is_plain) {

@@ -7,6 +7,8 @@ use super::config::{Config, Geometry, stated};
 
 /// Models of up to this many pixels a side, such as those of MNIST and CIFAR, take whole images.
 const SMALL_SIDE: usize = 64;
+/// No JPEG keeps so many pixels a side if it is reduced. A recipe with no `reduce_to` reduces some.
+const WHOLE: u32 = 65_535;
 
 #[derive(Debug, Default, PartialEq, clap::Args)]
 #[group(skip)]
@@ -26,9 +28,9 @@ pub struct Flags {
     pad_colour: Vec<u8>,
     /// Decode a large JPEG at a quarter or an eighth of its size, if that leaves this many pixels a
     /// side. It is quicker, and changes some labels
-    // With 256, a 1080p photo is prepared in 0.8 of the time (journal 165). Off for a bundle with a
-    // recipe, as about 3% of labels then differ from the model's own. Turn it on if frontends are
-    // short of CPU and near ties do not matter (journal 1361).
+    // With 256, a 1080p photo is prepared in 0.8 of the time (journal 165). Off, as about 3% of
+    // labels then differ from the model's own. Turn it on if frontends are short of CPU or memory
+    // and near ties do not matter (journal 1361).
     #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u32).range(1..))]
     reduce_to: Option<u32>,
 }
@@ -65,9 +67,7 @@ impl Flags {
             || self.interpolation.is_some()
             || input.resize == Resize::Pad;
         if !has_recipe {
-            // Never below what a crop is cut from, and with room to spare for a small model.
-            let least = (height.max(width).saturating_mul(8) / 7).max(256) as u32;
-            input.reduce_to = self.reduce_to.or(Some(least));
+            input.reduce_to = self.reduce_to;
             notes.extend(needs_telling.then(|| {
                 "`--resize` alone is quick and approximate; for the pixels of the model's own \
                  pipeline, pass its `--interpolation` and `--crop-share` too"
@@ -81,7 +81,7 @@ impl Flags {
              hint: pass `--mean` and `--std`"
         );
         let recipe = self.recipe(input.resize, sides, geometry, config)?;
-        (input.recipe, input.reduce_to) = (Some(recipe), self.reduce_to);
+        (input.recipe, input.reduce_to) = (Some(recipe), self.reduce_to.or(Some(WHOLE)));
         notes.push(in_words(input, recipe, config));
         Ok(())
     }

@@ -12,7 +12,7 @@ use tailcut_bundle::manifest::InputSpec;
 use tailcut_photo::Photo;
 
 use super::input::{self, Port};
-use super::{FormFlag, labels, ports, source};
+use super::{FormFlag, labels, outputs, ports, source};
 
 #[derive(clap::Subcommand)]
 pub enum Step {
@@ -33,6 +33,17 @@ pub enum Step {
         model: PathBuf,
         #[arg(long, value_parser = from_json::<Port>)]
         port: Port,
+        #[command(flatten)]
+        flags: input::Flags,
+    },
+    /// Reads a model whose configuration is beside `model`. Prints its outputs, and notes.
+    #[command(hide = true)]
+    ReadOutputs {
+        model: PathBuf,
+        #[arg(long, value_parser = from_json::<InputSpec>)]
+        input: InputSpec,
+        #[command(flatten)]
+        outputs: outputs::Flags,
         #[command(flatten)]
         flags: input::Flags,
     },
@@ -77,6 +88,15 @@ impl Step {
                 let mut notes = Vec::new();
                 let input = input::describe(&port, &flags, &flags.config(&model)?, &mut notes)?;
                 serde_json::to_writer(&mut out, &(&input, input.format(), notes))?;
+            }
+            Self::ReadOutputs { model, input, outputs, flags } => {
+                let (config, mut model, mut notes) =
+                    (flags.config(&model)?, Vec::new(), Vec::new());
+                io::stdin().read_to_end(&mut model)?;
+                let (mut session, graph) = super::load(&model)?;
+                let found =
+                    outputs::read(&mut session, &graph, &input, &outputs, &config, &mut notes)?;
+                serde_json::to_writer(&mut out, &(found, notes))?;
             }
             Self::ReadLabels { model, classes, labels, flags } => {
                 let names = labels::choose(labels.as_deref(), &flags.config(&model)?, classes)?;

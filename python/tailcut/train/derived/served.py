@@ -104,6 +104,10 @@ def _candidates(model: Model, photos: np.ndarray, each: Callable) -> list[Model]
         network = with_global_pools(networks.from_model(model), photos[0])
         if quantising.is_quantised(network):
             raise Cannot("it is quantised already")
+        unrounded, few = model.replaced_by(_in_place_of(model, network)), photos[:8]
+        own = model.run(few)
+        if not np.allclose(unrounded.run(few), own, rtol=0, atol=0.02 * np.abs(own).max()):
+            raise Cannot(f"taken as {model.form}, its scores change even before any rounding")
         return [
             model.replaced_by(_in_place_of(model, quantising.quantised(network, x, photos, each)))
             for x in quantising.recipes(network)

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tailcut_bundle::manifest::{Channels, Interpolation, Resize, Rounding};
 
-const FILES: [&str; 2] = ["config.json", "preprocessor_config.json"];
+const FILES: [&str; 3] = ["config.json", "preprocessor_config.json", "processor_config.json"];
 
 /// One thing that a configuration says, or why it cannot be followed. That is an error only if no
 /// flag says the thing in its place.
@@ -37,6 +37,15 @@ pub struct Config {
     pub channels: Channels,
     /// The field that names the classes, in words, and its value.
     pub labels: Option<(String, Value)>,
+    pub head: Stated<Head>,
+}
+
+/// What a model's last layer was trained to give.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Head {
+    Classes,
+    Tags,
+    Regression,
 }
 
 #[derive(Clone, Copy)]
@@ -70,8 +79,13 @@ impl Config {
         if folder.ends_with("onnx") && !FILES.iter().any(|name| folder.join(name).exists()) {
             folder = folder.parent().unwrap_or(folder);
         }
-        let [model, processor] = FILES.map(|name| Fields::read(folder.join(name)));
-        let (model, processor) = (model?, processor?);
+        let [model, alone, nested] = FILES.map(|name| Fields::read(folder.join(name)));
+        let (model, nested) = (model?, nested?);
+        // transformers prefers the one inside a whole processor's file.
+        let processor = match nested.has("image_processor") {
+            true => Fields { values: nested.values["image_processor"].clone(), ..nested },
+            false => alone?,
+        };
         let config = match timm::fields(&model) {
             Some(fields) => timm::read(&fields),
             None if processor.values.is_null() => Self::default(),
@@ -79,7 +93,7 @@ impl Config {
         };
         let labels = ["label_names", "id2label"].into_iter().find(|field| model.has(field));
         let labels = labels.map(|field| (model.name(field), model.values[field].clone()));
-        Ok(Self { labels, ..config })
+        Ok(Self { labels, head: transformers::head(&model), ..config })
     }
 
     /// For a model of this height and width.

@@ -1,14 +1,35 @@
-//! Hugging Face's `preprocessor_config.json`. What a field means, and what its absence does, depends
+//! Hugging Face's image processors. What a field means, and what its absence does, depends
 //! on the processor's class, so only the classes that are listed here can be followed.
 
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tailcut_bundle::manifest::{Channels, Interpolation, Resize, Rounding};
 
-use super::{Config, Fields, Geometry, Scale};
+use super::{Config, Fields, Geometry, Head, Scale};
 
-/// The steps that are followed, and those that leave a photo as it is.
-const KNOWN_STEPS: [&str; 8] = [
+/// The fields that are followed, and those that leave a photo as it is.
+const KNOWN_FIELDS: &[&str] = &[
+    "image_processor_type",
+    "feature_extractor_type",
+    "processor_class",
+    "transformers_version",
+    "size",
+    "default_to_square",
+    "resample",
+    "crop_size",
+    "crop_pct",
+    "rescale_factor",
+    "image_mean",
+    "image_std",
+    "data_format",
+    "input_data_format",
+    "device",
+    "disable_grouping",
+    "return_tensors",
+    "image_seq_length",
+    "format",
+    "reduce_labels",
+    "do_flip_channels",
     "do_resize",
     "do_center_crop",
     "do_rescale",
@@ -40,7 +61,9 @@ enum Size {
 pub fn read(file: &Fields, model: &Fields) -> Config {
     let processor = Processor::new(file, model);
     let processor = || processor.as_ref().map_err(String::clone);
-    let is_bgr = processor().is_ok_and(|it| it.fields.values["do_flip_channel_order"] == true);
+    let is_bgr = processor().is_ok_and(|it| {
+        it.class == "MobileViT" && it.fields.values["do_flip_channel_order"] == true
+    });
     Config {
         path: file.path.clone(),
         geometry: Some(processor().and_then(Processor::geometry)),
@@ -50,6 +73,23 @@ pub fn read(file: &Fields, model: &Fields) -> Config {
         channels: if is_bgr { Channels::Bgr } else { Channels::Rgb },
         ..Config::default()
     }
+}
+
+/// As the pipeline for image classification reads it from the model's own file.
+pub fn head(model: &Fields) -> Option<Result<Head, String>> {
+    let architecture = model.values["architectures"][0].as_str().unwrap_or_default();
+    let classes = model.values["id2label"].as_object().map(|it| it.len());
+    let classes = classes.or(model.values["label_names"].as_array().map(Vec::len));
+    let by_count = if classes == Some(1) { Head::Tags } else { Head::Classes };
+    if !model.has("problem_type") {
+        return architecture.contains("ForImageClassification").then_some(Ok(by_count));
+    }
+    Some(match model.values["problem_type"].as_str() {
+        Some("single_label_classification") => Ok(by_count),
+        Some("multi_label_classification") => Ok(Head::Tags),
+        Some("regression") => Ok(Head::Regression),
+        _ => Err(model.unsupported("problem_type")),
+    })
 }
 
 /// The class of an older file, which names none.
@@ -85,7 +125,7 @@ fn defaults_of(class: &str) -> Option<Value> {
         }
         "MobileViT" => json!({
             "resample": 3, "default_to_square": false, "do_center_crop": true, "crop_size": 256,
-            "do_normalize": false, "do_flip_channel_order": true,
+            "do_flip_channel_order": true,
         }),
         "Detr" => json!({
             "size": {"shortest_edge": 800, "longest_edge": 1333}, "default_to_square": false,
@@ -133,7 +173,8 @@ impl Processor {
     fn geometry(&self) -> Result<Geometry, String> {
         let fields = &self.fields;
         for (field, value) in fields.values.as_object().into_iter().flatten() {
-            if field.starts_with("do_") && *value == true && !KNOWN_STEPS.contains(&&**field) {
+            let is_idle = value.is_null() || *value == false || field.starts_with('_');
+            if !is_idle && !KNOWN_FIELDS.contains(&&**field) {
                 return Err(fields.unsupported(field));
             }
         }
@@ -179,7 +220,8 @@ impl Processor {
         if !(1e-3..=1.0).contains(&factor) {
             return Err(fields.unsupported("rescale_factor"));
         }
-        match fields.get("do_normalize")? {
+        // MobileViT's has no such step, whatever its file says.
+        match self.class != "MobileViT" && fields.get("do_normalize")? {
             true => fields.scale("image_mean", "image_std", 1.0 / factor),
             false => Ok(Scale { std: vec![(1.0 / factor) as f32], ..Scale::default() }),
         }
