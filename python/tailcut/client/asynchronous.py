@@ -186,8 +186,9 @@ class AsyncClient:
 
     async def _ask(self, request: Request | Upload, give_up_at: float) -> Response:
         async with asyncio.timeout(time_left(give_up_at)):
-            connection = await self._proxy.connection()
-            return await connection.exchange(request.encode(give_up_at - monotonic()))
+            return await self._proxy.connections.exchange(
+                lambda: request.encode(give_up_at - monotonic())
+            )
 
 
 def time_left(until: float) -> float:

@@ -20,8 +20,10 @@ class Response:
 class Connection(asyncio.Protocol):
     """Calls `on_idle` once a response is whole, even if nobody waits for it any more."""
 
-    def __init__(self, on_idle: Callable[["Connection"], None]):
-        self._on_idle, self._owner = on_idle, Owner()
+    def __init__(
+        self, on_idle: Callable[["Connection"], None], on_lost: Callable[["Connection"], None]
+    ):
+        self._on_idle, self._on_lost, self._owner = on_idle, on_lost, Owner()
         self._parser = httptools.HttpResponseParser(self)
         self._response = Response()
         self._waiter: asyncio.Future[Response] | None = None
@@ -46,6 +48,7 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, error: Exception | None) -> None:
         if self._waiter and not self._waiter.done():
             self._waiter.set_exception(error or ConnectionResetError("the connection was closed"))
+        self._on_lost(self)
 
     def data_received(self, data: bytes) -> None:
         self._parser.feed_data(data)

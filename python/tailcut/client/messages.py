@@ -1,5 +1,7 @@
 """Requests and responses: the Open Inference Protocol over HTTP, with binary tensors."""
 
+import base64
+import hashlib
 import json
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -64,8 +66,7 @@ class Request:
     def encode(self, seconds_left: float) -> bytes:
         self.description["parameters"]["timeout"] = microseconds(seconds_left)
         text = json.dumps(self.description).encode()
-        length, more = len(text) + len(self.tensor), f"{JSON_LENGTH}: {len(text)}\r\n"
-        return b"".join([head(self.path, self.token, length, more), text, self.tensor])
+        return post(self.path, self.token, [text, self.tensor], f"{JSON_LENGTH}: {len(text)}\r\n")
 
 
 def check_parameters(parameters: dict[str, Any]) -> None:
@@ -82,11 +83,16 @@ def microseconds(seconds: float) -> int:
     return max(1, int(seconds * 1e6))
 
 
-def head(path: str, token: str | None, length: int, headers: str = "") -> bytes:
+def post(path: str, token: str | None, body: Sequence[bytes], headers: str = "") -> bytes:
+    """A request whose body is these parts, with a digest to catch damage on its way."""
+    digest = hashlib.sha256()
+    for part in body:
+        digest.update(part)
     if token:
         headers += f"authorization: Bearer {token}\r\n"
-    headers += f"content-length: {length}\r\n"
-    return f"POST {path} HTTP/1.1\r\nhost: tailcut\r\n{headers}\r\n".encode()
+    headers += f"content-digest: sha-256=:{base64.b64encode(digest.digest()).decode()}:\r\n"
+    headers += f"content-length: {sum(map(len, body))}\r\n"
+    return b"".join([f"POST {path} HTTP/1.1\r\nhost: tailcut\r\n{headers}\r\n".encode(), *body])
 
 
 def decode(response: Response, read: Callable[[Response, str], A]) -> A:

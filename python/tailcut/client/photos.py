@@ -13,7 +13,7 @@ from urllib.parse import urlencode
 import numpy as np
 
 from .connection import Response
-from .messages import failure, head, microseconds
+from .messages import failure, microseconds, post
 from .outcomes import BadRequest, Classified, Embedded, Results
 
 if TYPE_CHECKING:
@@ -22,8 +22,9 @@ if TYPE_CHECKING:
 Photo: TypeAlias = Union[str, os.PathLike[str], bytes, bytearray, memoryview, "Image"]
 
 ORIENTATION = 0x112
-# A JPEG would change the pixels, and so some labels. But a frontend takes no more by default.
-MOST_LOSSLESS_BYTES = 15 << 20
+# A frontend takes a little more by default. Compressing is slow, so it is done only to get under this.
+USUAL_MOST_BYTES = (16 << 20) - 1024
+MOST_WEBP_SIDE = 16_383
 
 
 def file_of(photo: Photo) -> bytes:
@@ -56,7 +57,8 @@ def _unread_jpeg(image: "Image") -> bytes | None:
 
 
 def _encoded(image: "Image") -> bytes:
-    from PIL import ImageOps
+    """Its very pixels, in the quickest form that is small enough."""
+    from PIL import ImageOps, features
 
     if image.mode.startswith(("I", "F")):
         raise BadRequest("bad_input", f"the image's mode is {image.mode}; scale it to 8 bits")
@@ -64,9 +66,13 @@ def _encoded(image: "Image") -> bytes:
         image = ImageOps.exif_transpose(image)
     if image.mode not in ("L", "RGB"):
         image = image.convert("RGB")
-    if image.width * image.height * len(image.mode) <= MOST_LOSSLESS_BYTES:
+    if (image.width * len(image.mode) + 1) * image.height <= 0.99 * USUAL_MOST_BYTES:
         return _stored_png(image)
-    image.save(file := io.BytesIO(), "JPEG", quality=95, exif=b"", xmp=b"")
+    image.save(file := io.BytesIO(), "PNG", compress_type=zlib.Z_RLE, exif=b"")
+    suits_webp = max(image.size) <= MOST_WEBP_SIDE and features.check("webp")
+    if file.tell() > USUAL_MOST_BYTES and suits_webp:
+        options = {"lossless": True, "method": 1, "quality": 25, "exif": b"", "xmp": b""}
+        image.save(file := io.BytesIO(), "WEBP", **options)
     return file.getvalue()
 
 
@@ -99,7 +105,7 @@ class Upload:
             "timeout": microseconds(seconds_left) if self.has_deadline else None
         }
         query = urlencode({name: value for name, value in given.items() if value is not None})
-        return head(f"{self.path}?{query}", self.token, len(self.file)) + self.file
+        return post(f"{self.path}?{query}", self.token, [self.file])
 
 
 def one_answer(response: Response, frontend: str) -> Classified | Embedded:

@@ -8,9 +8,8 @@ import ssl
 import subprocess
 from importlib import metadata
 from urllib.parse import urlsplit
-from weakref import WeakSet
 
-from .connection import Connection
+from .pool import Pool
 
 SCHEMES = ("", "http", "https")
 
@@ -31,6 +30,8 @@ class Proxy:
         scheme = "https" if tls or any(url.scheme == "https" for url in urls) else "http"
         names = ",".join(f"{scheme}://{url.netloc}" for url in urls)
         self._flags = [f"--frontends={names}", f"--patience={patience or 0}"]
+        # As much as any frontend can be set to take, so that the limit is theirs alone.
+        self._flags.append("--max-body-mb=1024")
         authorities = tls.get_ca_certs(binary_form=True) if tls else []
         if tls and not authorities:
             # The proxy would trust the system's in their place.
@@ -42,8 +43,7 @@ class Proxy:
         self._process: subprocess.Popen[bytes] | None = None
         self._starting: asyncio.Future[None] | None = None
         self._socket = ""
-        self._idle: list[Connection] = []
-        self._connections: WeakSet[Connection] = WeakSet()
+        self.connections = Pool(self._address)
 
     @property
     def is_started(self) -> bool:
@@ -59,21 +59,13 @@ class Proxy:
     async def close(self) -> None:
         if self._starting:
             await asyncio.wait([self._starting])
-        for connection in self._connections:
-            connection.close()
+        self.connections.close()
         self._stop()
         self._starting = None
 
-    async def connection(self) -> Connection:
-        while self._idle:
-            if (connection := self._idle.pop()).is_open:
-                return connection
+    async def _address(self) -> str:
         await self.open()
-        _, connection = await asyncio.get_running_loop().create_unix_connection(
-            lambda: Connection(self._idle.append), f"\0{self._socket}"
-        )
-        self._connections.add(connection)
-        return connection
+        return f"\0{self._socket}"
 
     def _start(self) -> None:
         self._stop()

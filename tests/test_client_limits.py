@@ -1,0 +1,59 @@
+"""The Python client changes nothing that it sends, and leaves its application room to work."""
+
+import io
+import os
+import resource
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from fleets import DEMO_BUNDLE, ROOT, wait_until
+from tailcut.client import BadRequest, Client
+from tailcut.client.connection import Connection
+from tailcut.client.photos import file_of
+
+PHOTO = ROOT / "demo/photo.jpg"
+
+
+@pytest.mark.parametrize("levels", [2, 256])
+def test_a_large_pil_image_keeps_its_pixels(levels):
+    pixels = np.random.default_rng(0).integers(0, levels, (2000, 3000, 3), np.uint8)
+    assert np.array_equal(Image.open(io.BytesIO(file_of(Image.fromarray(pixels)))), pixels)
+
+
+def test_only_the_frontends_limit_the_size_of_a_body(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    large = PHOTO.read_bytes() + bytes(20 << 20)
+    with Client(nodes.frontend(flags=["--max-body-mb=32"]).http, "fashion", deadline=30) as client:
+        assert client.classify(large).labels[0] == "Ankle boot"
+        with pytest.raises(BadRequest, match="over 32 MiB"):
+            client.classify(large + large)
+
+
+def test_a_body_that_is_damaged_on_its_way_is_refused(fleet, images, monkeypatch):
+    def flipping(self, request: bytes, exchange=Connection.exchange):
+        return exchange(self, request[:-1] + bytes([request[-1] ^ 1]))
+
+    monkeypatch.setattr(Connection, "exchange", flipping)
+    with Client(fleet.http, "fashion", deadline=30) as client:
+        with pytest.raises(BadRequest, match="Content-Digest"):
+            client.infer(images[:1])
+        with pytest.raises(BadRequest, match="Content-Digest"):
+            client.classify(PHOTO.read_bytes() + b"trailer")
+
+
+def test_a_burst_is_answered_and_leaves_the_application_its_descriptors(fleet, images):
+    def held() -> int:
+        return len(os.listdir("/proc/self/fd"))
+
+    before, limits = held(), resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (2 * before + 256, limits[1]))
+    try:
+        with Client(fleet.http, "fashion", deadline=30) as client:
+            outcomes = [client.submit(images[:1]) for _ in range(4 * before + 2000)]
+            assert {outcome.exception() for outcome in outcomes} == {None}
+            wait_until(lambda: held() < 1.2 * before + 32, "idle connections to close")
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
