@@ -8,7 +8,7 @@ import pytest
 from PIL import Image, ImageOps
 
 from clients import request
-from fleets import ROOT, frozen
+from fleets import DEMO_BUNDLE, ROOT, frozen
 from tailcut.client import AsyncClient, BadRequest, Client, Refused
 from tailcut.client.photos import file_of
 from test_client import SLOW
@@ -48,7 +48,11 @@ def test_a_pil_image_is_sent_as_its_file_until_it_is_changed_and_then_as_its_pix
         assert sent.format == "PNG" and np.array_equal(sent, ImageOps.exif_transpose(image))
 
 
-def test_a_pil_image_of_a_cameras_size_is_answered(fleet):
+def test_a_pil_image_of_a_cameras_size_is_answered(nodes):
+    """Its grain alone takes 16.5 MiB in any lossless form."""
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    fleet = nodes.frontend(flags=["--max-body-mb=32"])
     large = Image.open(PHOTO).convert("RGB").resize((3400, 3400)).rotate(90)
     grain = np.random.default_rng(0).integers(0, 16, (3400, 3400, 3), np.uint8)
     large = Image.fromarray(np.asarray(large) // 16 * 15 + grain)

@@ -18,7 +18,7 @@ def test_a_photo_that_is_too_large_for_one_model_is_answered_by_another(nodes, t
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.run("deploy", saved_model(tmp_path / "colour", timm()), "--name=colour")
     nodes.server(lanes=2).ready()
-    fleet = nodes.frontend()
+    fleet = nodes.frontend(flags=["--max-heif-mb=64"])
     small, large = (saved("PNG", Image.new("RGB", it, "teal")) for it in [(60, 40), (6000, 4000)])
     wait_until(lambda: all("kind" in result(it, small) for it in ("colour", "fashion")), "both")
     assert result("colour", large)["kind"] == "exact"

@@ -98,8 +98,7 @@ def test_no_photo_takes_more_memory_than_the_limit_says(start_fleet, kind, mode,
             return list(pool.map(lambda photo: request(fleet, path, photo), photos))
 
     fleet = start_fleet()
-    [(status, body)] = ask(6000, 1)
-    assert status == 413 and "raise `--max-buffered-mb` to " in body["error"]
+    assert ask(6000, 1)[0][0] == 200
     assert {status for status, _ in ask(2800, 6)} == {200}
     [frontend] = fleet.pids("frontends")
     peak_kb = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{frontend}/status").read_text())[1]

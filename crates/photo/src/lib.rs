@@ -4,6 +4,7 @@
 //! `exif_transpose`, `convert` and `resize`. Serving, training and `eval` all read photos here.
 
 mod animation;
+mod apart;
 mod dataset;
 mod file;
 mod fit;
@@ -23,18 +24,17 @@ use tailcut_bundle::Bundle;
 use tailcut_bundle::manifest::InputSpec;
 
 use self::animation::Frame;
+pub use self::apart::{DecoderArgs, run_decoder};
 pub use self::dataset::Dataset;
 use self::file::{Encoding, Header};
 pub(crate) use self::fit::{Fit, image_of};
-pub use self::heif::{DecoderArgs, run_decoder};
 pub use self::meter::Metered;
 use self::meter::{Allowance, Rationed};
 
 /// 192 MB as 8-bit colour. Under a recipe a larger JPEG is decoded at an eighth, so it must not change.
 const MAX_PIXELS: u64 = 64_000_000;
-/// For a JPEG that is decoded at a reduced size, and for HEIC and AVIF. It has room for a phone's 200 megapixels.
-const MAX_REDUCED_PIXELS: u64 = 256_000_000;
-const MAX_DECODED_BYTES: u64 = 3 * MAX_PIXELS;
+/// For JPEG, HEIC and AVIF. It has room for a phone's 200 megapixels.
+const MAX_CAMERA_PIXELS: u64 = 256_000_000;
 /// Resizing needs memory for each pixel of a side, however thin the image. JPEG stops here too.
 const MAX_SIDE: u32 = 65_535;
 /// Under a recipe, a JPEG is decoded at a quarter of its size if each side then has this many times the
@@ -51,6 +51,8 @@ const SPARE_BYTES: usize = 2 << 20;
 /// What it takes to start a process and load libheif.
 const PROCESS_TIME: Duration = Duration::from_millis(11);
 const PROCESS_BYTES: usize = 32 << 20;
+/// A photo that needs more memory than this, which a frontend has by default, gets a process.
+const MOST_BYTES_HERE: usize = 80 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PhotoError {
@@ -79,9 +81,9 @@ pub enum PhotoError {
     #[error("{0}")]
     Unsupported(&'static str),
     #[error(
-        "the photo is {width}x{height}, too large to decode (the limit is {} megapixels of 8-bit \
-         colour, {} for HEIC, AVIF or a JPEG that the bundle reduces, and {MAX_SIDE} a side); shrink it first",
-        MAX_PIXELS / 1_000_000, MAX_REDUCED_PIXELS / 1_000_000
+        "the photo is {width}x{height}, too large to decode (the limit is {} megapixels, {} for \
+         JPEG, HEIC and AVIF, and {MAX_SIDE} a side); shrink it first",
+        MAX_PIXELS / 1_000_000, MAX_CAMERA_PIXELS / 1_000_000
     )]
     TooLarge { width: u32, height: u32 },
     #[error(
@@ -142,10 +144,9 @@ impl<'a> Photo<'a> {
         }
         let header @ Header { width, height, .. } = header?;
         let photo = Self { file, spec, header };
-        let most = if photo.reduction() > 1 || photo.is_decoded_apart() {
-            MAX_REDUCED_PIXELS
-        } else {
-            MAX_PIXELS
+        let most = match header.encoding {
+            Encoding::Png | Encoding::Gif | Encoding::WebP | Encoding::LosslessWebP => MAX_PIXELS,
+            _ => MAX_CAMERA_PIXELS,
         };
         if header.pixels() > most || width.max(height) > MAX_SIDE {
             return Err(PhotoError::TooLarge { width, height });
@@ -180,6 +181,11 @@ impl<'a> Photo<'a> {
 
     /// About the most memory that [`Photo::decode`] holds at once, in bytes.
     pub fn decoding_memory(&self) -> usize {
+        let process = if self.is_decoded_apart() { PROCESS_BYTES + 2 * self.file.len() } else { 0 };
+        process + self.pixels_memory()
+    }
+
+    fn pixels_memory(&self) -> usize {
         let (Header { width, height, depth, scratch, .. }, size) = (self.header, self.spec.size());
         let [pixels, side, reduction] =
             [self.header.pixels(), width.max(height).into(), self.reduction().into()]
@@ -203,7 +209,6 @@ impl<'a> Photo<'a> {
         // A JPEG's decoder works on whole rows of blocks, and pads the image to fill them.
         let rows = match self.header.encoding {
             Encoding::Jpeg | Encoding::ProgressiveJpeg => 256 * side,
-            Encoding::Heic | Encoding::Avif => PROCESS_BYTES + 2 * self.file.len(),
             _ => 0,
         };
         decoded + half_resized + rows + (pixels as f32 * scratch) as usize
@@ -211,6 +216,10 @@ impl<'a> Photo<'a> {
 
     /// Whether its decoder is a process of its own, whose memory is not ours.
     pub fn is_decoded_apart(&self) -> bool {
+        self.is_heif() || self.pixels_memory() > MOST_BYTES_HERE
+    }
+
+    fn is_heif(&self) -> bool {
         matches!(self.header.encoding, Encoding::Heic | Encoding::Avif)
     }
 
@@ -231,10 +240,14 @@ impl<'a> Photo<'a> {
     /// A row for each of these views of one file, which [decode alike](Self::decodes_like). Under a
     /// [`Metered`] allocator, it fails as soon as the decoder holds much more than [`Photo::decoding_memory`].
     pub fn decode_all(photos: &[Self]) -> Result<Vec<Bytes>, PhotoError> {
-        let first @ Self { file, header, .. } = &photos[0];
-        if first.is_decoded_apart() {
-            return heif::decode(photos);
+        match photos.iter().any(Self::is_decoded_apart) {
+            true => apart::decode(photos),
+            false => Self::decode_here(photos),
         }
+    }
+
+    fn decode_here(photos: &[Self]) -> Result<Vec<Bytes>, PhotoError> {
+        let first @ Self { file, header, .. } = &photos[0];
         let (size, orientation) =
             ([header.width, header.height], orientation::of(file, header.encoding)?);
         let fits = photos.iter().map(|it| Fit::new(size, it.reduction(), orientation, it.spec));
@@ -322,7 +335,7 @@ impl<'a> Photo<'a> {
         let needed =
             u64::from(depth) * self.header.pixels() + 2 * self.file.len() as u64 + (1 << 20);
         let frames = if format == ImageFormat::Gif { 2 } else { 1 };
-        limits.max_alloc = Some((frames * needed).min(MAX_DECODED_BYTES));
+        limits.max_alloc = Some(frames * needed);
         (limits.max_image_width, limits.max_image_height) = (Some(width), Some(height));
         let mut file = Rationed::new(file, allowance);
         let mut reader = ImageReader::with_format(&mut file, format);

@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 Photo: TypeAlias = Union[str, os.PathLike[str], bytes, bytearray, memoryview, "Image"]
 
 ORIENTATION = 0x112
-# A frontend takes a little more by default. Compressing is slow, so it is done only to get under this.
+# A frontend takes a little more by default. Compressing is slow, so it is only to get under this.
 USUAL_MOST_BYTES = (16 << 20) - 1024
 MOST_WEBP_SIDE = 16_383
 

@@ -21,9 +21,9 @@ pub struct Settings {
     #[command(flatten)]
     pub limits: Limits,
 
-    /// Memory in MiB for the processes that decode one tenant's HEIC and AVIF photos, which is about 7
-    /// and 10 for each megapixel
-    #[arg(long, env = "TAILCUT_MAX_HEIF_MB", default_value_t = 512)]
+    /// Memory in MiB for the processes that decode one tenant's HEIC, AVIF and very large photos,
+    /// which is from 3 to 20 for each megapixel
+    #[arg(long, env = "TAILCUT_MAX_HEIF_MB", default_value_t = 768)]
     pub max_heif_mb: u32,
 
     /// After SIGTERM, how long to keep answering while clients and load balancers move elsewhere

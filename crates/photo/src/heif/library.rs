@@ -2,9 +2,12 @@
 #![expect(unsafe_code, reason = "it calls a C library")]
 
 use std::ffi::{CStr, c_char, c_int, c_void};
+use std::io::ErrorKind;
 use std::ptr::{null, null_mut};
 
 use image::RgbImage;
+
+use crate::{PhotoError, damaged};
 
 const UNSUPPORTED_CODEC: c_int = 3000;
 const PLUGIN_LOADING: c_int = 11;
@@ -33,24 +36,18 @@ struct Options {
     decoder: *const c_char,
 }
 
-#[derive(Default)]
-pub struct Error {
-    pub message: String,
-    pub lacks_codec: bool,
-    pub lacks_memory: bool,
-}
-
 impl Status {
-    fn check(self) -> Result<(), Error> {
+    fn check(self) -> Result<(), PhotoError> {
         if self.code == 0 {
             return Ok(());
         }
         // SAFETY: the library promises a string for every status.
-        let message = unsafe { CStr::from_ptr(self.message) }.to_string_lossy().into();
-        Err(Error {
-            message,
-            lacks_codec: self.subcode == UNSUPPORTED_CODEC || self.code == PLUGIN_LOADING,
-            lacks_memory: self.code == MEMORY_ALLOCATION && self.subcode != SECURITY_LIMIT,
+        let message = unsafe { CStr::from_ptr(self.message) }.to_string_lossy().into_owned();
+        Err(match (self.code, self.subcode) {
+            (PLUGIN_LOADING, _) | (_, UNSUPPORTED_CODEC) => PhotoError::NeedsLibheif(message),
+            (MEMORY_ALLOCATION, SECURITY_LIMIT) => damaged(message),
+            (MEMORY_ALLOCATION, _) => PhotoError::NoProcess(ErrorKind::OutOfMemory.into()),
+            _ => damaged(message),
         })
     }
 }
@@ -92,7 +89,7 @@ impl Library {
     }
 
     /// The file's main image, upright and in 8 bits.
-    pub fn decode(&self, file: &[u8], is_avif: bool) -> Result<RgbImage, Error> {
+    pub fn decode(&self, file: &[u8], is_avif: bool) -> Result<RgbImage, PhotoError> {
         let (mut handle, mut image, mut stride) = (null_mut(), null_mut(), 0);
         // SAFETY: each object comes from a call that succeeded, and `file` outlives their use. The
         // plane has `height` rows, `stride` bytes apart, each with three bytes for a pixel.
@@ -109,7 +106,7 @@ impl Library {
             let [width, height] = self.sides.map(|side| side(image, INTERLEAVED).max(0) as usize);
             let plane = (self.plane)(image, INTERLEAVED, &mut stride);
             if plane.is_null() || width * height == 0 {
-                return Err(Error { message: "it has no pixels".into(), ..Error::default() });
+                return Err(damaged("it has no pixels"));
             }
             let mut pixels = Vec::with_capacity(3 * width * height);
             for row in 0..height {
