@@ -318,6 +318,19 @@ async fn the_audit_log_is_followed_through_rotation() {
 }
 
 #[tokio::test]
+async fn the_lines_between_a_copy_of_the_audit_log_and_its_emptying_are_written_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = dir.path().join("audit.jsonl");
+    let rebuild = auditing(&log).await;
+    let copied = rebuild().await;
+    std::fs::copy(&log, dir.path().join("audit.jsonl.1")).unwrap();
+    let between = rebuild().await;
+    std::fs::write(&log, "").unwrap();
+    let later = rebuild().await;
+    assert_eq!([copied, between, later].map(|it| has_line(&log, &it)), [false, true, true]);
+}
+
+#[tokio::test]
 async fn no_line_of_the_audit_log_is_glued_to_one_that_an_earlier_process_tore() {
     let log = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&log, r#"{"group":"fro"#).unwrap();

@@ -1,29 +1,29 @@
 //! Names each reconstruction, and records enough for anyone to compute it again.
 
-use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::FileTypeExt;
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use arc_swap::ArcSwapOption;
-use rustix::fs::{OFlags, fcntl_setfl};
 use serde_json::json;
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::Reconstruction;
 use tailcut_wire::Vital;
 use tokio::sync::oneshot;
 
+use super::audit_file::{Log, open};
+
 const MOST_UNWRITTEN_LINES: usize = 4096;
 /// Once a write has taken this long, reconstructions are refused without waiting for their deadline,
 /// and new queries get none.
 const STUCK_AFTER: Duration = Duration::from_millis(100);
 const RETRY_EVERY: Duration = Duration::from_millis(250);
+/// Often enough to see the copy of an emptied log before it is packed.
+const RESTORE_EVERY: Duration = Duration::from_millis(10);
 
 pub struct Audit {
     /// The frontend's name and a random boot id, because group numbers restart with the process.
@@ -61,7 +61,7 @@ impl Audit {
                         .unwrap_or_else(|error| retry(&error, &since, || open(&path, true)))
                 };
                 let file = file.unwrap_or_else(opened);
-                write_lines(Log { path, file, is_torn: false }, lines, &since);
+                write_lines(Log::new(path, file), lines, &since);
             })?;
             anyhow::Ok(log)
         });
@@ -101,31 +101,32 @@ impl Audit {
     }
 }
 
-/// Fails on a pipe that has no reader. To wait for one would keep us on a pipe that is then replaced.
-/// No file is made where there `was_a_pipe`, since its reader will make it again.
-fn open(path: &Path, was_a_pipe: bool) -> anyhow::Result<File> {
-    let at_once = OFlags::NONBLOCK.bits().cast_signed();
-    let file = File::options().create(!was_a_pipe).append(true).custom_flags(at_once).open(path);
-    let file = file.with_context(|| {
-        format!("cannot open `{}`; pass a writable file to `--audit-log`", path.display())
-    })?;
-    fcntl_setfl(&file, OFlags::APPEND)?;
-    Ok(file)
+fn write_lines(mut log: Log, lines: Receiver<Line>, writing_since: &ArcSwapOption<Instant>) {
+    loop {
+        let patience = if log.has_recent_lines() { RESTORE_EVERY } else { Duration::MAX };
+        match lines.recv_timeout(patience) {
+            Ok(line) if line.written.is_closed() => {}
+            Ok(line) => write_line(&mut log, line, writing_since),
+            Err(RecvTimeoutError::Timeout) => {
+                log.restore().unwrap_or_else(|error| retry(&error, writing_since, || log.restore()))
+            }
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
 }
 
-fn write_lines(mut log: Log, lines: Receiver<Line>, writing_since: &ArcSwapOption<Instant>) {
-    for Line { text, written } in lines.into_iter().filter(|line| !line.written.is_closed()) {
-        writing_since.store(Some(Instant::now().into()));
-        match log.append(&text) {
-            Ok(()) => _ = written.send(()),
-            Err(error) => {
-                drop(written);
-                // Only a write can show that there is room again.
-                retry(&error, writing_since, || log.append(&text));
-            }
+fn write_line(log: &mut Log, Line { text, written }: Line, writing_since: &ArcSwapOption<Instant>) {
+    writing_since.store(Some(Instant::now().into()));
+    match log.append(&text) {
+        Ok(true) => _ = written.send(()),
+        Ok(false) => {}
+        Err(error) => {
+            drop(written);
+            // Only a write can show that there is room again.
+            retry(&error, writing_since, || log.append(&text));
         }
-        writing_since.store(None);
     }
+    writing_since.store(None);
 }
 
 /// The log counts as stuck until this succeeds.
@@ -142,48 +143,5 @@ fn retry<T>(
             return done;
         }
         thread::sleep(RETRY_EVERY);
-    }
-}
-
-/// Whichever file is at `path`, however often it is rotated.
-struct Log {
-    path: PathBuf,
-    file: File,
-    /// Our last write failed, and may have left part of a line.
-    is_torn: bool,
-}
-
-impl Log {
-    fn append(&mut self, line: &str) -> anyhow::Result<()> {
-        loop {
-            if self.was_rotated()? {
-                let was_a_pipe = !self.file.metadata()?.is_file();
-                (self.file, self.is_torn) = (open(&self.path, was_a_pipe)?, false);
-            }
-            let start = if self.ends_mid_line().unwrap_or(self.is_torn) { "\n" } else { "" };
-            let result = self.file.write_all([start, line].concat().as_bytes());
-            self.is_torn = result.is_err();
-            result?;
-            // A file that has just been moved may be packed and deleted without this line.
-            if !self.was_rotated()? {
-                return Ok(());
-            }
-        }
-    }
-
-    fn was_rotated(&self) -> io::Result<bool> {
-        let ours = self.file.metadata()?;
-        let is_ours =
-            |named: std::fs::Metadata| (named.dev(), named.ino()) == (ours.dev(), ours.ino());
-        // A pipe that has gone is its reader's to make again. We would put a file in its place.
-        Ok(self.path.metadata().map_or(ours.is_file(), |named| !is_ours(named)))
-    }
-
-    /// Another process may have left it so. `None` for a pipe, or a file that we may not read.
-    fn ends_mid_line(&self) -> Option<bool> {
-        let length = self.file.metadata().ok().filter(|it| it.is_file())?.len();
-        let mut last = [b'\n'];
-        File::open(&self.path).ok()?.read_at(&mut last, length.saturating_sub(1)).ok()?;
-        Some(last != [b'\n'])
     }
 }

@@ -1,0 +1,160 @@
+//! The audit log's file, which keeps whole lines however it is rotated.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, Seek, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use rustix::fs::{OFlags, fcntl_setfl};
+
+/// `copytruncate` drops what is written between its two steps, so lines are kept for this long.
+const KEPT_FOR: Duration = Duration::from_secs(60);
+const MOST_KEPT: usize = 32_768;
+
+/// Whichever file is at `path`.
+pub struct Log {
+    path: PathBuf,
+    file: File,
+    /// Our last write failed, and may have left part of a line.
+    is_torn: bool,
+    recent: VecDeque<Recent>,
+    /// A rotation has dropped these, and they have yet to be written again.
+    dropped: VecDeque<String>,
+}
+
+struct Recent {
+    text: String,
+    offset: u64,
+    written: Instant,
+}
+
+impl Recent {
+    fn is_in(&self, file: &File) -> bool {
+        let mut found = vec![0; self.text.len()];
+        file.read_exact_at(&mut found, self.offset).is_ok() && found == self.text.as_bytes()
+    }
+}
+
+/// Fails on a pipe that has no reader. To wait for one would keep us on a pipe that is then replaced.
+/// No file is made where there `was_a_pipe`, since its reader will make it again.
+pub fn open(path: &Path, was_a_pipe: bool) -> anyhow::Result<File> {
+    let at_once = OFlags::NONBLOCK.bits().cast_signed();
+    let file = File::options().create(!was_a_pipe).append(true).custom_flags(at_once).open(path);
+    let file = file.with_context(|| {
+        format!("cannot open `{}`; pass a writable file to `--audit-log`", path.display())
+    })?;
+    fcntl_setfl(&file, OFlags::APPEND)?;
+    Ok(file)
+}
+
+impl Log {
+    pub fn new(path: PathBuf, file: File) -> Self {
+        Self { path, file, is_torn: false, recent: VecDeque::new(), dropped: VecDeque::new() }
+    }
+
+    /// Gives false if the file was moved just then, since it may be packed and deleted without the line.
+    pub fn append(&mut self, line: &str) -> anyhow::Result<bool> {
+        self.restore()?;
+        self.write(line)?;
+        Ok(!self.was_moved()?)
+    }
+
+    /// Whether [`restore`](Self::restore) may yet have work.
+    pub fn has_recent_lines(&self) -> bool {
+        !self.recent.is_empty()
+    }
+
+    /// If the file has been emptied, writes again the lines that no copy beside it has.
+    pub fn restore(&mut self) -> anyhow::Result<()> {
+        let looked = Instant::now();
+        if let Some(oldest) = self.recent.front()
+            && let Ok(file) = read(&self.path)
+            && !oldest.is_in(&file)
+            && !self.was_moved()?
+        {
+            let copies = self.copies();
+            for line in std::mem::take(&mut self.recent) {
+                if line.is_in(&file) {
+                    self.recent.push_back(line);
+                } else if !copies.iter().any(|copy| line.is_in(copy)) {
+                    self.dropped.push_back(line.text);
+                }
+            }
+        }
+        while self.recent.pop_front_if(|it| looked - it.written > KEPT_FOR).is_some() {}
+        while let Some(line) = self.dropped.front().cloned() {
+            self.write(&line)?;
+            self.dropped.pop_front();
+        }
+        Ok(())
+    }
+
+    /// The newest files that are named after the log, as `audit.jsonl.1` is.
+    fn copies(&self) -> Vec<File> {
+        let stem = self.path.file_stem().unwrap_or_default().as_encoded_bytes();
+        let beside = fs::read_dir(self.path.with_file_name(".")).into_iter().flatten().flatten();
+        let mut named =
+            Vec::from_iter(beside.filter(|it| it.file_name().as_encoded_bytes().starts_with(stem)));
+        named.sort_by_cached_key(|it| it.metadata().and_then(|it| it.modified()).ok());
+        named.iter().rev().take(4).flat_map(|it| read(&it.path())).collect()
+    }
+
+    fn write(&mut self, line: &str) -> anyhow::Result<()> {
+        if self.was_moved()? {
+            let was_a_pipe = !self.file.metadata()?.is_file();
+            (self.file, self.is_torn) = (open(&self.path, was_a_pipe)?, false);
+            self.recent.clear();
+        }
+        let start = if self.ends_mid_line().unwrap_or(self.is_torn) { "\n" } else { "" };
+        self.is_torn = true;
+        self.write_whole([start, line].concat().as_bytes())?;
+        self.is_torn = false;
+        // A pipe has no position.
+        let end = self.file.stream_position().ok();
+        if let Some(offset) = end.and_then(|end| end.checked_sub(line.len() as u64)) {
+            self.recent.push_back(Recent { text: line.into(), offset, written: Instant::now() });
+            self.recent.drain(..self.recent.len().saturating_sub(MOST_KEPT));
+        }
+        Ok(())
+    }
+
+    /// Takes back the part that fitted on a full disk.
+    fn write_whole(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if !self.file.metadata()?.is_file() {
+            return self.file.write_all(bytes);
+        }
+        let written = self.file.write(bytes)?;
+        if written == bytes.len() {
+            return Ok(());
+        }
+        let end = self.file.stream_position()?;
+        // Another frontend may share the file.
+        if end == self.file.metadata()?.len() {
+            self.file.set_len(end - written as u64)?;
+        }
+        Err(io::ErrorKind::StorageFull.into())
+    }
+
+    fn was_moved(&self) -> io::Result<bool> {
+        let ours = self.file.metadata()?;
+        let is_ours = |named: fs::Metadata| (named.dev(), named.ino()) == (ours.dev(), ours.ino());
+        // A pipe that has gone is its reader's to make again. We would put a file in its place.
+        Ok(self.path.metadata().map_or(ours.is_file(), |named| !is_ours(named)))
+    }
+
+    /// Another process may have left it so. `None` for a pipe, or a file that we may not read.
+    fn ends_mid_line(&self) -> Option<bool> {
+        let length = self.file.metadata().ok().filter(|it| it.is_file())?.len();
+        let mut last = [b'\n'];
+        read(&self.path).ok()?.read_at(&mut last, length.saturating_sub(1)).ok()?;
+        Some(last != [b'\n'])
+    }
+}
+
+/// It does not wait, even for a pipe.
+fn read(path: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags(OFlags::NONBLOCK.bits().cast_signed()).open(path)
+}
