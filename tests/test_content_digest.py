@@ -22,7 +22,7 @@ def door(request, fleet):
         yield fleet
     else:
         with running_proxy([fleet.http]) as proxy:
-            wait_until(lambda: classify(proxy, "")[0] == 200, "the frontend")
+            wait_until(lambda: classify(proxy, digest_of(PHOTO))[0] == 200, "the frontend")
             yield proxy
 
 

@@ -8,10 +8,12 @@ use bytes::Bytes;
 use hyper::header::CONTENT_ENCODING;
 use hyper::http::request::Parts;
 use tailcut_transport::body::Encoding;
+use tailcut_transport::digest::ContentDigest;
+use tailcut_transport::error::Error;
 use tailcut_transport::grpc::{self, Peeked};
 use tailcut_transport::memory::SMALL_BYTES;
 use tailcut_transport::models::{longest_timeout, models_in};
-use tailcut_transport::{MAX_TIMEOUT, Protocol, http, json};
+use tailcut_transport::{MAX_TIMEOUT, Protocol, Service, http, json};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -64,7 +66,8 @@ impl Proxy {
         };
         let usual = || longest_timeout(&peeked.model, |model| self.client.deadline_of(model));
         peeked.timeout = peeked.timeout.or_else(usual);
-        if peeked.model.contains([',', '/']) {
+        // Over gRPC, only a comma makes a list.
+        if peeked.model.contains(',') || protocol == Protocol::Http && peeked.model.contains('/') {
             // If a frontend says that one of a list is unknown, this is the likeliest.
             let listed = models_in(&peeked.model).map(|it| (it.model, it.version.unwrap_or("")));
             let (model, version) = listed.min_by_key(|(model, version)| {
@@ -74,6 +77,14 @@ impl Proxy {
             (peeked.model, peeked.version) = (model.into(), version.into());
         }
         Some(peeked)
+    }
+
+    /// Frontends do this themselves, but those of release 0.3 ignore the header.
+    pub async fn check_digest(&self, head: &Parts, body: &Bytes) -> Result<(), Error> {
+        let Some(digest) = ContentDigest::from_headers(&head.headers)? else { return Ok(()) };
+        let body = body.clone();
+        let checked = LARGE.run(MAX_TIMEOUT, move || digest.check(&body)).await;
+        checked.unwrap_or_else(|| Err(Error::shed(Self::NAME)))
     }
 
     async fn peek_http(&self, head: &Parts, body: &Bytes) -> Option<Peeked> {

@@ -221,6 +221,9 @@ impl Proxy {
         if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
             return Err(Error::shed(Self::NAME).because(Cause::Client));
         }
+        if self.client.has_met_release_0_3() {
+            Box::pin(self.check_digest(head, &body)).await?;
+        }
         let request = (RequestHead::new(protocol, head), body);
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();
         timeout.inspect(|&timeout| origin.due.set(origin.arrived + timeout));

@@ -23,10 +23,10 @@ impl ContentDigest {
     /// counts on a check.
     pub fn from_headers(headers: &HeaderMap) -> Result<Option<Self>, Error> {
         let lines = headers.get_all(&CONTENT_DIGEST);
-        match lines.iter().map(|line| line.len()).sum() {
-            0 => return Ok(None),
-            1..=MOST_BYTES => {}
-            _ => return Err(unusable("is too long")),
+        if lines.iter().next().is_none() {
+            return Ok(None);
+        } else if lines.iter().map(|line| line.len()).sum::<usize>() > MOST_BYTES {
+            return Err(unusable("is too long"));
         }
         let mut digest = Self { sha256: Vec::new(), sha512: Vec::new() };
         for line in lines {

@@ -88,6 +88,12 @@ impl RowCounts {
         }
         counts
     }
+
+    /// The client gets none of the answers.
+    pub fn refused(mut self, cause: Cause) -> Self {
+        self.misses.extend((0..self.exact + self.reconstructed).map(|_| cause));
+        Self { misses: self.misses, ..Self::default() }
+    }
 }
 
 /// One request, from its arrival. It is counted once: when it ends, or else when it is dropped,

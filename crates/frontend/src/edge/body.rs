@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hyper::body::Body;
 use tailcut_core::frontend::Tenant;
-use tailcut_transport::Origin;
 use tailcut_transport::body::{Encoding, read, too_large};
 use tailcut_transport::digest::ContentDigest;
 use tailcut_transport::error::Error;
 use tailcut_transport::memory::Memory;
 use tailcut_transport::triage::wait_turn;
+use tailcut_transport::{MAX_TIMEOUT, Origin};
 
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
@@ -73,6 +73,7 @@ impl Edge {
     ) -> Result<(), Error> {
         let work = match body.len() {
             ..LIGHT_HASHED_BYTES => return digest.check(&body),
+            _ if matches!(allowed, Allowed::Known(MAX_TIMEOUT)) => Work::BackgroundDigest,
             LIGHT_HASHED_BYTES..=SMALL_INFLATED_BYTES => Work::Tensor,
             _ => Work::LargeTensor,
         };

@@ -3,13 +3,16 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tailcut_bundle::Input;
 use tailcut_core::frontend::{Cause, Miss};
 use tailcut_transport::error::Error;
 
+use super::footprint::Footprint;
 use super::reply::Reply;
 use super::request::{Request, Target};
-use super::selection::reserve;
+use super::selection::Sizes;
 use super::trial::TrialEntry;
 use super::workers::{TIMER_SLACK, Work};
 use super::{Caller, Edge};
@@ -38,7 +41,7 @@ impl Caller {
         mut on_trial: Option<Box<TrialEntry>>,
     ) -> Result<T, Error> {
         let (entry, took) = (self.entry.clone(), self.arrived.elapsed());
-        match response {
+        match &response {
             Ok(_) => self.due.on_leaving(move |refusal| match refusal {
                 Some(late) => {
                     on_trial.iter_mut().for_each(|it| it.spoil());
@@ -46,7 +49,7 @@ impl Caller {
                 }
                 None => entry.end(&rows, took),
             }),
-            Err(_) => entry.end(&rows, took),
+            Err(error) => entry.end(&rows.refused(error.cause), took),
         }
         response
     }
@@ -72,16 +75,15 @@ impl Edge {
         let name = || self.access.name_of(caller.tenant);
         caller.entry.is_for(&request.target.bundle, request.rows.len(), caller.tenant, name);
         request.hold(self.memory_of(caller.tenant), body)?;
-        request.leave_room(self.memory_of(caller.tenant))?;
         self.draw_for_mirror(&mut request);
         let answering = async {
+            let footprint = Footprint::of(&request, self.memory_of(caller.tenant));
             if request.is_photos {
                 let files = std::mem::take(&mut request.rows);
-                request.rows =
-                    Box::pin(self.decode_photos(&request, files, caller, deadline)).await?;
-                request.leave_room(self.memory_of(caller.tenant))?;
+                let rows = self.decode_photos(&request, files, &footprint, caller, deadline);
+                request.rows = Box::pin(rows).await?;
             }
-            self.infer(request, caller, deadline, write).await
+            self.infer(request, footprint, caller, deadline, write).await
         };
         // Dispatching ends in time by itself, unless it is behind.
         let outcome = tokio::time::timeout_at(deadline.into(), answering).await;
@@ -92,13 +94,15 @@ impl Edge {
     async fn infer<T: Send + 'static>(
         &self,
         mut request: Request,
+        mut footprint: Footprint<'_>,
         caller: &Caller,
         deadline: Instant,
         write: impl FnOnce(Reply) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let (manifest, count) = (request.target.bundle.manifest(), request.rows.len());
-        let lease = reserve(self.memory_of(caller.tenant), manifest, count)?;
-        let writing = request.selection.time_to_write(manifest, count);
+        let least = Sizes::least(manifest, count);
+        footprint.reserve(request.selection.bytes(manifest, &least).max(least.bytes()))?;
+        let mut writing = request.selection.time_to_write(&Sizes::guessed(manifest, count));
         let mut due = deadline - writing.map_or(Duration::ZERO, |writing| writing + TIMER_SLACK);
         if request.options.allow_partial && count > 1 {
             due -= (deadline - caller.arrived) / PARTIAL_MARGIN;
@@ -112,7 +116,15 @@ impl Edge {
         if let Some(on_trial) = &mut on_trial {
             self.note_sent(on_trial, &request, caller.tenant, due);
         }
-        let rows = self.ask(&request, caller, due).await;
+        let rows = self.ask(&request, &mut footprint, caller, due).await;
+        let rows = rows.inspect_err(|_| on_trial.iter_mut().for_each(|it| it.turn_away()))?;
+        if !manifest.other_outputs.is_empty() {
+            let outputs = rows.iter().flatten().map(|it| &it.scores);
+            let sizes = Sizes::of(&request.target.bundle, outputs, count);
+            footprint.reserve(request.selection.bytes(manifest, &sizes))?;
+            writing = request.selection.time_to_write(&sizes);
+        }
+        let lease = footprint.lease;
         if let Some(on_trial) = &mut on_trial {
             self.compare_versions(on_trial, &request, &rows, due - caller.arrived);
         }
@@ -145,12 +157,14 @@ impl Edge {
         }
     }
 
+    /// Only running the model shows how large its outputs are, so they are counted as they come.
     async fn ask(
         &self,
         request: &Request,
+        footprint: &mut Footprint<'_>,
         caller: &Caller,
         deadline: Instant,
-    ) -> Vec<Result<Prediction, Miss>> {
+    ) -> Result<Vec<Result<Prediction, Miss>>, Error> {
         let Request { target: Target { bundle, defaults, .. }, options, .. } = request;
         let delay = caller.delay(deadline);
         let submit = |input: Input| {
@@ -172,13 +186,17 @@ impl Edge {
                 trace_parent: caller.trace_parent,
             })
         };
+        let (mut rows, mut bytes) = (Vec::with_capacity(request.rows.len()), 0);
         // Every row is queued before the first is awaited.
-        let pending: Vec<_> = request.inputs().map(submit).collect();
-        let mut rows = Vec::with_capacity(pending.len());
-        for row in pending {
-            rows.push(row.await);
+        let numbered = |(at, input)| submit(input).map(move |row| (at, row));
+        let mut pending = FuturesUnordered::from_iter(request.inputs().enumerate().map(numbered));
+        while let Some((at, row)) = pending.next().await {
+            bytes += row.as_ref().map_or(0, |it| it.scores.bytes());
+            footprint.reserve_for(rows.len() + 1, bytes)?;
+            rows.push((at, row));
         }
-        rows
+        rows.sort_unstable_by_key(|&(at, _)| at);
+        Ok(rows.into_iter().map(|(_, row)| row).collect())
     }
 
     pub(super) fn timeout_for(&self, request: &Request, caller: &Caller) -> Duration {

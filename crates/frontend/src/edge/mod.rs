@@ -17,6 +17,7 @@
 
 mod access;
 mod body;
+mod footprint;
 mod grpc;
 mod http;
 mod infer;

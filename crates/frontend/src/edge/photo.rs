@@ -18,10 +18,11 @@ use tailcut_transport::error::{Error, Reason};
 use tokio::sync::OnceCell;
 use tokio::time::timeout_at;
 
+use super::footprint::Footprint;
 use super::pixels::Need;
 use super::request::Request;
 use super::workers::{TIMER_SLACK, Work, busy};
-use super::{Caller, Edge};
+use super::{Caller, Edge, Settings};
 
 /// Photos that take longer than these have queues of their own. The first is above a 1080p
 /// JPEG's time, and the second above a phone camera's.
@@ -69,10 +70,13 @@ impl Shared {
         &self,
         bundle: &Bundle,
         file: &[u8],
+        settings: &Settings,
     ) -> Result<(Bundles, Option<&Rows>), Error> {
         let own = Photo::of(bundle, file).map_err(describe)?;
+        let is_apart = Need::of(&own, settings)?.is_apart;
+        let fits = |it: &Photo| Need::of(it, settings).is_ok_and(|it| it.is_apart == is_apart);
         let is_alike = |it: &&(Arc<Bundle>, _)| {
-            own.view(&it.0.manifest().input).is_ok_and(|it| it.decodes_like(&own))
+            own.view(&it.0.manifest().input).is_ok_and(|it| it.decodes_like(&own) && fits(&it))
         };
         let alike = Vec::from_iter(self.0.iter().filter(is_alike));
         Ok((alike.iter().map(|it| it.0.clone()).collect(), alike.first().map(|it| &it.1)))
@@ -90,15 +94,17 @@ impl Edge {
         &self,
         Request { target, options, shared, .. }: &Request,
         files: Vec<Bytes>,
+        footprint: &Footprint<'_>,
         caller: &Caller,
         deadline: Instant,
     ) -> Result<Vec<Bytes>, Error> {
         let bundle = &target.bundle;
         let (bundles, first) = match shared {
-            Some(shared) => shared.decoded_with(bundle, &files[0])?,
+            Some(shared) => shared.decoded_with(bundle, &files[0], &self.settings)?,
             None => ([bundle.clone()].into(), None),
         };
-        let count = files.len();
+        let (count, file_bytes) = (files.len(), files.iter().map(Bytes::len).sum());
+        footprint.check_decoding(file_bytes, 0)?;
         let in_row = move |index: usize, error: PhotoError| match describe(error) {
             Error { reason, message, .. } if count > 1 => {
                 Error::new(reason, format!("in row {index}, {message}"))
@@ -147,7 +153,7 @@ impl Edge {
         let is_live = options.priority != Priority::BACKGROUND;
         let decode_for_all = async |index: usize, file: Bytes| {
             let (takes, end_by) = (times[index], deadline - kept);
-            let room = self.pixels.take(is_live.then_some(caller.tenant), needs[index]);
+            let room = self.pixels.take(caller.tenant, is_live, needs[index]);
             let room = timeout_at((end_by - 2 * takes - TIMER_SLACK).into(), room).await;
             let room = room.map_err(|_| busy())?;
             let work = match takes {
@@ -189,7 +195,12 @@ impl Edge {
             return Err(delay.map_or_else(too_slow, |it| Error::too_late("read").because(it.cause)));
         }
         let files = stream::iter(files.into_iter().enumerate());
-        files.map(decode).buffered(at_once).try_collect().await
+        let (mut decoded, mut rows) = (files.map(decode).buffered(at_once), Vec::new());
+        while let Some(row) = decoded.try_next().await? {
+            rows.push(row);
+            footprint.check_decoding(file_bytes, count.min(rows.len() + at_once))?;
+        }
+        Ok(rows)
     }
 }
 

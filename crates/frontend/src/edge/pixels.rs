@@ -56,7 +56,8 @@ pub struct Reserved {
 }
 
 /// A tenant waits for its own room first, and there is twice that in all, so no one tenant's photos
-/// can keep another's waiting. Background work has as much as a tenant, and none of theirs.
+/// can keep another's waiting. All background work has as much as one tenant, and none of theirs.
+/// There too a tenant waits for its own room first, so only that much of its work is ever ahead of another's.
 pub struct Pixels {
     /// For this process, and for its children.
     pools: [Pool; 2],
@@ -66,8 +67,9 @@ pub struct Pixels {
 /// A permit for each MiB.
 struct Pool {
     mib_each: usize,
-    each: Mutex<HashMap<Option<Tenant>, Arc<Semaphore>>>,
-    all: Arc<Semaphore>,
+    each: Mutex<HashMap<(Tenant, bool), Arc<Semaphore>>>,
+    live: Arc<Semaphore>,
+    background: Arc<Semaphore>,
 }
 
 impl Pixels {
@@ -75,18 +77,19 @@ impl Pixels {
         let pool = |mib_each| Pool {
             mib_each,
             each: Mutex::default(),
-            all: Semaphore::new(2 * mib_each).into(),
+            live: Semaphore::new(2 * mib_each).into(),
+            background: Semaphore::new(mib_each).into(),
         };
         Self { pools: [settings.pixels_mib(), settings.max_heif_mb as usize].map(pool), memory }
     }
 
-    /// Waits for room, for a tenant or else for background work.
-    pub async fn take(&self, tenant: Option<Tenant>, need: Need) -> Reserved {
-        let Pool { mib_each, each, all } = &self.pools[usize::from(need.is_apart)];
+    /// Waits for room.
+    pub async fn take(&self, tenant: Tenant, is_live: bool, need: Need) -> Reserved {
+        let Pool { mib_each, each, live, background } = &self.pools[usize::from(need.is_apart)];
         let new = || Arc::new(Semaphore::new(*mib_each));
-        let own = each.lock().unwrap().entry(tenant).or_insert_with(new).clone();
+        let own = each.lock().unwrap().entry((tenant, is_live)).or_insert_with(new).clone();
         let mut _permits = Vec::new();
-        for room in [Some(own), tenant.map(|_| all.clone())].into_iter().flatten() {
+        for room in [own, if is_live { live } else { background }.clone()] {
             _permits.push(room.acquire_many_owned(need.mib).await.expect("it is never closed"));
         }
         loop {

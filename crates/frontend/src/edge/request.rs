@@ -137,15 +137,8 @@ impl Request {
         Ok(())
     }
 
-    /// Refuses background work once half of the `memory` is taken, so that others find the rest.
-    pub fn leave_room(&self, memory: &Memory) -> Result<(), Error> {
-        let others = || memory.held().saturating_sub(self.rows.iter().map(Bytes::len).sum());
-        if self.options.priority == Priority::BACKGROUND && others() > memory.for_large() / 2 {
-            return Err(Error::overloaded(
-                "this frontend holds as much background work as it may; retry later",
-            ));
-        }
-        Ok(())
+    pub fn bytes(&self) -> usize {
+        self.rows.iter().map(Bytes::len).sum()
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = Input> {

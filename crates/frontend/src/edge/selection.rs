@@ -1,13 +1,10 @@
 //! Which of a model's outputs a request wants, and how.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use tailcut_bundle::Manifest;
 use tailcut_bundle::others::{ANY_SIZE, Element, MAX_OUTPUT_BYTES};
-
-use tailcut_transport::error::{Error, Reason};
-use tailcut_transport::memory::{Lease, Memory};
+use tailcut_bundle::{Bundle, Manifest, Output};
+use tailcut_transport::error::Error;
 
 /// Up to this long, a response is written on the runtime's thread.
 const LIGHT_WRITING: Duration = Duration::from_micros(400);
@@ -16,6 +13,8 @@ const TO_PRINT: Duration = Duration::from_nanos(100);
 const TO_RANK: Duration = Duration::from_nanos(20);
 const TO_NAME: Duration = Duration::from_nanos(500);
 const TO_COPY: Duration = Duration::from_nanos(2);
+/// A class as text, with its score and label.
+const NAMED_BYTES: usize = 32;
 /// Stands in for a side that only running the model can tell.
 const GUESSED_SIDE: usize = 128;
 
@@ -94,36 +93,93 @@ impl Selection {
     }
 
     /// The time to set aside for writing the response, if it is enough to need a worker.
-    pub fn time_to_write(&self, manifest: &Manifest, rows: usize) -> Option<Duration> {
+    pub fn time_to_write(&self, sizes: &Sizes) -> Option<Duration> {
         let time = |&Wanted { source, binary, classes }: &Wanted| {
-            let values = source.values(manifest);
+            let values = sizes.row_of(source).values;
             match (classes, binary) {
                 (0, true) => TO_COPY * values as u32,
                 (0, false) => TO_PRINT * values as u32,
                 _ => TO_RANK * values as u32 + TO_NAME * classes.min(values) as u32,
             }
         };
-        let time = self.outputs.iter().map(time).sum::<Duration>() * rows as u32;
+        let time = self.outputs.iter().map(time).sum::<Duration>() * sizes.rows as u32;
         (time > LIGHT_WRITING).then_some(time)
+    }
+
+    /// About how long the response is.
+    pub fn bytes(&self, manifest: &Manifest, sizes: &Sizes) -> usize {
+        let bytes = |&Wanted { source, binary, classes }: &Wanted| {
+            let Size { values, bytes } = sizes.row_of(source);
+            match source.datatype(manifest) {
+                _ if classes > 0 => NAMED_BYTES * classes.min(values),
+                _ if binary => bytes,
+                Element::Fp32 => 12 * values,
+                Element::Fp16 | Element::Bf16 | Element::Fp64 => 20 * values,
+                _ => bytes + 3 * values,
+            }
+        };
+        self.outputs.iter().map(bytes).sum::<usize>() * sizes.rows
     }
 }
 
-/// Sets memory aside for the outputs of a batch, if they are large. Servers send all of a model's
-/// outputs, whichever were asked for.
-pub fn reserve(memory: &Arc<Memory>, manifest: &Manifest, rows: usize) -> Result<Lease, Error> {
-    let bytes =
-        |it: Source| it.values(manifest) * it.datatype(manifest).size().unwrap_or(GUESSED_SIDE);
-    let each = Source::all(manifest).map(bytes).sum::<usize>().min(MAX_OUTPUT_BYTES);
-    if rows * each > memory.for_large() {
-        let most = memory.for_large() / each;
-        let advice = format!(
-            "the response would be too large; send at most {most} rows, or raise `--max-buffered-mb`"
-        );
-        return Err(Error::new(Reason::TooLarge, advice));
+/// How large a request's outputs are. Servers send all of a model's, whichever were asked for.
+pub struct Sizes {
+    rows: usize,
+    classes: usize,
+    others: Vec<Size>,
+}
+
+/// Of one output, for one row.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Size {
+    bytes: usize,
+    values: usize,
+}
+
+impl Sizes {
+    pub fn least(manifest: &Manifest, rows: usize) -> Self {
+        Self::with_sides(1, manifest, rows)
     }
-    let mut lease = memory.lease();
-    lease.grow_to(rows * each)?;
-    Ok(lease)
+
+    pub fn guessed(manifest: &Manifest, rows: usize) -> Self {
+        let mut sizes = Self::with_sides(GUESSED_SIDE, manifest, rows);
+        sizes.others.iter_mut().for_each(|it| it.values = it.values.min(1 << 20));
+        sizes
+    }
+
+    /// A refused row is padded, so each counts as the largest.
+    pub fn of<'a>(bundle: &Bundle, outputs: impl Iterator<Item = &'a Output>, rows: usize) -> Self {
+        let mut sizes = Self::least(bundle.manifest(), rows);
+        for tensors in outputs.filter_map(|it| bundle.others(it)) {
+            for (size, it) in sizes.others.iter_mut().zip(tensors) {
+                *size = Size { bytes: it.data.len(), values: it.shape.iter().product() }.max(*size);
+            }
+        }
+        sizes
+    }
+
+    fn with_sides(unknown: usize, manifest: &Manifest, rows: usize) -> Self {
+        let others = manifest.other_outputs.iter().map(|output| {
+            let side = |&side: &i64| if side == ANY_SIZE { unknown } else { side as usize };
+            let sides = output.shape.iter().skip(1).map(side);
+            let each = output.datatype.size().unwrap_or(size_of::<u32>());
+            let values = sides.fold(1, usize::saturating_mul).min(MAX_OUTPUT_BYTES / each);
+            Size { bytes: values * each, values }
+        });
+        Self { rows, classes: manifest.output.classes, others: others.collect() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        let others = self.others.iter().map(|it| it.bytes).sum::<usize>();
+        self.rows * (self.row_of(Source::Scores).bytes + others)
+    }
+
+    fn row_of(&self, source: Source) -> Size {
+        match source {
+            Source::Scores => Size { bytes: self.classes * size_of::<f32>(), values: self.classes },
+            Source::Other(index) => self.others[index],
+        }
+    }
 }
 
 impl Source {
@@ -144,13 +200,5 @@ impl Source {
             Self::Scores => Element::Fp32,
             Self::Other(index) => manifest.other_outputs[index].datatype,
         }
-    }
-
-    /// About how many values one row has.
-    fn values(self, manifest: &Manifest) -> usize {
-        let Self::Other(index) = self else { return manifest.output.classes };
-        let side = |&side: &i64| if side == ANY_SIZE { GUESSED_SIDE } else { side as usize };
-        let sides = manifest.other_outputs[index].shape.iter().skip(1).map(side);
-        sides.fold(1, usize::saturating_mul).min(1 << 20)
     }
 }

@@ -65,6 +65,8 @@ impl Tensor {
             }
             self.shape[0] = rows.len();
         }
+        let longest = parts.iter().flatten().map(|it| it.data.len()).max();
+        self.data.reserve_exact(rows.len() * longest.unwrap_or(0));
         for part in parts {
             match part {
                 Some(part) => self.data.extend_from_slice(part.data),

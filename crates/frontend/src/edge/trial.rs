@@ -76,7 +76,12 @@ impl TrialEntry {
         }
     }
 
-    /// The same, if its response took too long to write, which other outputs may be the cause of.
+    /// For a request whose outputs found no room. It counts as one that was turned away at once.
+    pub fn turn_away(&mut self) {
+        (self.is_sent, self.retry) = (false, None);
+    }
+
+    /// As [`spoil`](Self::spoil), if its response took too long to write, which other outputs may be the cause of.
     pub fn spoil_by_writing(&mut self) {
         self.spoil();
         self.retry.take_if(|_| !take_the_same_requests(self.old.manifest(), self.new.manifest()));

@@ -41,6 +41,7 @@ pub enum Work {
     HugePhoto,
     Heif,
     BackgroundPhoto,
+    BackgroundDigest,
     Mirror,
 }
 
@@ -52,7 +53,7 @@ impl Work {
             Self::LargeTensor | Self::LargePhoto | Self::HugePhoto | Self::Heif | Self::Mirror => {
                 14
             }
-            Self::BackgroundPhoto => 19,
+            Self::BackgroundPhoto | Self::BackgroundDigest => 19,
         }
     }
 }

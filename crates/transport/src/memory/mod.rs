@@ -98,8 +98,17 @@ impl Memory {
         Ok(self.lease().end_with(bytes))
     }
 
+    /// Itself, and the whole that it is a part of.
+    pub fn and_whole(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.whole.as_deref())
+    }
+
     pub fn held(&self) -> usize {
         self.held.load(Relaxed)
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit
     }
 
     /// The most that large things may take up.
@@ -130,6 +139,10 @@ impl Memory {
 }
 
 impl Lease {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn grow_to(&mut self, bytes: usize) -> Result<(), Error> {
         let Some(more @ 1..) = bytes.checked_sub(self.bytes) else { return Ok(()) };
         self.memory.take(more, bytes <= SMALL_BYTES)?;
@@ -162,7 +175,7 @@ impl Lease {
     /// full all the same, and later requests find less room.
     pub fn end_with(mut self, bytes: Bytes) -> Bytes {
         let more = bytes.len().saturating_sub(self.bytes);
-        for memory in [&self.memory].into_iter().chain(&self.memory.whole) {
+        for memory in self.memory.and_whole() {
             memory.held.fetch_add(more, Relaxed);
         }
         self.add(more);
@@ -172,7 +185,7 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        for memory in [&self.memory].into_iter().chain(&self.memory.whole) {
+        for memory in self.memory.and_whole() {
             memory.held.fetch_sub(self.bytes, Relaxed);
         }
         self.account.inspect(|it| _ = it.leased.fetch_sub(self.bytes, Relaxed));

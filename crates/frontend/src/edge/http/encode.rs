@@ -88,6 +88,7 @@ pub fn response(reply: Reply) -> Response {
     });
     let mut raw = reply.tensors.iter().filter(|tensor| tensor.binary).peekable();
     let json_length = raw.peek().map(|_| body.len());
+    body.reserve_exact(raw.clone().map(|tensor| tensor.data.len()).sum());
     raw.for_each(|tensor| body.extend_from_slice(&tensor.data));
     let body = reply.lease.end_with(body.into());
     let Some(json_length) = json_length else { return Response::json(StatusCode::OK, body) };

@@ -5,6 +5,7 @@ use hyper::HeaderMap;
 use hyper::header::CONTENT_TYPE;
 use memchr::memmem;
 use mime::Mime;
+use tailcut_transport::BACKGROUND;
 use tailcut_transport::error::Error;
 
 use crate::edge::options::check_misplaced;
@@ -28,9 +29,9 @@ pub fn photo(body: &Bytes, boundary: &str) -> Result<Bytes, Error> {
         ))
     })?;
     if fields.len() > 1 {
-        for Field { name, .. } in fields.iter().filter(|field| !field.is_file) {
+        for Field { name, content, .. } in fields.iter().filter(|field| !field.is_file) {
             check_misplaced(name, "in a form")?;
-            if matches!(&**name, "top" | "output") {
+            if changes_the_answer(name, content) {
                 return Err(Error::bad_input(format!(
                     "`{name}` is not read in a form; put it in the URL"
                 )));
@@ -44,6 +45,15 @@ pub fn photo(body: &Bytes, boundary: &str) -> Result<Bytes, Error> {
             "the form has {} files; send one photo in a request",
             fields.len()
         ))),
+    }
+}
+
+/// Forms have an `id` and a `priority` for other things too.
+fn changes_the_answer(name: &str, value: &[u8]) -> bool {
+    match name.to_ascii_lowercase().trim_end_matches("[]") {
+        "top" | "output" | "models" | "model" | "model_name" | "model_version" => true,
+        "priority" => value == BACKGROUND.as_bytes(),
+        _ => false,
     }
 }
 

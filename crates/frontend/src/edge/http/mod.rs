@@ -197,6 +197,9 @@ fn check_query(query: &str) -> Result<(), Error> {
         "priority" => Err(Error::bad_input(
             "`priority` is not read in the URL of /infer; put it in the request's `parameters`",
         )),
+        "models" => Err(Error::bad_input(
+            "`models` is not read in the URL of /infer; send the photo to /classify",
+        )),
         name => check_misplaced(name, "in the URL of /infer"),
     })
 }

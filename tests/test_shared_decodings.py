@@ -1,15 +1,13 @@
-"""Open bugs that get sound photos refused."""
+"""Models that share a photo are each judged alone."""
 
 from PIL import Image
 
 from clients import request
 from fleets import DEMO_BUNDLE, wait_until
-from open_bugs import final_check, open_bug
 from test_pixels import saved
 from test_recipes import saved_model, timm
 
 
-@open_bug("models that share a decoding are all judged by the one that needs most memory")
 def test_a_photo_that_is_too_large_for_one_model_is_answered_by_another(nodes, tmp_path):
     def result(models: str, photo: bytes) -> dict:
         body = request(fleet, f"/classify?timeout=50000000&models={models}", photo)[1]
@@ -23,4 +21,4 @@ def test_a_photo_that_is_too_large_for_one_model_is_answered_by_another(nodes, t
     wait_until(lambda: all("kind" in result(it, small) for it in ("colour", "fashion")), "both")
     assert result("colour", large)["kind"] == "exact"
     beside = result("colour,fashion", large)
-    final_check(beside.get("kind") == "exact", beside)
+    assert beside.get("kind") == "exact", beside

@@ -1,0 +1,104 @@
+"""What cannot be done as it was asked is refused, for the true reason, and is counted so."""
+
+import base64
+import hashlib
+import json
+import re
+import resource
+from urllib.request import urlopen
+
+import grpc
+import pytest
+from tritonclient.grpc import service_pb2
+
+from bare_grpc import INFERENCE
+from clients import INFER, json_request, request
+from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, frozen, wait_until
+from nodes import ANY_PORT
+from proxies import running_proxy
+
+PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
+
+
+def grpc_error(target: str, model="fashion", options=()) -> str | None:
+    message = service_pb2.ModelInferRequest(model_name=model)
+    tensor = message.inputs.add(name="image", datatype="BYTES", shape=[1])
+    tensor.contents.bytes_contents.append(PHOTO)
+    with grpc.insecure_channel(target, [("grpc.enable_http_proxy", 0), *options]) as channel:
+        infer = channel.unary_unary(f"{INFERENCE}/ModelInfer")
+        try:
+            infer(message.SerializeToString(), timeout=PATIENCE_S)
+        except grpc.RpcError as error:
+            return error.details()
+    return None
+
+
+def test_a_proxy_and_its_frontend_agree_on_a_name_with_a_slash(fleet):
+    with running_proxy([fleet.http]) as proxy:
+        wait_until(lambda: grpc_error(proxy.grpc) is None, "the frontend")
+        for door in fleet, proxy:
+            assert grpc_error(door.grpc, "fashion/1").startswith("unknown_model")
+
+
+def test_an_empty_content_digest_is_refused(fleet):
+    assert request(fleet, "/classify", PHOTO, {"content-digest": ""})[0] == 400
+
+
+def test_a_digest_is_checked_though_the_frontend_behind_a_proxy_cannot(nodes):
+    oldest = ROOT / ".venv/bin/tailcut-oldest"
+    nodes.run("deploy", DEMO_BUNDLE, program=oldest)
+    nodes.start("server", f"--listen={ANY_PORT}", program=oldest).ready()
+    ports = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}"]
+    frontend = nodes.start("frontend", *ports, "--deadline-ms=20000", program=oldest).ready()
+
+    def status(hashed: bytes) -> int:
+        digest = base64.b64encode(hashlib.sha256(hashed).digest()).decode()
+        return request(proxy, "/classify", PHOTO, {"content-digest": f"sha-256=:{digest}:"})[0]
+
+    with running_proxy([frontend["http"]]) as proxy:
+        wait_until(lambda: status(PHOTO) == 200, "an answer")
+        assert status(b"another photo") == 400
+
+
+@pytest.mark.parametrize(
+    "name, value, status",
+    [
+        ("models", "other", 400),
+        ("model", "other", 400),
+        ("priority", "background", 400),
+        ("priority", "high", 200),
+    ],
+)
+def test_a_field_of_a_form_that_would_change_the_answer_is_refused(fleet, name, value, status):
+    start = "--cut\r\nContent-Disposition: form-data; name="
+    form = f'{start}"{name}"\r\n\r\n{value}\r\n{start}"file"; filename="a.jpg"\r\n\r\n'.encode()
+    headers = {"content-type": "multipart/form-data; boundary=cut"}
+    assert request(fleet, "/classify", form + PHOTO + b"\r\n--cut--\r\n", headers)[0] == status
+
+
+def test_every_row_of_a_refused_batch_is_counted_as_refused(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server("--inject-median-ms=100", lanes=1).ready()
+    fleet = nodes.frontend()
+    assert request(fleet, INFER, json_request(images[:32], {"timeout": 1_000_000}))[0] != 200
+    page = urlopen(f"http://{fleet.http}/metrics").read().decode()
+    counts = re.findall(r'^tailcut_queries_total\{.*kind="(\w+)".*\} ([1-9]\d*)', page, re.M)
+    assert counts == [("refused", "32")]
+
+
+def test_a_full_disk_leaves_no_part_of_a_line_in_the_audit_log(nodes, tmp_path, images):
+    (log := tmp_path / "audit").write_text(earlier := json.dumps("x" * 999_950) + "\n")
+    nodes.run("deploy", DEMO_BUNDLE)
+    servers = [nodes.server(f"--rack={rack}", lanes=2) for rack in range(5)]
+    assert all(server.ready() for server in servers)
+    fleet = nodes.frontend(policy="parm", flags=[f"--audit-log={log}"])
+    resource.prlimit(fleet.pids("frontends")[0], resource.RLIMIT_FSIZE, (1_000_000, 1_000_000))
+
+    def has_withheld() -> bool:
+        request(fleet, INFER, json_request(images[:4], {"timeout": 1_000_000}))
+        logs = nodes.folder.glob("*.log")
+        return any("cannot write the audit log" in it.read_text() for it in logs)
+
+    with frozen(servers[0].process.pid):
+        wait_until(has_withheld, "a write that fails")
+    wait_until(lambda: log.read_text() == earlier, "the part to be taken back")
