@@ -202,3 +202,20 @@ fn a_member_of_a_group_that_has_time_to_run_again_is_not_rebuilt() {
     }
     panic!("no group was tried");
 }
+
+#[test]
+fn a_patient_batch_leaves_the_queues_of_accelerators_short_enough_for_a_live_query() {
+    for timed in [0, 100] {
+        let h = &mut Harness::new(Policy::Auto, 2, 2);
+        h.load.takes_reservations = true;
+        h.run_until(1, &[]);
+        h.warm_up_with(timed, 20);
+        (100..356).for_each(|input| patient(h, input, Priority::LIVE));
+        assert!(h.sent.len() < 3 * usize::from(LANES), "{}", h.sent.len());
+        h.query(5);
+        while let Some(sent) = h.sent.pop() {
+            h.complete(&sent);
+        }
+        assert!((100..356).chain([5]).all(|it| h.outcome(it) == Some(&Outcome::Exact(it))));
+    }
+}

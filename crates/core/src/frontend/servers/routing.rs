@@ -96,6 +96,7 @@ pub struct Route {
     /// Whether that is for the next batch, and so no sign that the server is full.
     pub is_batch: bool,
     pub is_suspect: bool,
+    pub has_free_lane: bool,
     /// How much longer than usual the job will take there.
     pub lag: Duration,
 }
@@ -162,6 +163,7 @@ pub fn route(
                 wait: wait.unwrap_or_default(),
                 wait_if_first: wait.unwrap_or_default().min(turn / link.lanes.into()),
                 is_suspect: link.is_suspect(),
+                has_free_lane: fullness < 1.0,
                 lag,
                 is_batch: link.runs_batches(),
             },

@@ -13,8 +13,8 @@ use super::task::{Setback, Task, Ticket, Why};
 use super::timers::Timer;
 use crate::backoff::retry_after;
 use crate::frontend::api::{Action, Refusal};
-use crate::frontend::plan::Schedule;
-use crate::frontend::servers::{Flight, LaneNeeds, Needs};
+use crate::frontend::plan::{Schedule, Timing};
+use crate::frontend::servers::{Flight, LaneNeeds, Needs, Route};
 use crate::protocol::{
     DropReason, JobId, LinkId, Priority, QUEUED_PER_LANE, Reservation, ToServer,
 };
@@ -25,6 +25,9 @@ use crate::{Code, Role, Time};
 const MOST_COLLISIONS: usize = 6;
 /// A query yields on any lane only while it has time for this many of its jobs.
 const JOBS_TO_SPARE: u32 = 3;
+/// A query with this much time to spare joins no queue at a server that is longer than the next.
+const AMPLE_TIME: Duration = Duration::from_millis(250);
+const SHORT_QUEUE: Duration = Duration::from_millis(5);
 
 impl<C: Code, T> Tasks<C, T> {
     /// Work that yields does so on any hardware, since it must never stand in a server's queue.
@@ -38,6 +41,21 @@ impl<C: Code, T> Tasks<C, T> {
             && servers.take_reservations(code.digest());
         (version.binds_late(self.rules) || may_be_slow) && *collisions < MOST_COLLISIONS
             || priority.yields() && servers.take_reservations(code.digest())
+    }
+
+    /// Servers' queues take no notice of deadlines, so patient queries there would shut hasty ones out.
+    pub(super) fn would_crowd_a_queue(&self, id: JobId, route: &Route, now: Time) -> bool {
+        let Task { code, role, collisions, schedule, .. } = &self.table[&id];
+        let is_long = match schedule.timing {
+            Timing { measured: false, .. } => !route.has_free_lane,
+            Timing { turn, .. } => route.wait > SHORT_QUEUE + turn * route.is_batch.into(),
+        };
+        is_long
+            && schedule.safe_start - now > AMPLE_TIME
+            && *role == Role::Model
+            && *collisions < MOST_COLLISIONS
+            && self.rules.may_bind_late()
+            && self.cx.servers.take_reservations(code.digest())
     }
 
     /// Has a new query yield, if its job would hold a lane for longer than another model's can wait.
@@ -229,7 +247,9 @@ impl<C: Code, T> Tasks<C, T> {
         let sent = if self.is_hopeless(id, now) {
             self.leave_backlog(id);
             Err(Refusal::Overloaded)
-        } else if is_review || self.cx.servers.has_lane_for(priority, self.may_stop_others(id, now))
+        } else if is_review
+            || !self.binds_late(id)
+            || self.cx.servers.has_lane_for(priority, self.may_stop_others(id, now))
         {
             self.next_job(id, why, now)
         } else {

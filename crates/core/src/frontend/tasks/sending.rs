@@ -93,7 +93,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
         let route = self.route(id, why, false, now)?;
         // Only healthy servers get reservations, and suspects are better than none.
-        if binds_late && !route.is_suspect {
+        if (binds_late || self.would_crowd_a_queue(id, &route, now)) && !route.is_suspect {
             return self.join_backlog(id, why, now).map(|()| None);
         }
         Ok(Some((route, self.most_faithful(id, &route, now))))
