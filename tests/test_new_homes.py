@@ -11,7 +11,9 @@ import pytest
 from onnx import TensorProto, helper, numpy_helper
 
 from fleets import DEMO_BUNDLE, SECOND, copy_of, digest_of, frozen, rewrite_manifest, wait_until
+from relays import Meddler
 from test_withdrawals import answer
+from wrong_servers import ask, ask_until, fences, start, start_sound
 
 ONLY_X86_TRAPS = pytest.mark.skipif(platform.machine() != "x86_64", reason="no division traps")
 
@@ -133,3 +135,26 @@ def test_a_new_model_that_kills_its_loader_costs_no_other_model(nodes):
 
     wait_until(has_tried, "the server to try it")
     assert server.process.poll() is None
+
+
+def test_a_move_that_follows_an_interrupted_one_keeps_both_of_its_places(nodes, images):
+    _, fleet = placed_on_old(nodes)
+    nodes.server("--label=third", "--advertise=127.0.0.1:1").ready()
+    move = nodes.start("configure", "fashion", "--place-on=new")
+    move.wait_for_log("moving from")
+    move.process.kill()
+    error = nodes.run("configure", "fashion", "--place-on=third", check=False).stderr
+    assert "stays on new, old" in error
+    assert answer(fleet, images[:1]) == "1"
+
+
+def test_a_model_stays_put_if_its_new_server_is_fenced(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    start(nodes, "bad", Meddler(by=99))
+    start_sound(nodes, 4)
+    fleet = nodes.frontend()
+    ask_until(lambda: fences(nodes).get("bad") == "fenced", "a fence", fleet)
+    start(nodes, "bad", None, "--label=new")
+    error = nodes.run("configure", "fashion", "--place-on=new", check=False).stderr
+    assert "fenced or out of service" in error
+    assert set(ask(fleet)) == {"right"}

@@ -3,11 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use rustls::CertificateError::{Expired, ExpiredContext, NotValidYetContext};
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{NamedGroup, RootCertStore};
 
@@ -71,6 +73,22 @@ pub fn identity(dir: &Path) -> Result<CertifiedKey> {
             file.display()
         )
     })
+}
+
+/// The same, for a certificate whose authority we do not know. Its dates are checked before that is sought.
+pub fn current_identity(dir: &Path) -> Result<CertifiedKey> {
+    let (identity, nobody) = (identity(dir)?, RootCertStore::empty());
+    let own = ParsedCertificate::try_from(&identity.cert[0])?;
+    match verify_server_cert_signed_by_trust_anchor(&own, &nobody, &[], UnixTime::now(), &[]) {
+        Err(rustls::Error::InvalidCertificate(
+            why @ (Expired | ExpiredContext { .. } | NotValidYetContext { .. }),
+        )) => bail!(
+            "clients would not trust the certificate in `{}`: {why}\n\
+             hint: renew it, or set this machine's clock",
+            dir.display()
+        ),
+        _ => Ok(identity),
+    }
 }
 
 /// A cluster member's identity and authorities. A damaged or expired certificate can still parse,

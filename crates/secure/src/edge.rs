@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{Accept, TlsAcceptor};
 
-use crate::certificates::{follow, identity, provider};
+use crate::certificates::{current_identity, follow, provider};
 use crate::reload::Reloading;
 
 /// What one listener shows its clients.
@@ -25,7 +25,7 @@ impl EdgeTls {
             let mut config = ServerConfig::builder_with_provider(provider())
                 .with_safe_default_protocol_versions()?
                 .with_no_client_auth()
-                .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity(dir)?)));
+                .with_cert_resolver(Arc::new(SingleCertAndKey::from(current_identity(dir)?)));
             config.alpn_protocols = vec![protocol.into()];
             Ok(config)
         });

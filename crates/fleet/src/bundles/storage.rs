@@ -127,12 +127,12 @@ impl BundleStore {
     }
 
     /// Sees that this store has those that were put in the one `before`, which may be the same.
-    pub async fn keep_answers(&self, before: &Self, digest: &str, sha256: &str) -> Result<()> {
+    pub async fn keep_answers(&self, before: &str, digest: &str, sha256: &str) -> Result<()> {
         let (dir, file) = (tempfile::tempdir()?, answers_file(sha256));
         if self.fetch_answers(digest, sha256, dir.path()).await.is_ok() {
             return Ok(());
         }
-        before.fetch_answers(digest, sha256, dir.path()).await?;
+        Self::open(before)?.fetch_answers(digest, sha256, dir.path()).await?;
         self.write(digest, &file, read_unchanged(&dir.path().join(&file), sha256)?).await?;
         self.fetch_answers(digest, sha256, tempfile::tempdir()?.path()).await
     }

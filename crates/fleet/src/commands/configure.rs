@@ -4,8 +4,8 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::common::{AbsentArgs, LOOK_EVERY, PATIENCE, block_on, share, wait_for_nodes};
 use crate::records::{Defaults, Kind, Model, Placement, Report, Settings, Transaction};
-use crate::status::warnings;
-use crate::store::{Store, StoreArgs};
+use crate::status::{FenceStatus, is_serving, warnings};
+use crate::store::{Section, Store, StoreArgs};
 use crate::validation::check_name;
 use crate::withdrawal::Ended;
 
@@ -149,8 +149,11 @@ impl Args {
                  hint: end that with `tailcut rollout promote` or `tailcut rollout rollback`"
             );
             check_places(to, &nodes)?;
-            let from = std::mem::replace(&mut settings.placement, to.clone());
-            settings.moving_from = settings.moving_from.take().or(Some(from)).filter(|it| it != to);
+            if settings.placement != *to {
+                let from = Placement::union(settings.placements());
+                (settings.moving_from, settings.placement) = (Some(from), to.clone());
+            }
+            settings.moving_from.take_if(|from| from == to);
             Ok(())
         })
         .await?;
@@ -224,7 +227,9 @@ impl Args {
             !node.is_server() && !node.joining && node.settings_epoch(&model.name) >= moving.epoch
         });
         nodes.retain(|node| is_new_home(node) && has_answered(node) && has_loaded(&model, node));
-        Ok(check_arrivals(&nodes, loaded, has_frontends))
+        let fences = FenceStatus::list(&store.list(Section::Suspects).await?, &nodes)?;
+        Ok(check_arrivals(&nodes, loaded, has_frontends)
+            .and(check_in_service(&nodes, &model, &fences)))
     }
 
     /// As [`wait_for_nodes`], with the model as it is then, since its versions may change meanwhile.
@@ -279,6 +284,20 @@ fn check_arrivals(servers: &[Report], loaded: usize, has_frontends: bool) -> Res
         Some(names) => Err(format!(
             "no frontend is connected to any of the new servers: {names}; check their `--advertise` \
              and `--cluster-tls`, and the network"
+        )),
+        None => Ok(()),
+    }
+}
+
+fn check_in_service(
+    servers: &[Report],
+    model: &Model,
+    fences: &[FenceStatus],
+) -> Result<(), String> {
+    let out = servers.iter().filter(|it| !is_serving(it, model.default_version(), fences));
+    match warnings::names(out.clone()).filter(|_| 2 * out.count() >= servers.len()) {
+        Some(names) => Err(format!(
+            "too many of the new servers are fenced or out of service: {names}; see `tailcut status`"
         )),
         None => Ok(()),
     }

@@ -150,7 +150,7 @@ pub async fn deploy_to(
     if let (None, Some(Version { digest, stored_in, answers: Some(kept), .. })) =
         (&answers, as_read)
     {
-        let before = BundleStore::open(&bundles::location(stored_in.as_deref(), address)?)?;
+        let before = bundles::location(stored_in.as_deref(), address)?;
         bundles.keep_answers(&before, digest, kept).await.context(
             "cannot keep this version's known answers; to record them again, deploy it without \
              `--no-known-answers`",

@@ -1,12 +1,18 @@
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
 
-use super::common::{AbsentArgs, FROM_WITHDRAWN, block_on, follow_rollout, servers_for_rollout};
+use super::common::{
+    AbsentArgs, FROM_WITHDRAWN, block_on, follow_rollout, servers_for_rollout, wait_for_nodes,
+};
 use super::interface::Interfaces;
-use crate::records::{Model, Report, Settings, Transaction};
+use crate::records::{Defaults, Model, Report, Settings, Transaction};
 use crate::status::{ModelStatus, warnings};
 use crate::store::{Store, StoreArgs};
 use crate::withdrawal::Ended;
 
+/// How long frontends have to say that they take no more requests. One may be lost.
+const TIME_TO_CLOSE: Duration = Duration::from_secs(1);
 const OTHER_TENSORS: &str = "first move its traffic with `tailcut rollout start VERSION`, which \
                              takes `--new-tensors` if no client minds";
 
@@ -53,6 +59,7 @@ impl Args {
 
     /// Each turn takes the next step that the store's state calls for.
     async fn remove_version(&self, store: &dyn Store, name: &str, version: &str) -> Result<()> {
+        let mut removal = Removal { store, is_drained: false };
         loop {
             let transaction = Transaction::of(store, name).await?;
             let (model, mut settings) = (transaction.model()?, transaction.settings()?);
@@ -66,7 +73,7 @@ impl Args {
                 None if model.versions.len() > 1 => bail!(no_successor(&model)),
                 None => {
                     self.check_forced(name)?;
-                    if step_to_removal(transaction).await? {
+                    if removal.step(transaction).await? {
                         return Ok(());
                     }
                 }
@@ -97,6 +104,7 @@ impl Args {
     async fn remove_model(&self, store: &dyn Store, name: &str) -> Result<()> {
         let is_running = Report::list(store).await?.iter().any(|it| it.epochs.contains_key(name));
         let (mut at_first, mut is_there) = (None, false);
+        let mut removal = Removal { store, is_drained: false };
         loop {
             let transaction = Transaction::of(store, name).await?;
             if transaction.exists() || is_running {
@@ -117,7 +125,7 @@ impl Args {
                      hint: run this again if that version should go too"
                 );
             }
-            if step_to_removal(transaction).await? {
+            if removal.step(transaction).await? {
                 return Ok(());
             }
         }
@@ -155,19 +163,44 @@ async fn no_such_model(store: &dyn Store, name: &str) -> anyhow::Error {
     error.unwrap_or_else(|| anyhow::anyhow!("`{name}` was deployed just now"))
 }
 
-/// Sets the versions' names aside, or if they are, removes the model with its settings. It says
-/// whether the model has gone.
-async fn step_to_removal(transaction: Transaction<'_>) -> Result<bool> {
-    let before = transaction.settings_or_new()?;
-    let versions = readable(&transaction).into_iter().flat_map(|model| model.versions);
-    let mut retired = before.retired.clone();
-    retired.extend(versions.map(|(name, version)| (name, version.digest)));
-    if !before.undeployed || retired != before.retired {
-        transaction.write_settings(Settings { undeployed: true, retired, ..before }).await?;
-        return Ok(false);
+struct Removal<'a> {
+    store: &'a dyn Store,
+    is_drained: bool,
+}
+
+impl Removal<'_> {
+    /// Lets the model's requests end, or sets its versions' names aside, or else removes it with its
+    /// settings. It says whether the model has gone.
+    async fn step(&mut self, transaction: Transaction<'_>) -> Result<bool> {
+        let before = transaction.settings_or_new()?;
+        if let Some(model) = readable(&transaction).filter(|_| !self.is_drained)
+            && Report::list(self.store).await?.iter().any(|it| !it.is_server())
+        {
+            if let Some(closed) = transaction.close_model(model).await? {
+                self.drain(&closed).await?;
+            }
+            return Ok(false);
+        }
+        let versions = readable(&transaction).into_iter().flat_map(|model| model.versions);
+        let mut retired = before.retired.clone();
+        retired.extend(versions.map(|(name, version)| (name, version.digest)));
+        if !before.undeployed || retired != before.retired {
+            transaction.write_settings(Settings { undeployed: true, retired, ..before }).await?;
+            return Ok(false);
+        }
+        let left =
+            Settings { epoch: before.epoch, undeployed: true, retired, ..Settings::default() };
+        transaction.remove_model(left).await
     }
-    let left = Settings { epoch: before.epoch, undeployed: true, retired, ..Settings::default() };
-    transaction.remove_model(left).await
+
+    async fn drain(&mut self, Model { name, epoch, .. }: &Model) -> Result<()> {
+        let has_closed = |node: &Report| node.is_server() || node.has_seen(name, *epoch);
+        wait_for_nodes(self.store, TIME_TO_CLOSE, has_closed).await?;
+        let longest = Duration::from_micros(Defaults::LONGEST_DEADLINE_US);
+        wait_for_nodes(self.store, longest, |node| !node.finishing.contains(name)).await?;
+        self.is_drained = true;
+        Ok(())
+    }
 }
 
 /// Moves the traffic by a rollout, so that no query misses, or else clears the way for one.

@@ -154,7 +154,10 @@ impl Follower {
             // long as it is the one that a promotion is leaving. A version that is only on trial must
             // not have every query, so otherwise a refusal is the only true answer.
             let default = self.served.get(&model.name)?.default.clone();
-            if model.versions[&model.current].digest != default.digest_hex() {
+            let current = &model.versions[&model.current];
+            if current.digest != default.digest_hex()
+                || self.view.standing(model).all(|it| it != current)
+            {
                 return None;
             }
             let other = other.filter(|other| other.digest() != default.digest());
@@ -175,10 +178,12 @@ impl Follower {
             let served = Served { intake: self.in_flight.present(model), ..self.choose(model)? };
             Some((model.name.clone(), served))
         };
-        self.served = self.models().filter(|model| self.holds(model)).filter_map(chosen).collect();
+        let is_server = self.context.session.me.kind == Kind::Server;
+        let open = self.view.models.values().filter(|model| is_server || !model.closing);
+        self.served = open.clone().filter(|model| self.holds(model)).filter_map(chosen).collect();
         self.joining = self.next_joining();
         if self.joining == Joining::Done {
-            let missing = self.view.models.keys().filter(|it| !self.served.contains_key(*it));
+            let missing = open.map(|it| &it.name).filter(|it| !self.served.contains_key(*it));
             let missing = missing.chain(self.view.damaged.keys());
             let served = Vec::from_iter(self.served.values().cloned());
             self.context.host.serve(&served, &Vec::from_iter(missing.cloned()));

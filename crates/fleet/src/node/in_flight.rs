@@ -39,10 +39,10 @@ impl InFlight {
         self.0.get(&model.name).map(|periods| periods.present.clone()).unwrap_or_default()
     }
 
-    /// Only the last step of a rollout asks, so nothing is reported at other times.
+    /// Only the last step of a rollout or an undeploy asks, so nothing is reported at other times.
     pub fn is_finishing(&self, model: &Model) -> bool {
         let mut past = self.0.get(&model.name).into_iter().flat_map(|periods| &periods.past);
-        model.rollout.as_ref().is_some_and(|rollout| rollout.phase == Phase::Promoting)
+        (model.closing || model.rollout.as_ref().is_some_and(|it| it.phase == Phase::Promoting))
             && past.any(|intake| intake.strong_count() > 0)
     }
 }

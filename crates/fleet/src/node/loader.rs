@@ -10,7 +10,7 @@ use anyhow::Result;
 use tailcut_bundle::{Bundle, BundleError};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::context::Context;
 use crate::backoff::{Backoff, jittered};
@@ -25,6 +25,8 @@ use crate::validation::check_name;
 const SPREAD: Duration = Duration::from_secs(2);
 /// A bad bundle stays bad until someone deploys it again.
 const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
+const FIRST_REASON_STANDS: Duration = Duration::from_secs(4);
+const LONGEST_REASON_STANDS: Duration = Duration::from_secs(900);
 /// A fetch that gives way still gets a tenth of a full core. At the lowest priority it could starve.
 const LOW_PRIORITY: i32 = 10;
 
@@ -52,7 +54,7 @@ impl Loader {
         if !urgent {
             sleep(SPREAD.mul_f64(rand::random())).await;
         }
-        let mut backoff = Backoff::default();
+        let (mut backoff, mut reasons) = (Backoff::default(), None::<(Instant, Duration)>);
         loop {
             let error = match self.try_once(&version, urgent).await {
                 Ok(bundle) => {
@@ -64,9 +66,17 @@ impl Loader {
             };
             let problem = Problem { reason: format!("{error:#}"), fatal: error.is::<BadBundle>() };
             let wait = if problem.fatal { jittered(RETRY_BAD_BUNDLE) } else { backoff.next() };
-            // Reasons hold timings, and each new one would be a write to the store by every node.
+            // Reasons hold timings and requests' ids, and each new one is a write to the store by every
+            // node. So each must stand for longer than the last.
             let gist = |problem: &Problem| problem.reason.replace(char::is_numeric, "");
-            if !matches!(&*attempts.borrow(), Some(Err(last)) if gist(last) == gist(&problem)) {
+            let is_due = reasons.is_none_or(|(at, stands)| at.elapsed() >= stands);
+            let will_do = |last: &Problem| {
+                last.fatal == problem.fatal && (!is_due || gist(last) == gist(&problem))
+            };
+            if !matches!(&*attempts.borrow(), Some(Err(last)) if will_do(last)) {
+                let stands =
+                    reasons.map_or(FIRST_REASON_STANDS, |it| LONGEST_REASON_STANDS.min(4 * it.1));
+                reasons = Some((Instant::now(), stands));
                 tracing::warn!("cannot load bundle {}: {}", version.digest, problem.reason);
                 attempts.send_replace(Some(Err(problem)));
                 self.tried.notify_one();
@@ -194,28 +204,50 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn a_cache_that_is_deleted_during_a_load_says_nothing_against_the_bundle() {
+    /// Each of its errors has new letters, as S3's have.
+    struct Chatty;
+
+    impl Host for Chatty {
+        fn load(&self, bundle: &Arc<Bundle>, _: bool) -> Result<()> {
+            std::fs::remove_dir_all(bundle.dir())?;
+            anyhow::bail!("request {:x} was denied", rand::random::<u128>())
+        }
+    }
+
+    async fn stored_version(folder: &Path) -> Version {
         let bundle = Bundle::open(concat!(env!("CARGO_MANIFEST_DIR"), "/../../demo/bundles/1"));
-        let (bundle, folder) = (bundle.unwrap(), tempfile::tempdir().unwrap());
-        let stored_in = folder.path().to_str().unwrap();
+        let (bundle, stored_in) = (bundle.unwrap(), folder.to_str().unwrap());
         BundleStore::open(stored_in).unwrap().put(&bundle).await.unwrap();
         let version = serde_json::json!({
             "digest": bundle.digest_hex(), "stored_in": stored_in, "group_size": 4, "tensors": "",
         });
-        let version = serde_json::from_value(version).unwrap();
+        serde_json::from_value(version).unwrap()
+    }
+
+    fn loader(folder: &Path, host: impl Host) -> Loader {
+        let address = Address::Folder(folder.join("store"));
+        let context = Context::of_server(address.open().unwrap(), host, Default::default());
+        Loader { context, address, cache: Cache(folder.join("cache")), tried: Notify::new() }
+    }
+
+    #[tokio::test]
+    async fn a_reason_that_differs_each_time_is_not_reported_each_time() {
+        let folder = tempfile::tempdir().unwrap();
+        let (version, (sender, mut attempts)) =
+            (stored_version(folder.path()).await, watch::channel(None));
+        let began = Instant::now();
+        tokio::spawn(Arc::new(loader(folder.path(), Chatty)).load(version, true, sender));
+        attempts.changed().await.unwrap();
+        attempts.changed().await.unwrap();
+        assert!(began.elapsed() >= Duration::from_secs(4));
+    }
+
+    #[tokio::test]
+    async fn a_cache_that_is_deleted_during_a_load_says_nothing_against_the_bundle() {
+        let folder = tempfile::tempdir().unwrap();
+        let version = stored_version(folder.path()).await;
         for loses_cache in [false, true] {
-            let address = Address::Folder(folder.path().join("store"));
-            let loader = Loader {
-                context: Context::of_server(
-                    address.open().unwrap(),
-                    Failing { loses_cache },
-                    Default::default(),
-                ),
-                address,
-                cache: Cache(folder.path().join("cache")),
-                tried: Notify::new(),
-            };
+            let loader = loader(folder.path(), Failing { loses_cache });
             let error = loader.try_once(&version, true).await.err().unwrap();
             assert_eq!(error.is::<BadBundle>(), !loses_cache, "{error}");
         }

@@ -21,8 +21,10 @@ pub struct Roster {
     /// When each that is known was first seen, unless it was there at the start.
     arrivals: BTreeMap<String, Instant>,
     started: Option<Instant>,
-    /// The expired that [may have died before we started](Self::take_doubtful), and whether they did.
+    /// The expired that [may be dead](Self::take_doubtful), and whether they are.
     doubtful: BTreeMap<String, bool>,
+    /// The expired whose leases ended together with most others.
+    lost_together: BTreeSet<String>,
 }
 
 impl Roster {
@@ -43,21 +45,30 @@ impl Roster {
                 Err(error) => tracing::warn!("ignoring member `{key}`: {error}"),
             }
         }
-        self.doubtful.retain(|key, _| self.known.get(key).is_some_and(|it| it.1.is_some()));
+        let is_expired = |key: &String| self.known.get(key).is_some_and(|it| it.1.is_some());
+        self.doubtful.retain(|key, _| is_expired(key));
+        self.lost_together.retain(is_expired);
         for kind in [Kind::Server, Kind::Frontend] {
             let registered = self.registered(kind).count();
-            let grace = match registered {
-                0 => continue,
-                _ if registered >= self.unreplaced(kind) => FORGET_AFTER,
-                _ => FORGET_MANY_AFTER,
-            };
+            if self.lacks_most(kind) {
+                let lost = self.known.iter().filter(|(_, it)| it.0.kind == kind && it.1.is_some());
+                self.lost_together.extend(lost.map(|(key, _)| key.clone()));
+            }
+            if registered == 0 {
+                continue;
+            }
             self.known.retain(|key, (member, expired)| {
-                let grace =
-                    if self.doubtful.get(key) == Some(&true) { FORGET_AFTER } else { grace };
+                let may_live =
+                    self.lost_together.contains(key) && self.doubtful.get(key) != Some(&true);
+                let grace = if may_live { FORGET_MANY_AFTER } else { FORGET_AFTER };
                 member.kind != kind || expired.is_none_or(|expired| now - expired < grace)
             });
         }
         self.arrivals.retain(|key, _| self.known.contains_key(key));
+    }
+
+    fn lacks_most(&self, kind: Kind) -> bool {
+        self.registered(kind).count() < self.unreplaced(kind)
     }
 
     /// By how many the expired outnumber those that have come since the first of them fell silent.
@@ -72,12 +83,17 @@ impl Roster {
             .saturating_sub(arrivals.filter(|came| **came + SHORTEST_LEASE >= first).count())
     }
 
-    /// Names, once, each whose lease ended so soon that it may have been replaced before we started.
+    /// Names, once, each whose lease ended so soon that it may have been replaced before we started,
+    /// and each that was lost with many others and has not come back with them.
     pub fn take_doubtful(&mut self) -> Vec<Member> {
         let is_early =
             |expired| self.started.is_some_and(|it| expired < it + SHORTEST_LEASE + EXPIRY_LAG);
-        let early = self.known.iter().filter(|(_, (_, expired))| expired.is_some_and(is_early));
-        let new = early.filter(|(key, _)| !self.doubtful.contains_key(*key));
+        let back = [Kind::Server, Kind::Frontend].map(|it| (!self.lacks_most(it)).then_some(it));
+        let doubtful = self.known.iter().filter(|(key, (member, expired))| {
+            expired.is_some_and(is_early)
+                || self.lost_together.contains(*key) && back.contains(&Some(member.kind))
+        });
+        let new = doubtful.filter(|(key, _)| !self.doubtful.contains_key(*key));
         let new = Vec::from_iter(new.map(|(_, (member, _))| member.clone()));
         self.doubtful.extend(new.iter().map(|member| (member.key(), false)));
         new
@@ -181,6 +197,17 @@ mod tests {
         assert!(doubtful.len() == 9 && roster.take_doubtful().is_empty());
         doubtful[2..].iter().for_each(|it| roster.presume_dead(it));
         assert_eq!(count(&mut roster, [server(0)], start + SHORTEST_LEASE + FORGET_AFTER), 3);
+    }
+
+    #[test]
+    fn when_half_come_back_the_rest_stay_unless_they_are_silent() {
+        let (mut roster, start) = ten_servers();
+        count(&mut roster, [], start + FORGET_AFTER);
+        assert_eq!(count(&mut roster, (0..5).map(server), start + 3 * FORGET_AFTER), 10);
+        let doubtful = roster.take_doubtful();
+        assert_eq!(doubtful.len(), 5);
+        roster.presume_dead(&doubtful[0]);
+        assert_eq!(count(&mut roster, (0..5).map(server), start + 4 * FORGET_AFTER), 9);
     }
 
     #[test]

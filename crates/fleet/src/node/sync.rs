@@ -36,6 +36,9 @@ pub async fn follow_store(
         if is_new {
             next.adopt(&Contents::of(&replica.snapshot));
         }
+        if next.number < view.borrow().number {
+            session.recheck.notify_one();
+        }
 
         let bundles = next.epoch().bundles();
         if !registered.borrow().covers(&bundles) {

@@ -36,6 +36,8 @@ pub struct View {
     store: Option<StoreId>,
     /// The store that each of the models came from.
     origins: BTreeMap<String, Option<StoreId>>,
+    /// The digests of those of our versions whose names this store gives to other bundles.
+    renamed: BTreeSet<String>,
     /// The model for requests that name none.
     oldest: Option<String>,
 }
@@ -76,9 +78,11 @@ impl View {
         self.origins.get(model).is_some_and(|origin| *origin != self.store)
     }
 
-    /// Its live versions, but for those that a push has ended.
+    /// Its live versions, but for those that a push has ended, or whose names now mean other bundles.
     pub fn standing<'a>(&'a self, model: &'a Model) -> impl Iterator<Item = &'a Version> {
-        model.live().filter(|version| !self.pushed.has_ended(&model.name, &version.digest))
+        model.live().filter(|Version { digest, .. }| {
+            !self.pushed.has_ended(&model.name, digest) && !self.renamed.contains(digest)
+        })
     }
 
     /// The one that this node goes by.
@@ -142,6 +146,12 @@ impl View {
         });
         self.settings.extend(kept);
         self.renumber(fresh);
+        let renamed = self.models.values().flat_map(|model| {
+            let both = fresh.versions(&model.name);
+            let both = both.filter_map(|(name, theirs)| Some((model.versions.get(name)?, theirs)));
+            both.filter(|(ours, theirs)| ours.digest != **theirs).map(|it| it.0.digest.clone())
+        });
+        self.renamed = renamed.collect();
 
         // Any other file among the records is a stray, and no model.
         let damaged = fresh.damage.keys().filter(|name| !self.models.contains_key(*name));
@@ -150,7 +160,8 @@ impl View {
             .collect();
         if !self.oldest.as_ref().is_some_and(|name| self.is_foreign(name)) {
             let is_first = |model: &&Model| self.damaged.values().all(|rank| *rank > model.rank);
-            let stored = self.models.values().filter(|it| !self.postdates(fresh, &it.name));
+            let stored =
+                self.models.values().filter(|it| !it.closing && !self.postdates(fresh, &it.name));
             let oldest = Model::oldest(stored).filter(is_first);
             self.oldest = oldest.map(|model| model.name.clone());
         }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::liveness::Liveness;
 use super::quorum::Quorum;
 use crate::records::{Bundles, Kind, Member, Part};
+use crate::store::{Section, Store};
 
 /// It lies among the reports, under no lease.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -43,6 +44,14 @@ impl ProcessRecord {
             own.bundles.take_if(|_| compact).map(|it| Part::new(own.node.kind, &it)).transpose()?;
         own.shared = part.as_ref().map(|it| it.key.clone());
         Ok((serde_json::to_string(&own)?, part))
+    }
+
+    /// Whether our kernel shows that the node's process has ended.
+    pub async fn shows_end_of(node: &Member, store: &dyn Store) -> Result<bool> {
+        let key = Self::key_of(node);
+        let stored = store.get(Section::Reports, &key).await?;
+        let record = stored.and_then(|json| serde_json::from_str::<Self>(&json).ok());
+        Ok(record.is_some_and(|it| it.handles.are_released(&key)))
     }
 
     pub fn key_of(node: &Member) -> String {

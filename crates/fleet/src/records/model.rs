@@ -32,6 +32,9 @@ pub struct Model {
     /// The versions that no rollout has tried.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub untried: BTreeSet<String>,
+    /// It is being undeployed: frontends take no more requests, and servers keep it for the last ones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub closing: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

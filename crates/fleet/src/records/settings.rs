@@ -74,6 +74,11 @@ impl Defaults {
 }
 
 impl Placement {
+    pub(crate) fn union<'a>(all: impl Iterator<Item = &'a Self>) -> Self {
+        let places: Option<Vec<_>> = all.map(|it| (!it.is_everywhere()).then_some(&it.0)).collect();
+        Self(places.into_iter().flatten().flatten().cloned().collect())
+    }
+
     pub fn is_everywhere(&self) -> bool {
         self.0.is_empty()
     }

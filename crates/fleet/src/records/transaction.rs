@@ -94,7 +94,16 @@ impl<'a> Transaction<'a> {
     /// Returns the model as it was stored, or `None` if anyone else wrote first.
     ///
     /// Even an unchanged record is written: whoever wrote it may have died before syncing.
-    pub async fn write_model(mut self, mut model: Model) -> Result<Option<Model>> {
+    pub async fn write_model(self, model: Model) -> Result<Option<Model>> {
+        self.store_model(Model { closing: false, ..model }).await
+    }
+
+    /// Likewise, for a model that stays [closed](Model::closing) until the next order.
+    pub async fn close_model(self, model: Model) -> Result<Option<Model>> {
+        self.store_model(Model { closing: true, ..model }).await
+    }
+
+    async fn store_model(mut self, mut model: Model) -> Result<Option<Model>> {
         let mut settings = self.settings().unwrap_or_default();
         let is_back = !self.exists() && std::mem::take(&mut settings.undeployed);
         if is_back {

@@ -239,7 +239,10 @@ impl Registration {
             let holder = stored.as_deref().and_then(Member::parse);
             self.is_listed |= *section == Section::Reports
                 && holder.as_ref().is_some_and(|it| it.process == me.process);
-            let is_namesake = holder.is_some_and(|it| !it.leaving && it.address != me.address);
+            let is_namesake = match holder.filter(|it| !it.leaving && it.address != me.address) {
+                Some(holder) => !ProcessRecord::shows_end_of(&holder, &**store).await?,
+                None => false,
+            };
             if stored.as_ref() != Some(written) && (may_be_restored || !is_namesake) {
                 written.clear();
                 self.written_record = None;

@@ -3,7 +3,10 @@
 mod fences;
 mod fleet;
 mod model;
+mod outages;
 pub mod warnings;
 
+pub use fences::FenceStatus;
 pub use fleet::Status;
 pub use model::ModelStatus;
+pub use outages::is_serving;

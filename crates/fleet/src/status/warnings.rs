@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::model::ModelStatus;
-use crate::records::{Contents, Member, Model, Report};
+use crate::records::{Contents, Member, Model, ModelSummary, Report};
 
 /// How many nodes a warning names.
 const EXAMPLES: usize = 3;
@@ -69,10 +69,15 @@ pub fn below_floor(model: &Model, nodes: &[Report]) -> impl Iterator<Item = Stri
 
 /// A load that hangs reports no problem, so this goes by what is missing.
 pub fn unserved(model: &Model, nodes: &[Report]) -> Option<String> {
-    let digest = &model.default_version().digest;
-    let mut servers = nodes.iter().filter(|node| node.is_server_of(&model.name)).peekable();
+    let (name, digest) = (&model.name, &model.default_version().digest);
+    if model.closing {
+        return Some(format!(
+            "`{name}` is being undeployed, and takes no new queries; if that command was interrupted, \
+             run it again, or deploy the model again to keep it"
+        ));
+    }
+    let mut servers = nodes.iter().filter(|node| node.is_server_of(name)).peekable();
     servers.peek()?;
-    let name = &model.name;
     (!servers.any(|server| server.loaded.contains(digest)))
         .then(|| format!("no server has loaded `{name}` yet, so its queries are refused"))
 }
@@ -104,7 +109,17 @@ pub fn bad_canary(ModelStatus { model, trial, .. }: &ModelStatus) -> Option<Stri
 pub fn foreign(model: &Model, nodes: &[Report]) -> Option<String> {
     let Model { name, current, .. } = model;
     let foreign = nodes.iter().filter(|node| node.foreign.contains(name));
-    let theirs = &foreign.clone().find_map(|node| node.memories.get(name))?.serving;
+    let ModelSummary { serving: theirs, digest, .. } =
+        foreign.clone().find_map(|node| node.memories.get(name))?;
+    if model.versions.get(theirs).is_some_and(|it| it.digest != *digest) {
+        return Some(format!(
+            "the store was wiped or replaced, and its version `{theirs}` of `{name}` is another bundle \
+             than {digest:.12}, which had that name before, so its queries are refused on {}. To serve \
+             the new one, run `tailcut rollout start {current} --model {name} --hold-s 0`. To keep the \
+             old one, restore the store",
+            names(foreign)?
+        ));
+    }
     Some(format!(
         "the store was wiped or replaced, and version `{theirs}` of `{name}` goes on serving as it \
          did before on {}, since this store would change its version, its settings or the model of \

@@ -188,6 +188,11 @@ pub trait Store: Send + Sync {
         Ok(true)
     }
 
+    /// Whether it is known to refuse writes for want of room.
+    async fn is_full(&self) -> bool {
+        false
+    }
+
     /// False if the lease has expired: its holder must get a new one and write its keys again.
     async fn renew(&self, lease: Lease) -> Result<bool>;
 

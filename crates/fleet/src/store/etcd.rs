@@ -39,7 +39,8 @@ pub struct Etcd {
 
 impl Etcd {
     pub fn new(endpoints: &[String], cluster: &str, credentials: &Credentials) -> Result<Self> {
-        let connection = Connection::new(endpoints, credentials)?;
+        let models = format!("/{cluster}/{}/", Section::Models.name());
+        let connection = Connection::new(endpoints, credentials, models)?;
         Ok(Self { connection, cluster: cluster.into(), generation: Arc::default() })
     }
 
@@ -317,6 +318,10 @@ impl Store for Etcd {
             .when(Vec::from_iter(needed.iter().map(exists)))
             .and_then(Vec::from_iter(puts));
         Ok(self.run(txn).await?.succeeded())
+    }
+
+    async fn is_full(&self) -> bool {
+        self.connection.is_full().await
     }
 
     async fn renew(&self, lease: Lease) -> Result<bool> {

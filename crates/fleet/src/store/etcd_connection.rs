@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use etcd_client::{
-    Certificate, Client, ConnectOptions, Error, Identity, LeaseKeepAliveStream, LeaseKeeper,
-    TlsOptions, WatchOptions, WatchResponse, WatchStream,
+    Certificate, Client, Compare, CompareOp, ConnectOptions, Error, Identity, LeaseKeepAliveStream,
+    LeaseKeeper, TlsOptions, Txn, TxnOp, WatchOptions, WatchResponse, WatchStream,
 };
 use futures::future::join_all;
 use tailcut_secure::{Pems, Reloading};
@@ -33,6 +33,8 @@ pub const LARGEST_REPLY: usize = 256 << 20;
 pub struct Connection(Arc<Shared>);
 
 struct Shared {
+    /// Begins the keys of the models, which only the admin may write.
+    models: String,
     endpoints: Vec<String>,
     /// A bad file is an error at the start. Later, the last good ones stay in use.
     pems: Option<Reloading<Pems>>,
@@ -50,9 +52,10 @@ struct Shared {
 }
 
 impl Connection {
-    pub fn new(endpoints: &[String], credentials: &Credentials) -> Result<Self> {
+    pub fn new(endpoints: &[String], credentials: &Credentials, models: String) -> Result<Self> {
         credentials.check_admin_token()?;
         Ok(Self(Arc::new(Shared {
+            models,
             endpoints: endpoints.to_vec(),
             pems: credentials.cluster_tls.as_deref().map(Pems::follow).transpose()?,
             credentials: credentials.clone(),
@@ -105,8 +108,31 @@ impl Connection {
         {
             return Ok(Err(refusal));
         }
+        let Credentials { confirms_nothing: is_node, admin_token, .. } = &self.0.credentials;
+        if self.0.pems.is_some()
+            && *is_node
+            && admin_token.is_none()
+            && self.try_no_write(client.clone()).await.is_ok()
+        {
+            return Ok(Err(anyhow!(
+                "etcd at {endpoint} lets this node's certificate change a model\n\
+                 hint: set up its roles, as in step 4 of docs/security.md"
+            )));
+        }
         self.0.may_batch_reads.fetch_and(etcd_release::survives_batched_reads(&release), Relaxed);
         Ok(Ok(cached.insert((turn, client)).1.clone()))
+    }
+
+    /// Asks for a write on a condition that never holds. etcd checks our rights and its room all the same.
+    async fn try_no_write(&self, mut client: Client) -> Result<(), Error> {
+        let key = &*self.0.models;
+        let never = Compare::version(key, CompareOp::Less, 0);
+        client.txn(Txn::new().when([never]).and_then([TxnOp::put(key, "", None)])).await.map(drop)
+    }
+
+    pub async fn is_full(&self) -> bool {
+        let reply = self.call(|client| async { Ok(self.try_no_write(client).await) }).await;
+        matches!(reply, Ok(Err(Error::GRpcStatus(it))) if it.message().contains("space exceeded"))
     }
 
     async fn connect(&self, endpoint: &str) -> Result<Client, Error> {

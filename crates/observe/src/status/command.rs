@@ -16,6 +16,8 @@ use crate::web;
 
 /// How long a frozen node keeps the operator waiting.
 const PATIENCE: Duration = Duration::from_secs(1);
+const STORE_IS_FULL: &str = "the store is full, so it takes no order and no new node; compact and \
+                             defragment etcd, and run `etcdctl alarm disarm`";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -31,8 +33,8 @@ pub struct Args {
     // upgrade or find a node. Nothing was measured, and it has no journal entry.
     #[arg(long, conflicts_with = "json")]
     nodes: bool,
-    /// Fail unless every model is loaded on a server, every node has joined, and the frontends answer
-    /// and reach their servers
+    /// Fail unless every version that has traffic is loaded on a server and on all frontends, every node
+    /// has joined, the frontends answer and reach their servers, and the store has room
     // Lets a script, such as `helm test`, tell a fleet that serves. Off, as a look at a fleet in trouble
     // has not failed. Nothing was measured (journal 1522).
     #[arg(long, conflicts_with = "nodes")]
@@ -58,7 +60,9 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn show(args: Args) -> Result<()> {
-    let mut status = Status::read(&*args.store.address().open_existing()?).await?;
+    let store = args.store.address().open_existing()?;
+    let (mut status, is_full) = (Status::read(&*store).await?, store.is_full().await);
+    status.warnings.splice(..0, is_full.then(|| STORE_IS_FULL.into()));
     if args.nodes {
         for Report { member, release, .. } in &status.nodes {
             let Member { kind, name, address, rack, zone, .. } = member;
@@ -79,7 +83,9 @@ async fn show(args: Args) -> Result<()> {
     let advice = traffic.advice(&status.warnings);
     let models = Vec::from_iter(status.models.iter().map(|it| &*it.model.name));
     let zones = Zones::new(&status.nodes, &models, [traffic.servers.busy, traffic.frontends.busy]);
-    let fault = args.check.then(|| fault(&status, &traffic)).flatten();
+    let fault = fault(&status, &traffic)
+        .or(is_full.then(|| "the store is full".into()))
+        .filter(|_| args.check);
     if args.json {
         let nodes = std::mem::take(&mut status.nodes);
         let mut status = serde_json::to_value(&status)?;
@@ -94,11 +100,10 @@ async fn show(args: Args) -> Result<()> {
 }
 
 fn fault(status: &Status, traffic: &Traffic) -> Option<String> {
-    let mut unloaded = status.models.iter().filter(|it| it.loaded_on.values().all(|on| *on == 0));
     let unready = status.nodes.iter().find(|it| it.joining || it.unreached);
     let faults = [
         status.models.is_empty().then(|| "no model is deployed".into()),
-        unloaded.next().map(|it| format!("no server has loaded `{}`", it.model.name)),
+        status.outage(),
         (status.frontends == 0).then(|| "no frontend is running".into()),
         unready.map(|it| format!("{} is not ready", it.member.name)),
         traffic.unheard_frontends.first().map(|name| format!("{name} does not answer")),

@@ -1,0 +1,41 @@
+//! Whether the versions that clients are given can answer.
+
+use super::fences::{FenceState, FenceStatus};
+use super::fleet::Status;
+use super::warnings::names;
+use crate::records::{Model, Phase, Report, Version};
+
+/// Whether the node has loaded the version, and is not kept from using it.
+pub fn is_serving(node: &Report, Version { digest, .. }: &Version, fences: &[FenceStatus]) -> bool {
+    node.loaded.contains(digest)
+        && !node.findings.withdrawn.contains_key(digest)
+        && !fences.iter().any(|it| {
+            matches!(it.state, FenceState::Fenced) && it.servers.contains(&node.member.name)
+        })
+}
+
+impl Status {
+    /// Why some model's queries are refused, if any are.
+    pub fn outage(&self) -> Option<String> {
+        self.models.iter().find_map(|it| self.outage_of(&it.model))
+    }
+
+    fn outage_of(&self, model: &Model) -> Option<String> {
+        if model.closing {
+            return Some(format!("`{}` is being undeployed", model.name));
+        }
+        let canary = model.rollout.iter();
+        let canary = canary.filter(|it| it.phase == Phase::Canary && it.plan.canary_share > 0.0);
+        [model.default_name()].into_iter().chain(canary.map(|it| &*it.to)).find_map(|name| {
+            let serves = |node: &Report| is_serving(node, &model.versions[name], &self.fences);
+            let model = &model.name;
+            if !self.nodes.iter().any(|it| it.is_server_of(model) && serves(it)) {
+                return Some(format!(
+                    "no server has loaded `{model}` and can serve version {name}"
+                ));
+            }
+            let lacking = names(self.nodes.iter().filter(|it| !it.is_server() && !serves(it)))?;
+            Some(format!("version {name} of `{model}` is not loaded on {lacking}"))
+        })
+    }
+}

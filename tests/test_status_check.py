@@ -1,0 +1,48 @@
+"""`status --check` fails while a model's queries are refused, or no order can be given."""
+
+import shutil
+
+from etcd import Etcd
+from fleets import DEMO_BUNDLE, SECOND, copy_of, digest_of, wait_until
+
+
+def complaint(nodes) -> str:
+    return nodes.run("status", "--check", check=False).stderr
+
+
+def test_a_frontend_that_cannot_load_a_model_fails_it(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    nodes.frontend(flags=[f"--cache={(cache := nodes.folder / 'own')}", "--name=full"])
+    wait_until(lambda: not complaint(nodes), "a sound fleet")
+    shutil.rmtree(cache)
+    cache.touch()
+    nodes.run("deploy", copy_of(SECOND, nodes.folder / "shoes", model="shoes"))
+    wait_until(lambda: "`shoes` is not loaded on full" in complaint(nodes), "the check to fail")
+
+
+def test_a_canary_with_no_traffic_does_not_stand_in_for_the_serving_version(nodes):
+    for bundle in [DEMO_BUNDLE, SECOND, copy_of(SECOND, nodes.folder / "bags", model="bags")]:
+        nodes.run("deploy", bundle)
+    (server := nodes.server()).ready()
+    nodes.frontend()
+    nodes.run("rollout", "start", "2", "--model=fashion", "--manual", "--canary=0")
+    (nodes.folder / "store/bundles" / digest_of(DEMO_BUNDLE) / "model.onnx").unlink()
+    server.process.terminate()
+    server.process.wait()
+    nodes.server(f"--cache={nodes.folder}/empty").ready()
+    assert "can serve version 1" in complaint(nodes)
+
+
+def test_a_full_etcd_fails_it(nodes, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(2**21))
+    with Etcd(nodes.folder) as etcd:
+        nodes.environment["TAILCUT_STORE"] = etcd.address
+        nodes.run("deploy", DEMO_BUNDLE, f"--bundle-store={nodes.folder}/bundles")
+        nodes.server().ready()
+        nodes.frontend()
+        wait_until(lambda: not complaint(nodes), "a sound fleet")
+        ballast = {"input": "x" * 500_000, "check": False}
+        wait_until(lambda: etcd.control("put", "/ballast", **ballast).returncode, "it to fill")
+        done = nodes.run("status", "--check", check=False)
+        assert done.returncode and "the store is full" in done.stdout
