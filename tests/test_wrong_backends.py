@@ -294,7 +294,6 @@ def test_a_backend_that_says_503_while_it_is_ready_stays_in_service(nodes, image
     assert "out of service" not in server.log.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead worker's gateway says so too")
 def test_a_full_backend_that_says_503_and_has_no_statistics_blames_no_input(nodes, images):
     class Crowded(StandIn):
         is_full = True

@@ -9,6 +9,8 @@ const ROOT: &str = "/sys/fs/cgroup";
 /// This much is kept free, or this part of a smaller limit.
 const MARGIN_BYTES: u64 = 96 << 20;
 const MARGIN_PART: u64 = 8;
+/// No sound job takes this part of the limit.
+const GREEDY_PART: u64 = 4;
 
 /// The names in one version of the kernel's interface.
 struct Names {
@@ -16,7 +18,7 @@ struct Names {
     limit: &'static str,
     usage: &'static str,
     /// In `memory.stat`, the pages that the kernel can take back.
-    caches: [&'static str; 2],
+    caches: &'static [&'static str],
 }
 
 const VERSIONS: [Names; 2] = [
@@ -24,13 +26,13 @@ const VERSIONS: [Names; 2] = [
         controller: "memory",
         limit: "memory.limit_in_bytes",
         usage: "memory.usage_in_bytes",
-        caches: ["total_active_file", "total_inactive_file"],
+        caches: &["total_active_file", "total_inactive_file"],
     },
     Names {
         controller: "",
         limit: "memory.max",
         usage: "memory.current",
-        caches: ["active_file", "inactive_file"],
+        caches: &["active_file", "inactive_file", "slab_reclaimable"],
     },
 ];
 
@@ -57,6 +59,13 @@ static LIMITED: LazyLock<Vec<(PathBuf, &Names)>> = LazyLock::new(|| {
 )]
 pub struct NoMemory {
     limit_mib: u64,
+}
+
+impl NoMemory {
+    /// Whether a job that has taken so many bytes is itself the cause.
+    pub fn is_caused_by(&self, bytes: u64) -> bool {
+        bytes >> 20 > self.limit_mib / GREEDY_PART
+    }
 }
 
 /// Fails unless there is room for so many more bytes. It returns about how many more would fit after those.

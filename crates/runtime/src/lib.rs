@@ -7,4 +7,5 @@ mod library;
 pub mod recorder;
 mod runtime;
 
+pub use library::Library;
 pub use runtime::{Alignment, CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime};

@@ -1,6 +1,9 @@
 //! Finding ONNX Runtime. We use the library inside the `onnxruntime` wheel, so that installing
 //! tailcut's own wheel brings everything.
 
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::{env, fs};
@@ -8,6 +11,34 @@ use std::{env, fs};
 use ort::environment::Environment;
 use ort::logging::LogLevel;
 use tailcut_bundle::python_prefixes;
+
+const VARIABLE: &str = "ORT_DYLIB_PATH";
+
+static LIBRARY: OnceLock<Library> = OnceLock::new();
+
+/// The file that this process's ONNX Runtime came from. It is held open, so that it outlasts an upgrade.
+pub struct Library {
+    path: PathBuf,
+    file: File,
+}
+
+impl Library {
+    /// `None` until it has been loaded, or if it was left to the system to find.
+    pub fn get() -> Option<&'static Self> {
+        LIBRARY.get()
+    }
+
+    pub fn is_replaced(&self) -> bool {
+        let id = |it: fs::Metadata| (it.dev(), it.ino());
+        self.path.metadata().map(id).ok() != self.file.metadata().map(id).ok()
+    }
+
+    /// With this in its environment, a child loads the same file.
+    pub fn variable(&self) -> (&'static str, PathBuf) {
+        let held = format!("/proc/{}/fd/{}", std::process::id(), self.file.as_raw_fd());
+        (VARIABLE, if self.is_replaced() { held.into() } else { self.path.clone() })
+    }
+}
 
 /// The process's one ONNX Runtime, loaded on first use.
 pub(crate) fn environment() -> anyhow::Result<&'static Environment> {
@@ -21,14 +52,17 @@ pub(crate) fn environment() -> anyhow::Result<&'static Environment> {
 }
 
 fn load() -> Result<Environment, String> {
-    let path = match env::var_os("ORT_DYLIB_PATH").filter(|path| !path.is_empty()) {
+    let path = match env::var_os(VARIABLE).filter(|path| !path.is_empty()) {
         Some(path) => PathBuf::from(path),
         None => python_prefixes()
             .iter()
             .find_map(|prefix| library_in(prefix))
             .ok_or("the `onnxruntime` package is not installed beside this executable")?,
     };
-    let builder = ort::init_from(path).map_err(|error| error.to_string())?;
+    let builder = ort::init_from(&path).map_err(|error| error.to_string())?;
+    if let Ok(file) = File::open(&path) {
+        LIBRARY.get_or_init(|| Library { path, file });
+    }
     let builder = builder.with_name("tailcut").with_telemetry(false).with_logger(Arc::new(log));
     let environment = builder.build().map_err(|error| error.to_string())?;
     environment.set_log_level(LogLevel::Error);

@@ -12,6 +12,8 @@ use crate::probes::Probe;
 /// Why a job has no output.
 pub enum Mishap {
     Dropped(DropReason),
+    /// A backend gave no output for this input, and serves on. It may have lost one worker of several.
+    Declined,
     /// The model has shown itself to be wrong, and must leave service.
     Wrong(Error),
 }

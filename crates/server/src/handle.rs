@@ -39,7 +39,8 @@ pub fn start<G: Gate + 'static>(
     let (backend, links) = (Backend::new(settings)?, Links::new()?);
     let (sender, commands) = mpsc::channel();
     let mailbox = Mailbox { commands: sender, waker: links.waker()?.into() };
-    let jobs = Jobs::new(settings.workers(), &mailbox)?;
+    let can_stop = settings.is_on_cores() && !settings.batches && gate.allows_stops();
+    let jobs = Jobs::new(settings.workers(), can_stop, &mailbox)?;
     let class = Class { id: settings.class()?.id(), is_bit_exact: settings.is_bit_exact() };
     let driver = Driver::new(settings, class, links, commands, jobs, Box::new(gate));
     let (findings, pushes) = (driver.findings.clone(), driver.pushes.clone());
@@ -59,17 +60,27 @@ pub struct Handle {
     pub(crate) findings: watch::Sender<Findings>,
     pub(crate) pushes: Pushes,
     pub(crate) partners: Partners,
-    backend: Option<Arc<Backend>>,
+    pub(crate) backend: Option<Arc<Backend>>,
 }
 
 impl Handle {
     /// Loads and warms a bundle. It blocks the caller, but not the server.
     pub fn load(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
+        self.load_while(bundle, priority, &|| true)
+    }
+
+    /// It waits for a backend only while the bundle `is_wanted`.
+    pub(crate) fn load_while(
+        &self,
+        bundle: &Arc<Bundle>,
+        priority: Priority,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> anyhow::Result<Arc<Model>> {
         let (bundle, settings) = (&Arc::new(bundle.held_open()?), &self.settings);
         let (reference, known) = self.reference_for(bundle, priority)?.unzip();
         let (reference, known) = (reference.map(Arc::new), known.unwrap_or_default());
         let (engine, embedded): (Arc<dyn Engine>, _) = match (&self.backend, &reference) {
-            (Some(backend), Some(_)) => (Arc::new(backend.load(bundle, known)?), None),
+            (Some(backend), Some(_)) => (Arc::new(backend.load(bundle, known, is_wanted)?), None),
             _ => {
                 let settings =
                     if reference.is_some() { settings.clone() } else { settings.on_cpu().into() };

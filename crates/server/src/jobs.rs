@@ -25,6 +25,7 @@ pub struct Jobs {
     waiting: VecDeque<Inference>,
     running: Vec<Running>,
     cores: usize,
+    can_stop: bool,
     threads: Sender<Task>,
     pub outcomes: VecDeque<Outcome>,
     /// The lanes whose jobs have just overrun.
@@ -40,7 +41,7 @@ struct Running {
 
 impl Jobs {
     /// The threads' outcomes come back as [`Command::Ran`].
-    pub fn new(cores: usize, mailbox: &Mailbox) -> io::Result<Self> {
+    pub fn new(cores: usize, can_stop: bool, mailbox: &Mailbox) -> io::Result<Self> {
         let (threads, queue) = mpsc::channel::<Task>();
         let queue = Arc::new(Mutex::new(queue));
         for number in 0..cores {
@@ -54,21 +55,40 @@ impl Jobs {
             })?;
         }
         let (waiting, running, outcomes, overruns) = Default::default();
-        Ok(Self { waiting, running, cores, threads, outcomes, overruns })
+        Ok(Self { waiting, running, cores, can_stop, threads, outcomes, overruns })
     }
 
     pub fn add(&mut self, inference: Inference) {
         match inference.model.embedded {
-            Some(_) => self.waiting.push_back(inference),
+            Some(_) => {
+                let place = self.waiting.partition_point(|it| it.yields <= inference.yields);
+                self.waiting.insert(place, inference)
+            }
             None => _ = self.threads.send(Box::new(|| inference.run())),
         }
     }
 
+    /// With more lanes than cores, a query that has a lane may yet need the core of a job that yields.
+    fn stop_for_queries(&mut self) {
+        let queries = self.waiting.partition_point(|it| !it.yields);
+        while self.on_cores().count() + queries > self.cores
+            && let Some(lane) = self.on_cores().filter(|it| it.yields).last().map(|it| it.lane)
+        {
+            self.cancel(lane);
+        }
+    }
+
+    /// One that has overrun may hang, and must keep no lane but its own from a core.
+    fn on_cores(&self) -> impl Iterator<Item = &Inference> {
+        self.running.iter().filter(|it| !it.has_overrun).filter_map(|it| it.inference.as_ref())
+    }
+
     /// Starts those that can. `watch` must make the loop wake when that socket can be read.
     pub fn start(&mut self, watch: impl Fn(BorrowedFd) -> io::Result<()>) {
-        // One that has overrun may hang, and must keep no lane but its own from a core.
-        let on_cores = self.running.iter().filter(|it| it.inference.is_some() && !it.has_overrun);
-        let (mut on_cores, mut place) = (on_cores.count(), 0);
+        if self.can_stop {
+            self.stop_for_queries();
+        }
+        let (mut on_cores, mut place) = (self.on_cores().count(), 0);
         while on_cores < self.cores && place < self.waiting.len() {
             let is_alone = self.running.is_empty() && self.waiting.len() == 1;
             let Some(started) = self.waiting[place].start(is_alone).transpose() else {

@@ -20,12 +20,14 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout_at;
 
 use crate::model::Model;
+use crate::process::is_the_machines;
 use crate::{Handle, Priority, idle_time};
 
 /// A bundle that has moved to other servers goes once it has had no job for this long.
 const LINGER: Duration = Duration::from_secs(30);
 /// A replaced version stays in memory for this long, unless another load needs the room.
 const STANDBY: Duration = Duration::from_mins(10);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct ModelManager {
@@ -81,6 +83,20 @@ impl ModelManager {
         }
     }
 
+    /// An error stops the whole fleet's rollout, so this waits out the machine's own faults.
+    fn load_afresh(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
+        let is_wanted = || self.held.lock().unwrap().wanted.contains(bundle.digest_hex());
+        loop {
+            match self.server.load_while(bundle, priority, &is_wanted) {
+                Err(error) if is_the_machines(&error) && is_wanted() => {
+                    tracing::warn!("cannot load bundle {} yet: {error:#}", bundle.digest());
+                    std::thread::sleep(RETRY_AFTER);
+                }
+                result => return result,
+            }
+        }
+    }
+
     /// Stops serving the bundles whose time is up, and says when to look again.
     fn remove_unwanted(&self, now: Instant) -> Option<Instant> {
         let Held { models, wanted, elsewhere, leaving, fallbacks, standby, .. } =
@@ -128,6 +144,7 @@ impl Host for ModelManager {
     }
 
     fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {
+        self.server.backend.iter().for_each(|it| it.forget_unless(|it| wanted.contains(it)));
         let held = &mut *self.held.lock().unwrap();
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
         self.changed.notify_one();
@@ -157,7 +174,7 @@ impl Host for ModelManager {
             let busy = self.held.lock().unwrap().busy;
             let priority = if gives_way { Priority::low_beside(busy) } else { Priority::normal() };
             let standby = self.held.lock().unwrap().take_standby(bundle);
-            let model = standby.map_or_else(|| self.server.load(bundle, priority), Ok)?;
+            let model = standby.map_or_else(|| self.load_afresh(bundle, priority), Ok)?;
             let mut held = self.held.lock().unwrap();
             // It may have been withdrawn or moved while it loaded.
             if lacks(&held) && held.wanted.contains(bundle.digest_hex()) {

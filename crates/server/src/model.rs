@@ -64,7 +64,7 @@ pub struct Inference {
     pub model: Arc<Model>,
     pub role: Role,
     pub input: Bytes,
-    yields: bool,
+    pub(crate) yields: bool,
     /// The engine's count as it began.
     loads: u64,
 }
@@ -90,7 +90,10 @@ impl Inference {
     /// Runs it from start to end, on this thread.
     pub(crate) fn run(self) -> Outcome {
         let in_service = self.model.check_in_service().map_err(Mishap::Dropped);
-        let result = in_service.and_then(|()| self.model.engine.run(self.role, &self.input));
+        let result = in_service.and_then(|()| match &self.model.reference {
+            Some(reference) if reference.declined.contains(&self.input) => Err(Mishap::Declined),
+            _ => self.model.engine.run(self.role, &self.input),
+        });
         self.conclude(result)
     }
 
@@ -117,6 +120,10 @@ impl Inference {
             (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) if role == Role::Model => {
                 Err(Mishap::Dropped(reference.blame(input)))
             }
+            (Err(Mishap::Declined), Some(reference)) => {
+                model.examiner.check_soon();
+                reference.stand_in(role, input).map_err(Mishap::Dropped)
+            }
             (result, _) => result,
         };
         let result = match result {
@@ -125,6 +132,7 @@ impl Inference {
                 model.examiner.check_soon();
                 Err(why)
             }
+            Err(Mishap::Declined) => unreachable!("a backend has a reference"),
             Err(Mishap::Wrong(error)) => {
                 // Every lane finds damage to shared weights, and a reload may have mended it since.
                 if !error.is::<Damaged>() || model.engine.loads() == loads {

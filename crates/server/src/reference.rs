@@ -7,6 +7,7 @@
 //! the next load. A cheap model's answers are compared at other times too, while that takes little
 //! of a core. The examiner compares the latest of the rest, after they have left.
 
+mod declined;
 mod runners;
 
 use std::collections::VecDeque;
@@ -20,6 +21,7 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, ROUNDING, Role};
 use tailcut_runtime::Device;
 
+use self::declined::Declined;
 use self::runners::{Runners, Turn};
 use crate::engine::{Engine, Mishap};
 use crate::label_budget::LabelBudget;
@@ -58,6 +60,7 @@ pub struct Reference {
     cost: Duration,
     runners: Runners,
     record: Mutex<Record>,
+    pub declined: Declined,
 }
 
 #[derive(Default)]
@@ -109,6 +112,7 @@ impl Reference {
             cost,
             runners: Runners::new(runner, settings.cores().min(settings.workers())),
             record: Mutex::new(Record { labels, ..Record::default() }),
+            declined: Declined::default(),
         };
         reference.doubt();
         Ok((reference, probes))
@@ -204,6 +208,12 @@ impl Reference {
     /// Whose fault it is that the engine has failed on this query.
     pub fn blame(&self, input: &[u8]) -> DropReason {
         self.run(&mut self.runners.take(), input).err().unwrap_or(DropReason::Faulty)
+    }
+
+    /// Runs a job that the engine has declined.
+    pub fn stand_in(&self, role: Role, input: &[u8]) -> Result<Output, DropReason> {
+        self.declined.add(input);
+        self.run_as(role, &mut self.runners.take(), input)
     }
 
     /// Returns the right output.

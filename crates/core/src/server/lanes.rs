@@ -113,10 +113,16 @@ impl Lanes {
         })
     }
 
-    /// Returns its job's tenant.
-    pub fn note_overrun(&mut self, lane: usize) -> Option<u64> {
+    /// Its job may hang, so it yields from now on. But one at a time `may_finish`, or no slow input
+    /// would ever be answered, and no hanging one quarantined. Returns its tenant.
+    pub fn note_overrun(&mut self, lane: usize, may_finish: bool, now: Time) -> Option<u64> {
+        let is_first = self.slots.iter().flatten().all(|it| !it.has_overrun || it.job.yields());
         let running = self.slots.get_mut(lane)?.as_mut()?;
         running.has_overrun = true;
+        if !(is_first && may_finish || running.job.yields()) {
+            running.job.demote();
+            self.busy.change(-1, now);
+        }
         Some(running.job.tenant)
     }
 
@@ -306,7 +312,8 @@ impl Lanes {
         stops: bool,
         now: Time,
     ) -> Load {
-        let percent = |usage: &Usage| (100.0 * usage.average / self.count() as f32).round() as u8;
+        let percent =
+            |usage: &Usage| (100.0 * usage.average_at(now) / self.count() as f32).round() as u8;
         Load {
             others: others.try_into().unwrap_or(u16::MAX),
             busy_percent: percent(&self.busy),
@@ -333,9 +340,13 @@ struct Usage {
 }
 
 impl Usage {
-    fn change(&mut self, by: isize, now: Time) {
+    fn average_at(&self, now: Time) -> f32 {
         let weight = (now - self.changed).div_duration_f32(USAGE_WINDOW).min(1.0);
-        self.average += weight * (self.lanes as f32 - self.average);
+        self.average + weight * (self.lanes as f32 - self.average)
+    }
+
+    fn change(&mut self, by: isize, now: Time) {
+        self.average = self.average_at(now);
         self.lanes = self.lanes.saturating_add_signed(by);
         self.changed = now;
     }

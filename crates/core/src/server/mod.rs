@@ -16,7 +16,7 @@ pub use api::{Action, Event, PeerId, Rechecks};
 use lanes::{Held, Lanes, is_same_model};
 use reservations::Reservations;
 use retained::Retained;
-use tenants::{Standing, Tenants};
+use tenants::{Standing, Tenants, time_to_pay};
 use times::Kind;
 
 use crate::protocol::{
@@ -51,6 +51,8 @@ pub struct Server<I, O> {
     reservations: Reservations,
     retained: Retained<O>,
     tenants: Tenants,
+    /// A job has hung, and until then every job that overruns must yield.
+    wary_until: Time,
     last_tick: Time,
     outbox: VecDeque<Action<I, O>>,
 }
@@ -128,6 +130,7 @@ impl<I, O: Clone> Server<I, O> {
             reservations: Reservations::default(),
             retained: Retained::new(),
             tenants: Tenants::default(),
+            wary_until: Time::ZERO,
             last_tick: Time::ZERO,
             outbox: VecDeque::new(),
         }
@@ -372,9 +375,17 @@ impl<I, O: Clone> Server<I, O> {
 
     /// It may be the first of a flood, so all of its tenant's jobs yield from now on.
     fn overran(&mut self, lane: usize, now: Time) {
-        let Some(tenant) = self.lanes.note_overrun(lane) else { return };
+        let Some(tenant) =
+            self.lanes.note_overrun(lane, now >= self.wary_until || !self.is_on_cores, now)
+        else {
+            return;
+        };
         self.tenants.charge(tenant, Duration::ZERO, self.lanes.count(), now);
         self.demote_debtors(now);
+        if self.is_on_cores && self.yields(lane) {
+            self.stop_for_queries();
+            self.note_change(None);
+        }
     }
 
     /// The jobs that it holds already are treated as new ones of their tenants would be.
@@ -458,7 +469,11 @@ impl<I, O: Clone> Server<I, O> {
         if result.is_ok() {
             self.lanes.learn(&running, now);
         } else if running.has_overrun || matches!(result, Err(DropReason::Crashed)) {
-            self.tenants.charge(running.job.tenant, now - running.started, self.lanes.count(), now);
+            let (lost, lanes) = (now - running.started, self.lanes.count());
+            if running.has_overrun && !running.job.yields() {
+                self.wary_until = running.started + time_to_pay(lost, lanes);
+            }
+            self.tenants.charge(running.job.tenant, lost, lanes, now);
             self.demote_debtors(now);
         }
         // First, or the report on its output would show its frontend a free lane.

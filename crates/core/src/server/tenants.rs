@@ -14,6 +14,8 @@ const SHARE_ONE_IN: u32 = 10;
 const WINDOW: Duration = Duration::from_secs(10);
 /// What a loss counts for beside its own time, since a worker must be replaced.
 const REPLACEMENT: Duration = Duration::from_millis(25);
+/// So that a tenant is forgiven within a minute of its last loss.
+const MOST_DEBT: Duration = Duration::from_secs(40);
 const SHARED_FOR: Duration = Duration::from_mins(10);
 
 #[derive(Default)]
@@ -62,6 +64,12 @@ impl Tenants {
     pub fn charge(&mut self, tenant: u64, lost: Duration, lanes: usize, now: Time) {
         let old = self.debts.extract_if(.., |it| it.0 == tenant || it.1 + WINDOW <= now);
         let paid_at = old.map(|it| it.1).fold(now, Time::max);
-        self.debts.push((tenant, paid_at + (lost + REPLACEMENT) * SHARE_ONE_IN / lanes as u32));
+        let paid_at = paid_at + time_to_pay(lost, lanes);
+        self.debts.push((tenant, paid_at.min(now + MOST_DEBT)));
     }
+}
+
+/// The time in which so much lost time is just within the share.
+pub fn time_to_pay(lost: Duration, lanes: usize) -> Duration {
+    ((lost + REPLACEMENT) * SHARE_ONE_IN / lanes as u32).min(MOST_DEBT)
 }

@@ -97,7 +97,12 @@ impl Node {
         let loader = Loader { context: context.clone(), address, cache, tried };
 
         let stop = watch::Sender::new(());
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        // At a limit on processes, blocking work waits for a thread if there is any, and else it panics.
+        let runtime = Builder::new_current_thread()
+            .thread_keep_alive(std::time::Duration::MAX)
+            .enable_all()
+            .build()?;
+        runtime.spawn_blocking(|| ());
         runtime.spawn(vital(report_findings(context.clone())));
         runtime.spawn(vital(registration.keep(inputs)));
         runtime.spawn(cleanup::retire_predecessors(session.store.clone(), handles));

@@ -62,6 +62,10 @@ pub struct Status(pub StatusCode, pub String);
 #[error("it says that it is ready, and so may only be full")]
 pub struct Crowded;
 
+#[derive(Debug, thiserror::Error)]
+#[error("it hung up while it was loading the model")]
+pub struct DiedInUpload;
+
 /// Unlike an answer with no id, which an input might draw, this is the backend's own fault.
 #[derive(Debug, thiserror::Error)]
 #[error("the backend mixes up its requests")]
@@ -252,6 +256,12 @@ impl Client {
         response.is_ok_and(|response| response.status().is_success())
     }
 
+    /// MLServer listens before it has loaded its models. The protocol's word for "not ready" is 400.
+    pub fn is_starting(&self) -> bool {
+        let health = self.read(self.agent.get(format!("{}/v2/health/ready", self.url)).call());
+        health.is_err_and(|error| is_down(&error) || status_of(&error) == Some(400))
+    }
+
     /// Loads a model from these very bytes, by Triton's model repository extension.
     pub fn upload(&self, name: &str, config: &Value, onnx: &[u8]) -> Result<()> {
         // If the configuration is the one that it has, Triton says yes and keeps its old weights.
@@ -259,8 +269,12 @@ impl Client {
         config["parameters"]["tailcut_upload"] = json!({ "string_value": format!("{id:016x}") });
         let (config, file) = (config.to_string(), BASE64.encode(onnx));
         let bytes = config.len() + file.len();
-        self.manage(name, "load", json!({ "config": config, "file:1/model.onnx": file }))
-            .map_err(|error| explain_size_limit(error, bytes))
+        self.manage(name, "load", json!({ "config": config, "file:1/model.onnx": file })).map_err(
+            |error| match error.downcast_ref::<Unreachable>() {
+                Some(it) if it.was_sent() && !it.is_timeout() => error.context(DiedInUpload),
+                _ => explain_size_limit(error, bytes),
+            },
+        )
     }
 
     pub fn unload(&self, name: &str) -> Result<()> {

@@ -6,25 +6,23 @@
 
 mod client;
 mod connections;
+mod loading;
 mod loads;
 mod remote;
 mod shapes;
 mod tensors;
 mod turnstiles;
 
-use std::sync::{Arc, Once};
-use std::time::Duration;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Map, Value};
 use tailcut_bundle::Bundle;
 use tailcut_core::Role;
 
-use crate::engine::Engine;
-use crate::probes::{NoRoom, Probe};
 use crate::settings::{BackendArgs, Settings};
-use client::{Client, is_down};
-use remote::Remote;
+use client::Client;
 use turnstiles::Turnstiles;
 
 pub struct Backend {
@@ -33,6 +31,8 @@ pub struct Backend {
     /// Triton's configuration for each model, if we upload them.
     upload: Option<Value>,
     turnstiles: Turnstiles,
+    /// For each digest, how often the backend has died while it was sent that bundle.
+    fatal_uploads: Mutex<HashMap<String, u32>>,
 }
 
 impl Backend {
@@ -47,22 +47,8 @@ impl Backend {
             client,
             upload,
             turnstiles: Turnstiles::default(),
+            fatal_uploads: Mutex::default(),
         })))
-    }
-
-    /// Waits for a backend that is down or full: an error here would stop the whole fleet's rollout.
-    pub fn load(self: &Arc<Self>, bundle: &Arc<Bundle>, probes: Vec<Probe>) -> Result<Remote> {
-        ensure!(!probes.is_empty(), "its model fails on every probe");
-        let (remote, warned) = (Remote::new(self.clone(), bundle.clone(), probes), Once::new());
-        // That also warms it up.
-        while let Err(error) = remote.check(&Vec::from_iter(remote.probes())) {
-            if !is_down(&error) && !error.is::<NoRoom>() {
-                return Err(error);
-            }
-            warned.call_once(|| tracing::warn!("waiting for the backend: {error:#}"));
-            std::thread::sleep(Duration::from_millis(250));
-        }
-        Ok(remote)
     }
 
     fn name(&self, bundle: &Bundle, role: Role) -> String {

@@ -27,9 +27,12 @@ use crate::spare_time::{Check, SpareTime};
 const TRIES: usize = 5;
 /// A probe that finds the backend full asks again this often.
 const KNOCK_EVERY: Duration = Duration::from_millis(5);
+/// A backend that fails a request, and then answers none for this long, has gone down.
+const LONGEST_SILENCE: Duration = Duration::from_millis(500);
+const INTERNAL_ERROR: u16 = 500;
 const TOO_MANY_REQUESTS: u16 = 429;
 
-/// Dropping it unloads the models, if we uploaded them.
+/// Dropping it unloads the models, if we uploaded them and no other load uses them.
 pub struct Remote {
     backend: Arc<Backend>,
     bundle: Arc<Bundle>,
@@ -41,6 +44,8 @@ pub struct Remote {
     is_known: AtomicBool,
     /// Our uploads, and the times that nothing listened at the backend's port.
     fresh_starts: AtomicU64,
+    /// When its latest output came, and how long that had taken.
+    last_output: Mutex<(Instant, Duration)>,
 }
 
 struct Model {
@@ -93,6 +98,7 @@ impl Remote {
             extensions: Mutex::default(),
             is_known: false.into(),
             fresh_starts: 0.into(),
+            last_output: (Instant::now(), Duration::ZERO).into(),
         }
     }
 
@@ -195,7 +201,7 @@ impl Remote {
         let may_mix = !keeps_shapes_apart && !self.backend.settings.backend.backend_never_batches;
         let inside = (may_mix && role.is_parity()).then(|| turn.model.pass.shapes().enter(role));
         let job = Job { bundle: &self.bundle, role, input, is_binary };
-        let before = turn.model.loads.begin();
+        let (began, before) = (Instant::now(), turn.model.loads.begin());
         let output = self.backend.client.infer(&mut turn.lane, may_open, &turn.model.name, &job);
         drop(inside);
         if output.as_ref().is_err_and(|error| error.is::<Crowded>()) {
@@ -213,6 +219,7 @@ impl Remote {
             _ => {}
         }
         let (output, version) = output?;
+        *self.last_output.lock().unwrap() = (Instant::now(), began.elapsed());
         turn.model.loads.note_version(version, || self.backend.client.connections.count_break())?;
         self.is_same_load(turn, before)?;
         ensure!(
@@ -274,6 +281,21 @@ impl Remote {
         }
     }
 
+    /// Whether it soon answers a probe or any other request. Its status cannot tell us, since one
+    /// whose worker has died says 500 as for a model's error, or 503 as when it is full.
+    fn is_still_up(&self) -> bool {
+        let (began, Probe { role, input, .. }) = (Instant::now(), &self.probes[0]);
+        let until = began + LONGEST_SILENCE + 2 * self.last_output.lock().unwrap().1;
+        while Instant::now() < until {
+            if self.last_output.lock().unwrap().0 > began {
+                return true;
+            } else if self.send(&mut self.turn(*role, true), true, *role, input).is_err() {
+                thread::sleep(KNOCK_EVERY);
+            }
+        }
+        false
+    }
+
     fn model(&self, role: Role) -> &Model {
         &self.models[usize::from(role.is_parity())]
     }
@@ -286,7 +308,14 @@ impl Engine for Remote {
                 return Mishap::Wrong(error);
             }
             tracing::warn!(bundle = %self.bundle.digest(), ?role, "the backend failed: {error:#}");
-            Mishap::Dropped(drop_reason(&error))
+            let is_unclear = status_of(&error) == Some(INTERNAL_ERROR) || error.is::<Crowded>();
+            match drop_reason(&error) {
+                DropReason::Lost | DropReason::Failed if is_unclear => match self.is_still_up() {
+                    true => Mishap::Declined,
+                    false => Mishap::Dropped(DropReason::Lost),
+                },
+                why => Mishap::Dropped(why),
+            }
         })
     }
 
@@ -321,8 +350,13 @@ impl Engine for Remote {
         };
         for probes in probes.chunks(self.backend.settings.lanes().into()) {
             thread::scope(|scope| {
-                let checks = Vec::from_iter(probes.iter().map(|it| scope.spawn(|| check(it))));
-                checks.into_iter().try_for_each(|check| check.join().expect("a probe panicked"))
+                let start =
+                    |probe| thread::Builder::new().spawn_scoped(scope, move || check(probe));
+                let checks = Vec::from_iter(probes.iter().map(|&it| (it, start(it))));
+                checks.into_iter().try_for_each(|(probe, started)| match started {
+                    Ok(thread) => thread.join().expect("a probe panicked"),
+                    Err(_) => check(probe),
+                })
             })?;
         }
         // Or else the next query would have to wait for this.
@@ -345,10 +379,14 @@ impl Engine for Remote {
 
 impl Drop for Remote {
     fn drop(&mut self) {
-        for Model { name, .. } in self.models.iter().filter(|_| self.backend.upload.is_some()) {
-            if let Err(error) = self.backend.client.unload(name) {
-                tracing::warn!("cannot unload `{name}` from the backend: {error:#}");
-            }
+        for Model { name, pass, .. } in
+            self.models.drain(..).filter(|_| self.backend.upload.is_some())
+        {
+            pass.give_up(|| {
+                if let Err(error) = self.backend.client.unload(&name) {
+                    tracing::warn!("cannot unload `{name}` from the backend: {error:#}");
+                }
+            });
         }
     }
 }

@@ -18,6 +18,8 @@ pub struct Turnstiles(Mutex<HashMap<String, Arc<Turnstile>>>);
 struct Turnstile {
     /// How many of its passes are for a model that mixes rows.
     mixers: AtomicUsize,
+    /// How many of its passes have not been given up. It is locked while the last unloads the model.
+    users: Mutex<usize>,
     losses: Mutex<Losses>,
     shapes: OneShape,
 }
@@ -38,9 +40,11 @@ pub struct Pass {
 
 impl Turnstiles {
     pub fn pass(&self, name: &str, mixes_rows: bool) -> Pass {
-        let all = &mut *self.0.lock().unwrap();
+        let mut all = self.0.lock().unwrap();
         all.retain(|_, it| Arc::strong_count(it) > 1);
         let turnstile = all.entry(name.to_owned()).or_default().clone();
+        drop(all);
+        *turnstile.users.lock().unwrap() += 1;
         turnstile.mixers.fetch_add(mixes_rows.into(), SeqCst);
         Pass { turnstile, mixes_rows }
     }
@@ -51,6 +55,15 @@ impl Pass {
     pub fn enter(&self) -> Option<MutexGuard<'_, Losses>> {
         let Turnstile { mixers, losses, .. } = &*self.turnstile;
         (mixers.load(SeqCst) > 0).then(|| losses.lock().unwrap())
+    }
+
+    /// It calls `unload` unless another load, of this bundle or any other, still uses the name.
+    pub fn give_up(self, unload: impl FnOnce()) {
+        let users = &mut *self.turnstile.users.lock().unwrap();
+        *users -= 1;
+        if *users == 0 {
+            unload();
+        }
     }
 
     pub fn shapes(&self) -> &OneShape {

@@ -118,6 +118,7 @@ impl Exam {
                 }
                 Err(Mishap::Dropped(DropReason::Failed)) => {}
                 Err(Mishap::Dropped(why)) => bail!("that input got no output ({why:?})"),
+                Err(Mishap::Declined) => bail!("the backend declined that input"),
                 Err(Mishap::Wrong(error)) => return Err(error),
             }
         }

@@ -4,10 +4,10 @@ use std::fs::{self, File};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{
     Pid, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, wait,
 };
@@ -21,6 +21,7 @@ use super::system::{enter_idle_class, exit, fork, on_signal};
 use crate::priority::thread_cpu_time;
 
 const OOM_SCORE: &str = "/proc/self/oom_score_adj";
+const REAP_EVERY: Duration = Duration::from_secs(1);
 
 static INTERRUPTER: OnceLock<Interrupter> = OnceLock::new();
 
@@ -41,6 +42,9 @@ pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
 
     let server = Channel(io::stdin().as_fd().try_clone_to_owned()?);
     let (order, files) = server.receive::<Load>()?;
+    if order.device.numeric_class().is_ok_and(|it| it.id() != order.class) {
+        return Ok(server.send(&Progress::OtherClass, &[])?);
+    }
     // If memory runs out, the kernel should end this load and nothing that serves.
     let usual_score = fs::read(OOM_SCORE).inspect(|_| _ = fs::write(OOM_SCORE, "1000"));
     keep_freed_memory(false);
@@ -51,12 +55,11 @@ pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
     let Ok((mut loaded, code)) = loaded else { exit(0) };
     INTERRUPTER.get_or_init(|| loaded.runtime.interrupter());
 
-    while let Ok(((), descriptors)) = server.receive() {
+    while let Ok(descriptors) = next_order(&server) {
         // Other devices have threads or contexts, which no fork survives.
         if !loaded.is_on_one_core {
             exit(loaded.work(descriptors, code).is_err().into());
         }
-        reap(WaitOptions::NOHANG);
         let loader = getpid();
         match fork() {
             Ok(false) => {}
@@ -73,20 +76,35 @@ pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
     exit(0)
 }
 
+/// For a worker. Those that end meanwhile must not stay as zombies.
+fn next_order(server: &Channel) -> io::Result<Vec<OwnedFd>> {
+    loop {
+        let has_come = server.is_ready_within(REAP_EVERY);
+        reap(WaitOptions::NOHANG);
+        if has_come {
+            return server.receive().map(|((), descriptors)| descriptors);
+        }
+    }
+}
+
 extern "C" fn interrupt(_: libc::c_int) {
     INTERRUPTER.get().inspect(|it| it.interrupt());
 }
 
-/// No thread can leave the idle class, so work in idle time has one of its own.
+/// No thread can leave the idle class, so work in idle time has one of its own, if one can be had.
 fn at_priority<T: Send>(in_idle_time: bool, work: impl FnOnce() -> T + Send) -> Result<T> {
-    if !in_idle_time {
-        return Ok(work());
-    }
-    let work = || {
+    let mut work = Some(work);
+    let mut work = || work.take().map(|it| it());
+    let in_idle_class = || {
         enter_idle_class(None);
         work()
     };
-    thread::scope(|scope| scope.spawn(work).join()).map_err(|_| anyhow!("its process panicked"))
+    let apart = || {
+        thread::scope(|it| {
+            thread::Builder::new().spawn_scoped(it, in_idle_class).ok()?.join().ok()?
+        })
+    };
+    in_idle_time.then(apart).flatten().or_else(work).context("its process panicked")
 }
 
 fn reap(options: WaitOptions) {
@@ -97,11 +115,6 @@ fn open(order: &Load, files: Vec<OwnedFd>) -> Result<(Runtime, Bundle)> {
     let held = order.files.iter().cloned().zip(files.into_iter().map(|it| File::from(it).into()));
     let bundle = Bundle::open_held(order.dir.clone().into(), held.collect())?;
     ensure!(bundle.digest_hex() == order.digest, "its manifest has been replaced");
-    ensure!(
-        order.device.numeric_class()?.id() == order.class,
-        "ONNX Runtime or the C library has been replaced since this server started\n\
-         hint: restart the server"
-    );
     Ok((Runtime::open_for_serving(&bundle, order.device)?, bundle))
 }
 

@@ -16,8 +16,14 @@ pub enum Failure {
     Stopped,
     #[error("its worker crashed")]
     Crashed,
+    /// It had not run for long enough to bring that on itself.
+    #[error("its worker was killed")]
+    Killed,
     #[error("it was stopped at `--inference-timeout-ms`")]
     Endless(Duration),
+    /// Memory ran short, and this job's own worker had taken much of it.
+    #[error(transparent)]
+    Greedy(NoMemory),
     #[error(transparent)]
     NoMemory(#[from] NoMemory),
     /// It is frozen or blocked, which no input is known to cause.
@@ -45,14 +51,26 @@ pub enum Damaged {
 #[error("the process that held its weights has ended")]
 pub struct LoaderEnded;
 
+/// Whether a load has failed for want of a process, a thread or a descriptor, and not for its model.
+pub fn is_the_machines(error: &anyhow::Error) -> bool {
+    error.root_cause().is::<std::io::Error>()
+        || error.is::<LoaderEnded>()
+        || matches!(error.downcast_ref(), Some(Failure::Killed | Failure::Stalled))
+}
+
 impl Failure {
+    /// A frontend blames the input for the first two, and so the machine's own faults must be neither.
     pub fn drop_reason(&self) -> DropReason {
         match self {
             Self::Failed(_) => DropReason::Failed,
+            Self::Crashed | Self::Endless(_) | Self::Greedy(_) => DropReason::Crashed,
             Self::Stopped => DropReason::Cancelled,
-            Self::Crashed | Self::Endless(_) | Self::NoMemory(_) => DropReason::Crashed,
-            Self::Stalled | Self::Starved => DropReason::Lost,
-            Self::NoWorker(_) | Self::Damaged(..) => DropReason::NotServing,
+            Self::Killed
+            | Self::NoMemory(_)
+            | Self::Stalled
+            | Self::Starved
+            | Self::NoWorker(_)
+            | Self::Damaged(..) => DropReason::NotServing,
         }
     }
 

@@ -12,11 +12,12 @@ use anyhow::{Context, Result, anyhow, bail};
 use rustix::process::{Pid, Signal, kill_process};
 use tailcut_bundle::Bundle;
 use tailcut_observe::log::BackgroundStderr;
-use tailcut_runtime::Device;
+use tailcut_runtime::{Device, Library};
 
 use super::channel::Channel;
 use super::failure::Failure;
 use super::messages::{Load, Progress};
+use super::system::exit_to_restart;
 use super::timer::{Limits, Timer};
 use crate::priority::Priority;
 use crate::settings::Settings;
@@ -32,8 +33,29 @@ pub struct Loader {
     pub device: Device,
 }
 
+/// The kernel does that when memory runs out, but so may anyone.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the process that was loading it ended with {0}\nhint: the kernel does that when memory runs out, so give the server more"
+)]
+struct Killed(ExitStatus);
+
 impl Loader {
     pub fn load(
+        bundle: &Bundle,
+        device: Device,
+        settings: &Settings,
+        priority: &mut Priority,
+    ) -> Result<Self> {
+        match Self::try_once(bundle, device, settings, priority) {
+            Err(error) if error.is::<Killed>() => {
+                Self::try_once(bundle, device, settings, priority)
+            }
+            result => result,
+        }
+    }
+
+    fn try_once(
         bundle: &Bundle,
         device: Device,
         settings: &Settings,
@@ -66,6 +88,17 @@ impl Loader {
                     runs = if may_hang { 1 } else { BUILD_IN_RUNS }
                 }
                 Ok(Progress::Ended(Ok(()))) => return Ok(Self { channel, pid, device }),
+                Ok(Progress::OtherClass) => {
+                    exit_to_restart("ONNX Runtime or the C library has been replaced")
+                }
+                // It may need other files of its own release.
+                Ok(Progress::Ended(Err(problem)))
+                    if Library::get().is_some_and(Library::is_replaced) =>
+                {
+                    exit_to_restart(&format!(
+                        "ONNX Runtime has been replaced, and a load failed: {problem}"
+                    ))
+                }
                 Ok(Progress::Ended(Err(problem))) => bail!(problem),
                 Err(_) => return Err(death(ended.join().ok().flatten().context("it was lost")?)),
             }
@@ -82,6 +115,7 @@ impl Loader {
 fn spawn(arguments: &[&str], socket: OwnedFd) -> Result<(Pid, JoinHandle<Option<ExitStatus>>)> {
     let mut command = Command::new("/proc/self/exe");
     command.arg0("tailcut").args(arguments).env_remove("TAILCUT_CONFIG");
+    command.envs(Library::get().map(Library::variable));
     command.stdin(socket).stdout(Stdio::null()).stderr(Stdio::piped());
     let (report, started) = mpsc::channel();
     let ended = thread::Builder::new().name("loader".into()).spawn(move || {
@@ -98,9 +132,9 @@ fn spawn(arguments: &[&str], socket: OwnedFd) -> Result<(Pid, JoinHandle<Option<
 }
 
 fn death(status: ExitStatus) -> anyhow::Error {
-    let hint = match status.signal() {
-        Some(libc::SIGKILL) => "the kernel does that when memory runs out, so give the server more",
-        _ => "this ONNX Runtime cannot run the model, so export it again or use another release",
-    };
+    if status.signal() == Some(libc::SIGKILL) {
+        return Killed(status).into();
+    }
+    let hint = "this ONNX Runtime cannot run the model, so export it again or use another release";
     anyhow!("the process that was loading it ended with {status}\nhint: {hint}")
 }

@@ -24,7 +24,11 @@ pub struct Load {
 /// From a loader. After the last, each message to it brings the socket and the buffer for a new worker.
 #[derive(Serialize, Deserialize)]
 pub enum Progress {
-    Running { may_hang: bool },
+    Running {
+        may_hang: bool,
+    },
+    /// Its libraries are not those that the server started with.
+    OtherClass,
     Ended(Result<(), String>),
 }
 

@@ -17,7 +17,7 @@ mod timer;
 mod worker;
 
 pub use child::run_loader;
-pub use failure::{Damaged, Failure, LoaderEnded};
+pub use failure::{Damaged, Failure, LoaderEnded, is_the_machines};
 pub use messages::Reply;
 pub use pool::{Lease, Pool, Prober, Wake};
 pub use runner::Runner;

@@ -56,10 +56,11 @@ impl Pool {
     ) -> Result<Arc<Self>> {
         let workers: Result<_> = match source.forks() {
             true => thread::scope(|scope| {
-                let warming = (0..=lanes).map(|_| scope.spawn(|| source.warm_worker(priority)));
+                let warm = || source.warm_worker(priority);
+                let warming = (0..=lanes).map(|_| thread::Builder::new().spawn_scoped(scope, warm));
                 Vec::from_iter(warming)
                     .into_iter()
-                    .map(|it| it.join().expect("it panicked"))
+                    .map(|it| it?.join().expect("it panicked"))
                     .collect()
             }),
             false => (0..lanes).map(|_| source.worker()).collect(),

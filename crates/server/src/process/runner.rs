@@ -52,7 +52,7 @@ impl Runner {
     /// Runs it again after a crash. Anyone may kill a worker, but hardly two in a row.
     pub fn run_probe(&mut self, role: Role, input: &[u8]) -> Result<Output, Failure> {
         match self.run(role, input) {
-            Err(Failure::Crashed) => self.run(role, input),
+            Err(Failure::Crashed | Failure::Killed) => self.run(role, input),
             result => result,
         }
     }

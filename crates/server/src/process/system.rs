@@ -2,8 +2,8 @@
 
 #![expect(unsafe_code, reason = "they are all gathered here")]
 
-use std::io;
 use std::time::Duration;
+use std::{fs, io};
 
 use rustix::process::Pid;
 
@@ -25,6 +25,23 @@ pub fn cpu_time(process: Pid) -> Duration {
         }
     }
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// What it holds in memory, apart from files. It is zero if the process has gone.
+pub fn resident_bytes(process: Pid) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
+    let line = status.lines().find_map(|it| it.strip_prefix("RssAnon:")?.strip_suffix("kB"));
+    line.and_then(|it| it.trim().parse().ok()).unwrap_or(0_u64) << 10
+}
+
+/// Of a process that is ending. It is false once its parent has waited for it.
+pub fn was_killed(process: Pid) -> bool {
+    /// In proc_pid_stat(5), counted from the state.
+    const EXIT_CODE: usize = 49;
+
+    let fields = fs::read_to_string(format!("/proc/{process}/stat")).unwrap_or_default();
+    let code = fields.rsplit_once(')').and_then(|it| it.1.split_whitespace().nth(EXIT_CODE));
+    code.is_some_and(|it| it.parse() == Ok(libc::SIGKILL))
 }
 
 /// Returns true in the child. No other thread may be at work, as the child would inherit its locks.

@@ -16,7 +16,7 @@ use super::channel::{Buffer, Channel};
 use super::failure::{Damaged, Failure, LoaderEnded};
 use super::loader::Loader;
 use super::messages::{Reply, Run, Started};
-use super::system::enter_idle_class;
+use super::system::{enter_idle_class, resident_bytes, was_killed};
 use super::timer::{Limits, Timer};
 use crate::priority::Priority;
 
@@ -31,6 +31,7 @@ pub struct Worker {
     /// Of the job that it has not answered.
     timer: Option<Timer>,
     has_ended: bool,
+    bytes_at_start: u64,
     /// The one core that it may use, if it is kept to one.
     core: Option<usize>,
     pub is_in_idle_class: bool,
@@ -58,13 +59,15 @@ impl Worker {
         }
         let (Started { pid, is_whole }, _) = channel.receive().context("a worker did not start")?;
         ensure!(is_whole, Damaged::Weights);
+        let pid = Pid::from_raw(pid).context("a worker has no id")?;
         Ok(Self {
             channel,
             buffer,
-            pid: Pid::from_raw(pid).context("a worker has no id")?,
+            pid,
             loader,
             timer: None,
             has_ended: false,
+            bytes_at_start: resident_bytes(pid),
             core: None,
             is_in_idle_class: false,
             changes: Vec::new(),
@@ -160,8 +163,21 @@ impl Worker {
     }
 
     fn wait(&mut self, priority: &mut Priority) -> Result<Reply, Failure> {
-        self.timer.as_mut().expect("it has started").wait_for(&self.channel, priority)?;
+        let waited = self.timer.as_mut().expect("it has started").wait_for(&self.channel, priority);
+        waited.map_err(|failure| self.attribute(failure))?;
         self.receive()
+    }
+
+    /// Tells what its job has done from what has befallen it. The kernel also kills a job that takes
+    /// all memory, but that takes a while.
+    fn attribute(&self, failure: Failure) -> Failure {
+        let taken = || resident_bytes(self.pid).saturating_sub(self.bytes_at_start);
+        let has_overrun = self.timer.as_ref().is_some_and(Timer::has_overrun);
+        match failure {
+            Failure::NoMemory(full) if full.is_caused_by(taken()) => Failure::Greedy(full),
+            Failure::Crashed if !has_overrun && was_killed(self.pid) => Failure::Killed,
+            failure => failure,
+        }
     }
 
     /// Call it once its socket can be read.
@@ -173,7 +189,9 @@ impl Worker {
             Err(_) if self.loader.pid != self.pid && self.loader.has_ended() => {
                 return Err(Failure::NoWorker(LoaderEnded.into()));
             }
-            Err(_) if self.buffer.flags().has_begun.load(SeqCst) => return Err(Failure::Crashed),
+            Err(_) if self.buffer.flags().has_begun.load(SeqCst) => {
+                return Err(self.attribute(Failure::Crashed));
+            }
             Err(error) => return Err(Failure::NoWorker(error.into())),
         };
         let reply = self.buffer.bytes().get(..length).and_then(|it| postcard::from_bytes(it).ok());
@@ -195,7 +213,9 @@ impl Worker {
         let Some(timer) = &mut self.timer else { return Ok(false) };
         match timer.look() {
             Ok(_) => Ok(timer.has_overrun()),
-            Err(failure) if self.buffer.flags().has_begun.load(SeqCst) => Err(failure),
+            Err(failure) if self.buffer.flags().has_begun.load(SeqCst) => {
+                Err(self.attribute(failure))
+            }
             Err(failure) => Err(Failure::NoWorker(failure.into())),
         }
     }

@@ -83,3 +83,41 @@ fn a_lone_tenant_is_never_held_back() {
     tell(server, finished(), 2_010);
     assert_eq!(send(server, BAD, 3, 2_010), ["start 3"]);
 }
+
+#[test]
+fn a_tenant_is_forgiven_within_a_minute_however_long_its_jobs_have_hung() {
+    let server = &mut after(BAD);
+    for second in 1..60 {
+        tell(server, dropped(DropReason::Crashed), second * 1000);
+        send(server, BAD, 1 + second, second * 1000);
+    }
+    tell(server, finished(), 59_010);
+    send(server, GOOD, 100, 60_000);
+    tell(server, finished(), 60_010);
+    assert_eq!(send(server, BAD, 101, 119_000), ["start 101"]);
+}
+
+#[test]
+fn after_a_hang_even_a_lone_tenants_overruns_yield_for_a_while() {
+    for (ms, is_stopped) in [(1_100, true), (12_000, false)] {
+        let server = &mut after(BAD);
+        tell(server, Event::Overran { lane: 0 }, 60);
+        tell(server, dropped(DropReason::Crashed), 1_010);
+        assert_eq!(send(server, BAD, 2, ms), ["start 2"]);
+        assert!(send(server, BAD, 3, ms + 10).is_empty());
+        assert_eq!(
+            tell(server, Event::Overran { lane: 0 }, ms + 50) == ["stop lane 0"],
+            is_stopped
+        );
+    }
+}
+
+#[test]
+fn a_server_that_has_gone_idle_says_so() {
+    let server = &mut after(GOOD);
+    tell(server, finished(), 1_000);
+    let Event::Message { peer, .. } = run(0, 0, 0) else { unreachable!() };
+    server.handle(Event::Message { peer, message: ToServer::Ping }, at(2_000));
+    let Some(Action::Send { message, .. }) = server.poll_action(at(2_000)) else { panic!() };
+    assert_eq!(message.load.busy_percent, 0);
+}
