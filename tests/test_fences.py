@@ -255,7 +255,7 @@ def test_a_fleet_too_small_for_a_fence_keeps_it_from_that_version_through_any_re
     assert set(seen) == RIGHT and runs(wrong) == 0 and fences(nodes) == {"bad": "suspended"}
 
 
-def test_servers_that_contradict_each_other_at_once_are_not_all_suspended(nodes, images):
+def test_servers_that_contradict_each_other_at_once_all_stay_out(nodes, images):
     class Waiting(Meddler):
         """Differs on one image, and stays in service until each has been contradicted."""
 
@@ -282,9 +282,8 @@ def test_servers_that_contradict_each_other_at_once_are_not_all_suspended(nodes,
     frontends = [nodes.frontend(deadline_ms=5000) for _ in range(3)]
 
     def is_contradicted(index: int) -> bool:
-        """Each thousandth query is checked, though only two times in three on that server."""
-        for batch in [*np.split(images[3:1002], 9), images[[index]]]:
-            assert request(frontends[index], INFER, json_request(batch))[0] == 200
+        for _ in range(100):
+            assert request(frontends[index], INFER, json_request(images[[index]]))[0] == 200
         return len(told) > index
 
     with frozen(etcd.process.pid):
@@ -294,9 +293,9 @@ def test_servers_that_contradict_each_other_at_once_are_not_all_suspended(nodes,
         for server in servers:
             server.wait_for_log("lift the fence")
 
-    row = json_request(images[[3]], {"timeout": 200_000})
-    wait_until(lambda: all(request(it, INFER, row)[0] == 200 for it in frontends), "an answer")
-    assert list(fences(nodes).values()) == ["suspended", "suspended"]
+    wait_until(lambda: list(fences(nodes).values()) == ["suspended"] * 3, "three suspensions")
+    for index, frontend in enumerate(frontends):
+        assert request(frontend, INFER, json_request(images[[index]]))[0] == 503
 
 
 def test_a_fleet_on_one_machine_loses_only_the_wrong_server(nodes, deployed):
@@ -415,10 +414,10 @@ def test_two_that_differ_with_no_third_of_their_class_raise_an_alert(nodes, depl
     start(nodes, "sound", None, "--name=two")
     start(nodes, "rare", None, "--inference-threads=2")
     frontend = nodes.frontend()
-    warning = "may be wrong from one, two on version 1"
-    seen = ask_until(lambda: warning in " ".join(status(nodes)["warnings"]), "an alert", frontend)
+    warning = "wrong from some of one, two on version 1"
+    ask_until(lambda: warning in " ".join(status(nodes)["warnings"]), "an alert", frontend)
     assert frontend_metric(frontend, "tailcut_unsettled_disputes_total") > 0
-    assert set(seen) == {"right", "wrong"} and not fences(nodes) and not is_out(nodes)
+    assert set(ask(frontend, times=10)) == RIGHT and not fences(nodes) and not is_out(nodes)
 
 
 def test_past_a_fifth_of_the_fleet_a_wrong_server_raises_an_alert_and_stays_out(nodes, deployed):
@@ -433,15 +432,10 @@ def test_past_a_fifth_of_the_fleet_a_wrong_server_raises_an_alert_and_stays_out(
     wait_until(lambda: frontend_metric(frontends[0], **suspended) == 2, "the alert's metric")
 
 
-def test_a_class_whose_sound_servers_can_differ_keeps_half_of_them(nodes, deployed):
+def test_so_it_does_in_a_class_that_does_not_repeat_itself_to_the_bit(nodes, deployed):
     for index in range(5):
-        start(nodes, f"m{index}", WrongOnLabels(index, index + 5), "--inference-threads=2")
+        meddler = WrongOnLabels(*range(index, 10, 3)) if index < 3 else None
+        start(nodes, f"m{index}", meddler, "--inference-threads=2")
     frontends = [nodes.frontend() for _ in range(2)]
-
-    def has_none_to_spare() -> bool:
-        return has_logged(nodes, "half of it is out already") and len(fences(nodes)) == 2
-
-    seen = ask_until(has_none_to_spare, "the limit", *frontends) + ask(*frontends, times=50)
-    assert set(seen) == {"right", "wrong"}
-    assert Counter(fences(nodes).values()) == {"fenced": 1, "suspended": 1}
-    assert status(nodes)["models"][0]["loaded_on"]["1"] == 3
+    ask_until(lambda: len(fences(nodes)) == 3, "all three to be found", *frontends)
+    assert set(ask(*frontends, times=50)) == RIGHT and sorted(fences(nodes)) == ["m0", "m1", "m2"]

@@ -52,7 +52,7 @@ groups:
         expr: sum(increase(tailcut_unsettled_disputes_total[1h])) > 0
         labels: { severity: critical }
         annotations:
-          summary: "Servers differ and still serve, so exact answers may be wrong; `tailcut status` names them"
+          summary: "Servers differ with no majority, so two must agree on each answer; `tailcut status` names them"
 
       - alert: TailcutServerWithdrawn
         expr: tailcut_server_withdrawn > 0

@@ -269,7 +269,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: Servers differ and still serve, so exact answers may be wrong; `tailcut status` names them
+              summary: Servers differ with no majority, so two must agree on each answer; `tailcut status` names them
       - alertname: TailcutInputInQuarantine
         eval_time: 11m
         exp_alerts:

@@ -203,6 +203,10 @@ impl Code for Bundle {
         input.as_ref().into()
     }
 
+    fn to_input(&self, bytes: &[u8]) -> Option<Input> {
+        Some(bytes::Bytes::copy_from_slice(bytes).into())
+    }
+
     fn to_output(&self, output: &Self::Output) -> Self::Output {
         output.clone()
     }

@@ -76,7 +76,12 @@ pub trait Code {
         Arc::default()
     }
 
-    /// Likewise.
+    /// The reverse, for bytes that a server has kept.
+    fn to_input(&self, _bytes: &[u8]) -> Option<Self::Input> {
+        None
+    }
+
+    /// For a recheck too.
     fn to_output(&self, _output: &Self::Output) -> Output {
         Output::default()
     }

@@ -253,9 +253,9 @@ pub enum ToServer<I> {
     Fence(Digest, RecheckId),
     /// An operator has lifted the fence that this recheck led to.
     Lift(RecheckId),
-    /// A version 4 server that was [outvoted](Update::WasOutvoted) on this input now gets it right.
+    /// The server gets this disputed input right, and need not keep it.
     Acquitted(Digest, Fingerprint),
-    /// Only version 4 frontends send this, and it is ignored.
+    /// Asks for the disputed inputs that it keeps, each in an [`Update::Appeals`].
     Summons(Digest),
     /// The newest signed list of live bundles that the sender has. Only the fleet's code reads it.
     Epochs(Arc<[u8]>),
@@ -289,9 +289,20 @@ pub struct Class {
     pub is_bit_exact: bool,
 }
 
-/// Names a recheck, and the fence that follows if it fails. Its frontend draws it at random.
+/// Names a recheck, and the fence that follows if it fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RecheckId(pub u64);
+
+impl RecheckId {
+    /// Half of it tells whether an input that a server hands back is the one that was disputed.
+    pub(crate) fn new(random: u32, input: Fingerprint) -> Self {
+        Self(u64::from(random) << 32 | u64::from((input.0 >> 1) as u32))
+    }
+
+    pub(crate) fn is_for(self, input: Fingerprint) -> bool {
+        self == Self::new((self.0 >> 32) as u32, input)
+    }
+}
 
 /// Other servers of its class contradict this one. It is to stop offering the bundle, load it afresh,
 /// and run the input again.
@@ -416,7 +427,7 @@ pub enum Update<O> {
     /// A version 4 server offers this bundle, though it was outvoted and has not been
     /// [acquitted](ToServer::Acquitted). This comes before each [`Serving`](Self::Serving).
     WasOutvoted(Digest),
-    /// Only version 4 servers send this, and it is ignored.
+    /// An input on which it was disputed, so that another frontend can finish that recheck.
     Appeals(Digest, Arc<[u8]>),
     /// The newest [list](ToServer::Epochs) that the server has.
     Epochs(Arc<[u8]>),

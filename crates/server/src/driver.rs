@@ -19,6 +19,7 @@ use tailcut_secure::Stream;
 use tailcut_wire::{Heard, Link, LinkError, Links, now};
 use tokio::sync::watch;
 
+use crate::evidence::KeptEvidence;
 use crate::examiner::News;
 use crate::fences::Fences;
 use crate::gate::Gate;
@@ -44,6 +45,7 @@ pub struct Driver {
     commands: Receiver<Command>,
     models: Vec<Arc<Model>>,
     fences: Fences,
+    evidence: KeptEvidence,
     announcement: Option<Announcement>,
     /// Where each link comes from.
     addresses: BTreeMap<u64, SocketAddr>,
@@ -85,6 +87,7 @@ impl Driver {
             commands,
             models: Vec::new(),
             fences: Fences::default(),
+            evidence: KeptEvidence::default(),
             announcement: None,
             addresses: BTreeMap::new(),
             processes: BTreeMap::new(),
@@ -162,11 +165,24 @@ impl Driver {
                     continue;
                 }
                 Heard::Message(_, ToServer::Recheck(recheck)) => {
-                    if let Some(model) = self.model(recheck.bundle) {
+                    if let Some(model) = self.model(recheck.bundle).cloned() {
+                        self.evidence.keep(&model.bundle, &recheck.input);
                         model.examiner.recheck(recheck);
                         self.counts.disputes += 1;
                         self.serve(self.models.clone());
                     }
+                    continue;
+                }
+                Heard::Message(peer, ToServer::Summons(bundle)) => {
+                    for input in self.evidence.inputs(bundle) {
+                        let (load, update) = (Load::default(), Update::Appeals(bundle, input));
+                        self.links.send(peer, &ToFrontend::<Output> { load, update });
+                    }
+                    // Its answer has our true load.
+                    Event::Message { peer: PeerId(peer), message: ToServer::Ping }
+                }
+                Heard::Message(_, ToServer::Acquitted(_, input)) => {
+                    self.evidence.forget(input);
                     continue;
                 }
                 Heard::Message(_, ToServer::Fence(bundle, id)) => {

@@ -15,6 +15,7 @@ mod draws;
 mod driver;
 mod embedded;
 mod engine;
+mod evidence;
 mod examiner;
 mod fences;
 mod gate;

@@ -80,7 +80,7 @@ pub enum Action<C: Code, T> {
     CrossedFloor(VersionStatus<C>),
     /// The inputs and servers that other frontends should beware of. It replaces the last list.
     Share(Vec<Suspect>),
-    /// The failed rechecks that the store should have a record of. It replaces the last list.
+    /// The rechecks that the store should have a record of. It replaces the last list.
     Fence(Vec<FailedRecheck>),
     /// What a spot check has shown about these servers. Only the operator cares.
     Found {
@@ -105,9 +105,8 @@ pub enum Finding {
     Differed,
     /// Its class agrees on another output, so it is being rechecked.
     Contradicted,
-    /// The same, but it stays in service, since half of its class is out already.
-    NoneToSpare,
-    /// They differ, and their class has too few others to show which is right.
+    /// They differ, and their class has too few others to show which is right. Two must agree on
+    /// each answer.
     NoMajority,
 }
 

@@ -40,10 +40,11 @@ pub use api::{
 use checks::Case;
 pub use config::Config;
 pub use plan::{Policy, UnknownPolicy};
+use servers::Witness;
 pub use servers::{
-    Capacity, Disconnect, FailedRecheck, FencedServer, Fences, Health, Ring, ServerInfo,
+    Accused, Capacity, Culprit, Disconnect, FailedRecheck, FencedServer, Fences, Health, Ring,
+    ServerInfo, Verdict,
 };
-use servers::{Culprit, Witness};
 pub use status::{Checks, JobStatus, LeastTimes, Stats, Status, VersionStatus};
 use tasks::Tasks;
 
@@ -143,8 +144,10 @@ impl<C: Code, T> Frontend<C, T> {
             _ => return self.collector.hear(link),
         };
         let Some((server, numerics)) = self.collector.server(link) else { return };
-        let found = found
-            .filter(|&(bundle, _)| !self.tasks.cx.servers.is_excluded(Culprit { server, bundle }));
+        let found = found.filter(|&(bundle, _)| {
+            let (culprit, Tasks { cx, checks, .. }) = (Culprit { server, bundle }, &self.tasks);
+            !cx.servers.is_excluded(culprit) && !checks.rechecks.sides.is_disputed(culprit)
+        });
         let answers = |Query { code, .. }: &Query<C, T>| {
             found
                 .as_ref()

@@ -51,7 +51,7 @@ pub struct Stats {
 pub struct Checks {
     pub agreed: u64,
     pub differed: u64,
-    /// Of those that differed, the ones after which a server that may be wrong stayed in service.
+    /// Votes on an output that found no majority.
     pub unsettled: u64,
 }
 

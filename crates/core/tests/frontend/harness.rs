@@ -153,6 +153,8 @@ pub struct Harness {
     pub outvoted: BTreeSet<usize>,
     pub fenced: BTreeMap<usize, RecheckId>,
     pub failed: Vec<FailedRecheck>,
+    /// The rechecks that have not ended.
+    pub accused: Vec<Accused>,
     pub shared: Vec<Suspect>,
     pub causes: BTreeMap<i64, Cause>,
     /// By query, which is named by its input: the outcome, and its time in milliseconds.
@@ -209,6 +211,7 @@ impl Harness {
             outvoted: BTreeSet::new(),
             fenced: BTreeMap::new(),
             failed: Vec::new(),
+            accused: Vec::new(),
             shared: Vec::new(),
             causes: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -323,6 +326,15 @@ impl Harness {
         self.handle(Event::Fleet(Arc::new(ring_of(servers))));
     }
 
+    fn store(&mut self, rechecks: Vec<FailedRecheck>) {
+        let (failed, mut open): (_, Vec<_>) =
+            rechecks.into_iter().partition(|it| it.verdict == Verdict::Failed);
+        open.retain(|it| it.verdict != Verdict::Cleared);
+        let accused =
+            |it: FailedRecheck| Accused { id: it.id, culprit: it.culprit(), verdict: it.verdict };
+        (self.failed, self.accused) = (failed, open.into_iter().map(accused).collect());
+    }
+
     /// Does what a server would with a message about its outputs.
     fn heed(&mut self, server: usize, message: ToServer<i64>) {
         match message {
@@ -427,7 +439,7 @@ impl Harness {
                 }
                 Action::Send { message: ToServer::Ping, .. } => {}
                 Action::Send { link, message } => self.heed(self.servers[&link], message),
-                Action::Fence(failed) => self.failed = failed,
+                Action::Fence(rechecks) => self.store(rechecks),
                 Action::Share(suspects) => self.shared = suspects,
                 Action::CrossedFloor(_) | Action::Found { .. } => {}
                 Action::Respond { client, outcome } => {

@@ -73,11 +73,15 @@ fn is_odd(server: usize, _: i64) -> bool {
 /// A frontend that has just contradicted this server, and the input that it did so on.
 fn contradicted(servers: usize, class: Option<Class>, wrong: usize) -> (Harness, i64) {
     let mut h = fleet(servers, class);
-    while h.contradicted.is_empty() {
+    while h.accused.is_empty() {
         serve(&mut h, 1, |server, _| server == wrong);
         assert!(h.outcomes.len() < 100_000, "it was never found");
     }
     let input = *h.outcomes.last_key_value().unwrap().0;
+    // It waits a while for the store, and there is none.
+    while h.contradicted.is_empty() {
+        h.run_until(h.now_ms() + 1, &[]);
+    }
     (h, input)
 }
 
@@ -131,13 +135,35 @@ fn a_mended_server_needs_no_other_to_serve_again_and_lost_links_do_not_keep_it_o
 }
 
 #[test]
-fn a_device_whose_runs_differ_is_fenced_only_if_every_run_is_wrong() {
-    for (share, in_service) in [(0.9, 5), (1.0, 4)] {
+fn a_device_that_is_sometimes_wrong_is_fenced_unless_others_waver_on_that_input_too() {
+    for (share, others_waver, in_service) in
+        [(0.9, true, 5), (0.9, false, 4), (0.1, false, 4), (1.0, true, 4)]
+    {
         let ((h, input), mut rng) = (&mut contradicted(5, Some(GPU), ODD), Pcg32::seed_from_u64(1));
-        let seen =
-            serve(h, 500, |server, it| (server, it) == (ODD, *input) && rng.random_bool(share));
+        let seen = serve(h, 500, |server, it| {
+            (server == ODD || others_waver) && it == *input && rng.random_bool(share)
+        });
         assert_eq!(seen, right_from(in_service));
     }
+}
+
+#[test]
+fn a_server_that_comes_back_in_another_class_is_not_cleared_by_that() {
+    let (h, _) = &mut contradicted(5, Some(CPU), ODD);
+    for server in [ODD, 0, 1] {
+        h.classes[server] = Some(Class { id: 3, ..CPU });
+        h.restart(server);
+        assert_eq!(serve(h, 1000, is_odd), right_from(4));
+    }
+    assert_eq!(h.failed.len(), 1);
+}
+
+#[test]
+fn servers_that_are_wrong_alike_do_not_confirm_each_other_in_a_tie() {
+    let (h, doubles) = (&mut fleet(4, Some(CPU)), |server, input| server < 2 && input % 2 == 1);
+    serve(h, 20_000, doubles);
+    let seen = serve(h, 1000, doubles);
+    assert!(seen.doubled == 0 && seen.refused == 500, "{seen:?}");
 }
 
 #[test]
@@ -177,7 +203,7 @@ fn a_fence_follows_its_machine_to_a_new_address_and_frees_the_old_one_until_it_i
     serve(h, 10, is_odd);
     let (id, all) = (h.failed[0].id, [0, 1, 2, 3, 4, 5]);
     let servers = vec![FencedServer { id, server: ServerId::of("5"), only: None }];
-    list_with(h, &all, Fences { servers, recorded: vec![id], lifted: vec![] });
+    list_with(h, &all, Fences { servers, recorded: vec![id], ..Fences::default() });
     h.restart(ODD);
     assert_eq!(serve(h, 300, |server, _| server == 5), right_from(5));
     assert_eq!(h.fenced, [(5, id)].into());
@@ -255,7 +281,7 @@ fn collect_wrong(h: &mut Harness, is_wrong: bool) -> bool {
 fn a_server_whose_collected_outputs_are_wrong_is_found() {
     let h = &mut fleet(5, Some(CPU));
     assert_eq!((0..2000).filter(|_| collect_wrong(h, true)).count(), 1000);
-    assert_eq!((serve(h, 200, is_odd), &h.contradicted[..]), (right_from(4), &[ODD][..]));
+    assert_eq!((serve(h, 300, is_odd), &h.contradicted[..]), (right_from(4), &[ODD][..]));
 }
 
 #[test]
@@ -306,13 +332,12 @@ fn every_server_that_is_proved_wrong_is_kept_out_however_many_there_are() {
 }
 
 #[test]
-fn inputs_on_which_each_device_in_turn_differs_leave_half_of_the_class() {
+fn devices_that_each_differ_in_turn_all_leave_but_two_which_must_agree() {
     for servers in [3, 7, 9, 13] {
         let (h, differs) =
             (&mut fleet(servers, Some(GPU)), |it, input| input as usize % servers == it);
         serve(h, 150_000, differs);
-        let seen = serve(h, 500, differs);
-        assert_eq!((seen.servers, seen.refused), (servers.div_ceil(2), 0));
+        assert_eq!(serve(h, 100 * servers, differs), Seen { refused: 200, ..right_from(2) });
     }
 }
 
@@ -356,7 +381,9 @@ fn an_input_that_turns_harmful_ends_two_other_servers_or_the_contradicted_one_th
         let sent = h.sent.pop().unwrap();
         h.reply(&sent, sent.job.bundle, output);
     }
-    assert_eq!((crashes(h), serve(h, 300, |_, _| false)), (2, right_from(9)));
+    assert_eq!((crashes(h), serve(h, 300, |_, _| false)), (2, right_from(7)));
+    serve(h, 6000, |_, _| false);
+    assert_eq!(serve(h, 1000, |_, _| false), right_from(9));
 
     let (h, input) = &mut contradicted(5, Some(CPU), ODD);
     assert_eq!((crashes(h), h.failed.len()), (3, 1));
@@ -401,4 +428,19 @@ fn assert_found_amid(loss: impl Fn(&mut Harness, usize)) {
             }
         }
     }
+}
+
+#[test]
+fn a_server_of_another_class_answers_where_two_differ() {
+    let h = &mut fleet_of(Policy::Plain, &[Some(CPU), Some(GPU), Some(CPU)]);
+    serve(h, 20_000, is_odd);
+    (0..97).for_each(|row| h.query_with(row, |query| query.batch = Some(7)));
+    Vec::from_iter(h.sent.extract_if(.., |it| it.server == 1))
+        .iter()
+        .for_each(|it| h.turn_away(it));
+    while !h.sent.is_empty() {
+        let sent = h.sent.remove(0);
+        h.reply(&sent, sent.job.bundle, sent.job.input * if sent.server == ODD { 2 } else { 1 });
+    }
+    (0..97).for_each(|row| assert_eq!(h.outcome(row), Some(&Outcome::Exact(row))));
 }

@@ -50,6 +50,7 @@ fn a_server_that_is_steadily_a_little_wrong_is_told_to_reload() {
 fn a_third_server_settles_a_dispute_against_the_odd_one_alone() {
     let h = &mut Harness::new(Policy::Plain, 5, 5);
     serve(h, 20_000, |server| if server == 3 { 1.03 } else { 1.0 });
+    h.run_until(3000, &[]);
     assert!(!h.contradicted.is_empty() && h.contradicted.iter().all(|&server| server == 3));
 }
 

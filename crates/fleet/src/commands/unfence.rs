@@ -19,7 +19,7 @@ pub fn run(Args { target, store }: Args) -> Result<()> {
     let store = store.address().open_existing()?;
     let lifted = block_on(FenceList::update(&*store, |list| list.lift(&target)))?;
     ensure!(
-        !lifted.is_empty(),
+        lifted > 0,
         "no machine or server called `{target}` is fenced\nhint: `tailcut status` lists the fences"
     );
     println!("lifted the fence on {target}");

@@ -77,7 +77,7 @@ pub async fn follow(context: Arc<Context>) {
         let others = roster.members(Kind::Frontend).filter(|other| other.name != me.name);
         let frontends = Vec::from_iter(others.chain([me]).cloned());
         let (servers, known) = (roster.servers(), fences.borrow_and_update().clone());
-        let fenced = known.map(|it| it.apply(&servers)).unwrap_or_default();
+        let fenced = known.map(|it| it.whole.apply(&servers)).unwrap_or_default();
         tell_peers.send_replace(Peers {
             routed: servers.clone(),
             servers: roster.registered(Kind::Server).cloned().collect(),

@@ -7,14 +7,21 @@ use tailcut_core::frontend::Suspect;
 use tokio::sync::watch;
 
 use super::cleanup::Peers;
-use super::context::Context;
+use super::context::{Context, publish};
 use crate::records::FenceList;
 use crate::store::Section;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
+/// The list of fences as the store has it, and with all that the store has lost since we started.
+#[derive(Clone, Default, PartialEq)]
+pub struct Known {
+    stored: FenceList,
+    pub whole: FenceList,
+}
+
 /// `known` is `None` until the store has been read, and its list is whole.
-pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<FenceList>>) {
+pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) {
     let (store, own_key) = (&context.session.store, context.session.me.key());
     let (mut changes, mut was_damaged) = (store.watch(Section::Suspects, ""), false);
     while changes.changed().await.is_ok() {
@@ -28,26 +35,28 @@ pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<FenceList
         if let (Err(error), false) = (&stored, has_told) {
             tracing::error!("{error:#}");
         }
-        let list = stored.ok().or_else(|| last.clone());
-        if list != last {
-            known.send_replace(list);
+        if let Ok(stored) = stored {
+            let mut whole = stored.clone();
+            last.iter().for_each(|it| whole.restore(&it.whole));
+            publish(&known, Some(Known { stored, whole }));
         }
     }
 }
 
-/// Writes each failure that the store lacks, so it does once the store is back, or has been wiped.
+/// Writes whatever the store lacks, so it does once the store is back, or has been wiped or restored.
 pub async fn record_failures(
     context: Arc<Context>,
-    mut known: watch::Receiver<Option<FenceList>>,
+    mut known: watch::Receiver<Option<Known>>,
     mut peers: watch::Receiver<Peers>,
 ) {
     let (mut failed, mut has_told) = (context.host.failed_rechecks(), false);
     loop {
         let (failures, mut is_lacking) = (failed.borrow_and_update().clone(), false);
-        if !failures.is_empty() {
-            let stored = known.borrow_and_update().clone().unwrap_or_default();
+        let lists = known.borrow_and_update().clone();
+        if let Some(Known { stored, whole }) = lists {
             let Peers { routed, servers, .. } = peers.borrow_and_update().clone();
             let record = |list: &mut FenceList| {
+                list.restore(&whole);
                 failures.iter().for_each(|it| list.record(it, &routed, servers.len()))
             };
             let mut wanted = stored.clone();

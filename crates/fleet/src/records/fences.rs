@@ -3,10 +3,14 @@
 //! It is all under one durable key and is changed by compare-and-swap, so frontends that race cannot
 //! fence more than a fifth of the fleet between them. It holds no input and no output.
 
+mod accusations;
+
+pub use accusations::Accusation;
+use accusations::Accusations;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tailcut_core::Digest;
-use tailcut_core::frontend::{FailedRecheck, FencedServer, Fences, ServerId};
+use tailcut_core::frontend::{FailedRecheck, FencedServer, Fences, ServerId, Verdict};
 use tailcut_core::protocol::RecheckId;
 
 use super::checksum::Checksum;
@@ -16,7 +20,7 @@ use crate::store::{Entries, Section, Store};
 /// It is among the suspects, where frontends may already write.
 const KEY: &str = "fences";
 const SERVERS_PER_FENCED_ONE: usize = 5;
-/// Of lifted rechecks, and of suspensions. Beyond this the oldest is forgotten.
+/// Of each kind of entry.
 const MOST_REMEMBERED: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,6 +28,8 @@ pub struct FenceList {
     pub fences: Vec<Fence>,
     /// Frontends and servers remember a failure until they see it here.
     lifted: Vec<RecheckId>,
+    #[serde(default, skip_serializing_if = "Accusations::is_empty")]
+    pub accusations: Accusations,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,35 +149,66 @@ impl FenceList {
         self.fences.iter().flat_map(|fence| &fence.failures)
     }
 
-    /// Records a failure as widely as there is room for. Of the `fleet`'s servers, so many are
-    /// `registered`, and the rest may be dead.
-    pub fn record(&mut self, failed: &FailedRecheck, fleet: &[Member], registered: usize) {
+    /// Records a recheck, and a failed one as widely as there is room for. Of the `fleet`'s servers, so
+    /// many are `registered`, and the rest may be dead.
+    pub fn record(&mut self, recheck: &FailedRecheck, fleet: &[Member], registered: usize) {
         self.fence_suspended(fleet, registered);
-        if !self.lifted.contains(&failed.id) && self.failures().all(|it| it.id != failed.id) {
-            self.add(failed, fleet, registered);
+        match recheck.verdict {
+            _ if self.lifted.contains(&recheck.id) => {}
+            Verdict::Disputed { .. } | Verdict::Outvoted => self.accusations.record(recheck, fleet),
+            Verdict::Cleared => self.accusations.clear(recheck.id),
+            Verdict::Failed => {
+                if self.failures().all(|it| it.id != recheck.id) {
+                    self.add(recheck, fleet, registered);
+                }
+                self.weigh_witnesses(recheck, fleet);
+            }
         }
-        self.weigh_witnesses(failed, fleet);
+        self.close_accusations();
     }
 
-    /// Servers can contradict each other at the same moment. So a failure is lifted if all of its
-    /// witnesses were out before it, and the last one to be recorded always leaves its bundle a server.
-    fn weigh_witnesses(&mut self, failed: &FailedRecheck, fleet: &[Member]) {
-        let Some(&Failure { order, .. }) = self.failures().find(|it| it.id == failed.id) else {
-            return;
-        };
-        let is_witness = |it: &&Member| failed.witnesses.contains(&ServerId::of(&it.address));
-        let was_out = |member: &&Member| {
-            self.fences.iter().any(|fence| {
-                let mut earlier = fence.failures_against(member).filter(|it| it.order < order);
-                earlier.any(|it| it.bundle == failed.bundle || fence.fences(member))
-            })
-        };
-        let (out, witnesses): (Vec<_>, Vec<_>) = fleet.iter().filter(is_witness).partition(was_out);
-        if !out.is_empty() && out.len() >= failed.witnesses.len() {
-            self.fences.iter_mut().for_each(|it| it.failures.retain(|it| it.id != failed.id));
-            self.fences.retain(|it| !it.failures.is_empty());
-            return self.note_lifted([failed.id]);
+    /// A server's failure takes the place of all that it was accused of on that bundle.
+    fn close_accusations(&mut self) {
+        self.accusations.open.retain(|it| !self.lifted.contains(&it.id));
+        for Accusation { id, bundle, server, .. } in self.accusations.open.clone() {
+            let own = self.fences.iter().filter(|it| it.server == server);
+            if own.flat_map(|it| &it.failures).any(|it| it.bundle == bundle)
+                || self.failures().any(|it| it.id == id)
+            {
+                self.accusations.clear(id);
+            }
         }
+    }
+
+    /// Puts back what an `earlier` list had and nobody has lifted, as after a restore of the store.
+    pub fn restore(&mut self, earlier: &Self) {
+        let is_lifted = |id: &RecheckId| earlier.lifted.contains(id);
+        let accused = Vec::from_iter(self.accusations.open.iter().map(|it| it.id));
+        let ids = self.failures().map(|it| it.id).chain(accused.clone());
+        self.note_lifted(Vec::from_iter(ids.filter(is_lifted)));
+        for id in accused.into_iter().filter(|it| earlier.accusations.cleared.contains(it)) {
+            self.accusations.clear(id);
+        }
+        for mut fence in earlier.fences.iter().cloned() {
+            fence.failures.retain(|lost| self.failures().all(|it| it.id != lost.id));
+            let is_same = |it: &Fence| (&it.server, &it.machine) == (&fence.server, &fence.machine);
+            match self.fences.iter().position(is_same) {
+                Some(at) => self.fences[at].failures.extend(fence.failures),
+                None if self.fences.len() < MOST_REMEMBERED => self.fences.push(fence),
+                None => {}
+            }
+        }
+        for fence in &mut self.fences {
+            fence.failures.retain(|it| !self.lifted.contains(&it.id));
+        }
+        self.fences.retain(|it| !it.failures.is_empty());
+        earlier.accusations.open.iter().for_each(|it| self.accusations.add(it.clone()));
+        self.close_accusations();
+    }
+
+    fn weigh_witnesses(&mut self, failed: &FailedRecheck, fleet: &[Member]) {
+        let is_witness = |it: &&Member| failed.witnesses.contains(&ServerId::of(&it.address));
+        let witnesses = Vec::from_iter(fleet.iter().filter(is_witness));
         for fence in &mut self.fences {
             if let Some(at) = fence.failures.iter().position(|it| it.id == failed.id) {
                 let has_outsider = witnesses.iter().any(|it| !fence.is_machine_of(it));
@@ -213,12 +250,17 @@ impl FenceList {
         }
     }
 
-    /// Removes and returns the fences of the server or machine with this name.
-    pub fn lift(&mut self, name: &str) -> Vec<Fence> {
-        let is_named = |it: &mut Fence| it.server == name || it.machine.as_deref() == Some(name);
-        let lifted = Vec::from_iter(self.fences.extract_if(.., is_named));
-        self.note_lifted(lifted.iter().flat_map(|fence| &fence.failures).map(|it| it.id));
-        lifted
+    /// Removes the fences and accusations of the server or machine with this name, and counts them.
+    pub fn lift(&mut self, name: &str) -> usize {
+        let is_named = |server: &str, machine: &Option<String>| {
+            server == name || machine.as_deref() == Some(name)
+        };
+        let fences = self.fences.extract_if(.., |it| is_named(&it.server, &it.machine));
+        let open = self.accusations.open.extract_if(.., |it| is_named(&it.server, &it.machine));
+        let ids = fences.flat_map(|it| it.failures).map(|it| it.id).chain(open.map(|it| it.id));
+        let ids = Vec::from_iter(ids);
+        self.note_lifted(ids.iter().copied());
+        ids.len()
     }
 
     fn note_lifted(&mut self, ids: impl IntoIterator<Item = RecheckId>) {
@@ -239,7 +281,8 @@ impl FenceList {
             }
         }
         let recorded = self.failures().map(|it| it.id).collect();
-        Fences { servers, recorded, lifted: self.lifted.clone() }
+        let (accused, cleared) = (self.accusations.apply(fleet), self.accusations.cleared.clone());
+        Fences { servers, recorded, lifted: self.lifted.clone(), accused, cleared }
     }
 }
 

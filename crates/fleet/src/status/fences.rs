@@ -1,7 +1,10 @@
 //! The fences, as an operator sees them.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use serde::Serialize;
+use tailcut_core::frontend::Verdict;
 
 use crate::records::{FenceList, Report};
 use crate::store::Entries;
@@ -59,7 +62,24 @@ impl FenceStatus {
     }
 }
 
+/// A warning for each server whose recheck has not ended.
+pub fn accusations(suspects: &Entries) -> BTreeSet<String> {
+    let open = FenceList::parse(suspects).unwrap_or_default().accusations.open;
+    let warnings = open.iter().map(|it| {
+        let state = if it.verdict == Verdict::Outvoted {
+            "gave a wrong output, and is kept from that version until it passes a recheck"
+        } else {
+            "differs from another, and either may be wrong, so two must agree on each answer"
+        };
+        format!(
+            "server {0} {state}; if this lasts, check its machine, then run `tailcut unfence {0}`",
+            it.server
+        )
+    });
+    warnings.collect()
+}
+
 pub fn unsettled(nodes: &[Report]) -> Option<String> {
     let dispute = nodes.iter().find_map(|node| node.findings.unsettled.as_ref())?;
-    Some(format!("exact answers may be wrong from {dispute}"))
+    Some(format!("in the last hour, outputs were wrong from some of {dispute}"))
 }

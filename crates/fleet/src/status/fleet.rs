@@ -85,6 +85,7 @@ impl Status {
             Vec::new()
         });
         warnings.extend(fences.iter().map(FenceStatus::warning).chain(fences::unsettled(&nodes)));
+        warnings.extend(fences::accusations(suspects));
         warnings.extend(warnings::withdrawn(&nodes));
         warnings.extend(warnings::was_wrong(&nodes));
         warnings.extend(warnings::joining(&nodes));

@@ -62,17 +62,13 @@ impl Reporter {
                 "other servers of its class contradict this one, so it gets no queries until it has \
                  loaded afresh and agrees with them"
             }
-            Finding::NoneToSpare => {
-                "other servers contradict this one, but sound ones of its class can differ and half \
-                 of it is out already, so it serves on; see `--tolerance`"
-            }
             Finding::NoMajority => {
                 "these servers differ, and too few others of their class answered to show which is \
-                 right, so all serve on; add a server of that class, or check their hardware"
+                 right, so two must agree on each answer; add a server of that class"
             }
         };
         tracing::warn!(servers, model, version, "{what}");
-        if matches!(finding, Finding::NoneToSpare | Finding::NoMajority) {
+        if finding == Finding::NoMajority {
             let dispute = format!("{servers} on version {version} of `{model}`: {what}");
             self.unsettled = Some((Instant::now(), dispute));
         }

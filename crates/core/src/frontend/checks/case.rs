@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use crate::frontend::api::{Action, Finding, Tenant};
+use crate::frontend::context::Context;
 use crate::frontend::servers::Witness;
 use crate::point::ServerId;
-use crate::protocol::Class;
-use crate::{Code, Role};
+use crate::protocol::{Class, JobId, LinkId};
+use crate::{Code, Role, Time};
 
 /// No more servers than this run one input, however large the class.
 const MOST_ASKED: usize = 9;
@@ -21,32 +23,57 @@ pub struct Case<C: Code> {
     /// With those that gave no output.
     pub asked: Vec<ServerId>,
     pub lost: usize,
+    class: Option<Class>,
 }
 
 impl<C: Code> Case<C> {
     pub fn new(code: Arc<C>, role: Role, input: C::Input, first: (Witness, C::Output)) -> Self {
-        Self { code, role, input, asked: vec![first.0.server], answers: vec![first], lost: 0 }
+        let (asked, answers) = (vec![first.0.server], vec![first]);
+        Self { role, asked, answers, ..Self::vote(code, input, None) }
+    }
+
+    /// One in which no earlier output counts, as its server may have come back at another address.
+    pub fn vote(code: Arc<C>, input: C::Input, class: Option<Class>) -> Self {
+        let (asked, answers) = Default::default();
+        Self { code, role: Role::Model, input, asked, answers, lost: 0, class }
     }
 
     pub fn class(&self) -> Option<Class> {
-        self.answers.iter().find_map(|(witness, _)| witness.numerics.class)
+        self.class.or_else(|| self.answers.iter().find_map(|(witness, _)| witness.numerics.class))
     }
 
-    /// Whether a difference proves a fault. If not, clients could choose inputs on which each sound
-    /// server differs in turn.
-    pub fn is_bit_exact(&self) -> bool {
-        self.answers.iter().all(|it| it.0.numerics.class.is_some_and(|class| class.is_bit_exact))
+    pub fn may_be_harmful(&self) -> bool {
+        self.lost >= MOST_LOST
+    }
+
+    /// The servers that gave this output.
+    pub fn giving(&self, output: &C::Output) -> impl Iterator<Item = ServerId> {
+        let same = self.answers.iter().filter(|it| self.code.is_same(self.role, &it.1, output));
+        same.map(|it| it.0.server)
+    }
+
+    /// Has one more server run the input.
+    pub fn ask<T>(&mut self, cx: &mut Context<C, T>, link: LinkId, now: Time) -> JobId {
+        self.asked.extend(cx.servers.witness(link).map(|it| it.server));
+        let input = (self.input.clone(), Tenant::default());
+        cx.launch_check(link, (self.code.digest(), self.role), input, now)
+    }
+
+    /// Tells the operator about these of its servers.
+    pub fn report<T>(&self, cx: &mut Context<C, T>, finding: Finding, about: &[ServerId]) {
+        let servers = about.iter().filter_map(|&it| cx.servers.find(it).cloned()).collect();
+        cx.actions.push_back(Action::Found { finding, servers, code: self.code.clone() });
     }
 
     pub fn may_ask_another(&self) -> bool {
-        self.asked.len() < MOST_ASKED && self.lost < MOST_LOST
+        self.asked.len() < MOST_ASKED && !self.may_be_harmful()
     }
 
     /// The output that most servers give, whatever those that gave none and the `unasked` would say.
     pub fn agreed(&self, unasked: usize) -> Option<&C::Output> {
         let outputs = || self.answers.iter().map(|(_, output)| output);
         let is_same = |a, b| self.code.is_same(self.role, a, b);
-        let support = |output| outputs().filter(|other| is_same(output, other)).count();
+        let support = |output| self.giving(output).count();
         let first = outputs().max_by_key(|output| support(output))?;
         let second = outputs().filter(|other| !is_same(first, other)).map(support).max();
         let unknown = MOST_ASKED.min(self.asked.len() + unasked) - self.answers.len();

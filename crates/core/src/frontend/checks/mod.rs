@@ -4,6 +4,7 @@ mod case;
 mod pending;
 mod rechecks;
 mod reconstructions;
+mod sides;
 mod spot_checks;
 
 pub use case::Case;
@@ -14,6 +15,7 @@ use spot_checks::SpotChecks;
 
 use super::context::Context;
 use super::servers::Flight;
+use super::status;
 use crate::protocol::LinkId;
 use crate::{Code, Time};
 
@@ -42,8 +44,9 @@ impl<C: Code> Checks<C> {
     ) {
         self.reconstructions.job_ended(cx, flight, Some(output), now);
         if let Some(case) = self.spot.compare(cx, flight.job, link, output) {
-            self.spot.pursue(cx, case, &mut self.rechecks, now);
+            self.rechecks.begin(cx, case, now);
         }
+        self.rechecks.count_vote(cx, (link, flight.job), output, now);
     }
 
     /// Takes the end of any other job, which `is_lost` if its server or its worker was.
@@ -55,9 +58,11 @@ impl<C: Code> Checks<C> {
         now: Time,
     ) {
         self.reconstructions.job_ended(cx, flight, None, now);
-        if let Some(case) = self.spot.skip(flight.job, is_lost) {
-            self.spot.pursue(cx, case, &mut self.rechecks, now);
-        }
-        self.rechecks.job_dropped(flight.job, is_lost, now);
+        self.spot.skip(flight.job);
+        self.rechecks.job_dropped(cx, flight.job, is_lost, now);
+    }
+
+    pub fn counts(&self) -> status::Checks {
+        status::Checks { unsettled: self.rechecks.unsettled, ..self.spot.checks }
     }
 }

@@ -3,33 +3,41 @@
 use std::time::Duration;
 
 use super::case::Case;
-use crate::frontend::servers::{Culprit, ServerInfo, Witness};
-use crate::point::ServerId;
-use crate::protocol::{Class, JobId, LinkId, RecheckId};
+use crate::frontend::servers::{Culprit, FailedRecheck, ServerInfo, Verdict, Witness};
+use crate::numerics::Numerics;
+use crate::protocol::{JobId, LinkId, RecheckId};
 use crate::{Code, Digest, Time};
 
 /// It runs the input this many times, since it may be wrong only now and then.
 const RUNS: u32 = 100;
+/// See [`Stage::Control`].
+const CONTROL_RUNS: u32 = 500;
 /// A server that is lost this often with the input has failed, and is not sent it again.
 const MOST_LOST: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// The wait after a vote with no majority doubles up to this.
+const VOTE_EVERY: Duration = Duration::from_secs(5);
+const VOTE_AFTER_LOSSES: Duration = Duration::from_secs(60);
+/// A reload may end the server, so the store gets this long to record the evidence first.
+const STORED_WITHIN: Duration = Duration::from_secs(2);
 
 /// One recheck under way.
 pub struct Pending<C: Code> {
-    pub id: RecheckId,
-    pub server: ServerInfo,
-    pub bundle: Digest,
+    pub record: FailedRecheck,
     pub input: C::Input,
-    pub agreed: C::Output,
-    pub witnesses: Vec<ServerId>,
-    /// The [distance](Code::distance) of the server's output from theirs.
-    pub by: f32,
-    class: Option<Class>,
+    /// The output that was disputed, if we saw it.
+    pub own: Option<C::Output>,
+    /// What most of its class give, once a vote has shown that.
+    pub agreed: Option<C::Output>,
+    pub numerics: Numerics,
     /// A new link may lead to a new process, so the stage holds for this one only.
     link: LinkId,
     stage: Stage,
     pub job: Option<JobId>,
     pub retry_at: Option<Time>,
+    /// Votes that found no majority.
+    pub ties: u32,
+    tell_by: Option<Time>,
     lost: u32,
 }
 
@@ -46,60 +54,92 @@ enum Stage {
         right: u32,
         wrong: u32,
     },
+    /// Its class does not repeat itself to the bit, and only some of its runs were wrong. That is the
+    /// input's doing if a witness wavers on it too, and otherwise a fault.
+    Control {
+        right: u32,
+    },
+    Excused,
 }
 
 /// What a recheck needs next.
 pub enum Step {
     Wait,
+    Vote,
     Tell,
     Run,
+    RunOnAWitness,
     Passed,
     Failed,
 }
 
 impl<C: Code> Pending<C> {
-    /// `odd` is one of the case's answers, which `server` gave.
     pub fn new(
-        id: RecheckId,
-        server: ServerInfo,
-        case: &Case<C>,
-        odd: &(Witness, C::Output),
-        agreed: &C::Output,
+        (id, verdict): (RecheckId, Verdict),
+        (server, witness): (ServerInfo, Witness),
+        (bundle, input): (Digest, C::Input),
+        own: Option<C::Output>,
         now: Time,
     ) -> Self {
-        let agreeing = case.answers.iter().filter(|it| case.code.is_same(case.role, &it.1, agreed));
         Self {
-            id,
-            server,
-            bundle: case.code.digest(),
-            input: case.code.detach(&case.input),
-            agreed: agreed.clone(),
-            witnesses: agreeing.map(|it| it.0.server).collect(),
-            by: case.code.distance(&odd.1, agreed),
-            class: case.class(),
-            link: odd.0.link,
-            stage: Stage::Wrong,
+            record: FailedRecheck { id, server, bundle, verdict, witnesses: Vec::new() },
+            input,
+            stage: if own.is_some() { Stage::Wrong } else { Stage::Unproven { right: 0 } },
+            own,
+            agreed: None,
+            numerics: witness.numerics,
+            link: witness.link,
             job: None,
             // So an upkeep follows, which dials the server if we have no link to it.
             retry_at: Some(now + RETRY_AFTER),
+            ties: 0,
+            tell_by: None,
             lost: 0,
         }
     }
 
+    /// For a server that hands back its input, which it got with the order to reload.
+    pub fn has_reloaded(&mut self) {
+        self.stage = Stage::Reloading;
+    }
+
     pub fn culprit(&self) -> Culprit {
-        Culprit { server: ServerId::of(&self.server.address), bundle: self.bundle }
+        self.record.culprit()
+    }
+
+    /// Whether this vote would show what its output should be.
+    pub fn awaits(&self, case: &Case<C>) -> bool {
+        self.agreed.is_none()
+            && self.record.bundle == case.code.digest()
+            && self.numerics.is_of(case.class())
+            && self.input == case.input
     }
 
     /// `server` is at the culprit's address now. It may offer the bundle, or be rechecking it.
-    pub fn step(&mut self, server: Witness, offers: bool, is_rechecking: bool, now: Time) -> Step {
+    pub fn step(
+        &mut self,
+        (server, offers, is_rechecking): (Witness, bool, bool),
+        is_stored: bool,
+        now: Time,
+    ) -> Step {
         if std::mem::replace(&mut self.link, server.link) != server.link {
             (self.stage, self.job) = (Stage::Unproven { right: 0 }, None);
         }
-        // Where runs differ by themselves, a client could choose an input on which some do.
+        // An upgrade changes its class, and mends no machine.
+        if !server.numerics.is_of(std::mem::replace(&mut self.numerics, server.numerics).class) {
+            (self.own, self.agreed) = (None, None);
+        }
         let is_bit_exact = server.numerics.class.is_none_or(|class| class.is_bit_exact);
         match self.stage {
-            _ if !server.numerics.is_of(self.class) => Step::Passed,
             _ if self.lost >= MOST_LOST => Step::Failed,
+            _ if self.agreed.is_none() && offers && !self.waits_to_retry(now) => Step::Vote,
+            _ if self.agreed.is_none() => Step::Wait,
+            Stage::Wrong
+                if !is_stored && now < *self.tell_by.get_or_insert(now + STORED_WITHIN) =>
+            {
+                self.retry_at = Some(now + RETRY_AFTER);
+                Step::Wait
+            }
             Stage::Wrong if offers || is_rechecking => {
                 self.stage = if offers { Stage::Told } else { Stage::Reloading };
                 Step::Tell
@@ -109,12 +149,20 @@ impl<C: Code> Pending<C> {
                 Step::Wait
             }
             Stage::Wrong | Stage::Told => Step::Wait,
-            Stage::Reloaded { wrong: RUNS.., .. } => Step::Failed,
+            Stage::Reloaded { wrong: RUNS.., .. } | Stage::Control { right: CONTROL_RUNS.. } => {
+                Step::Failed
+            }
             Stage::Reloaded { wrong: 1.., .. } if is_bit_exact => Step::Failed,
-            Stage::Reloaded { right, wrong } if right + wrong >= RUNS => Step::Passed,
-            Stage::Unproven { right: RUNS.. } => Step::Passed,
-            _ if offers && self.job.is_none() && !self.waits_to_retry(now) => Step::Run,
-            _ => Step::Wait,
+            Stage::Reloaded { right: 1.., wrong: 1.. } => {
+                self.stage = Stage::Control { right: 0 };
+                Step::RunOnAWitness
+            }
+            Stage::Reloaded { right: RUNS.., .. }
+            | Stage::Unproven { right: RUNS.. }
+            | Stage::Excused => Step::Passed,
+            _ if !offers || self.job.is_some() || self.waits_to_retry(now) => Step::Wait,
+            Stage::Control { .. } => Step::RunOnAWitness,
+            _ => Step::Run,
         }
     }
 
@@ -123,21 +171,31 @@ impl<C: Code> Pending<C> {
     }
 
     pub fn ran(&mut self, is_right: bool) {
-        let (right, wrong) = match self.stage {
-            Stage::Unproven { right } => {
-                self.stage =
-                    if is_right { Stage::Unproven { right: right + 1 } } else { Stage::Wrong };
-                return;
-            }
-            Stage::Reloaded { right, wrong } => (right, wrong),
-            Stage::Wrong | Stage::Told | Stage::Reloading => (0, 0),
+        let count = |right, wrong| Stage::Reloaded {
+            right: right + u32::from(is_right),
+            wrong: wrong + u32::from(!is_right),
         };
-        let (right, wrong) = (right + u32::from(is_right), wrong + u32::from(!is_right));
-        self.stage = Stage::Reloaded { right, wrong };
+        self.stage = match self.stage {
+            Stage::Unproven { right } if is_right => Stage::Unproven { right: right + 1 },
+            Stage::Unproven { .. } => {
+                self.record.verdict = Verdict::Outvoted;
+                Stage::Wrong
+            }
+            Stage::Control { right } if is_right => Stage::Control { right: right + 1 },
+            Stage::Control { .. } | Stage::Excused => Stage::Excused,
+            Stage::Reloaded { right, wrong } => count(right, wrong),
+            Stage::Wrong | Stage::Told | Stage::Reloading => count(0, 0),
+        };
     }
 
     pub fn did_not_run(&mut self, is_lost: bool, now: Time) {
         self.lost += u32::from(is_lost);
         self.retry_at = Some(now + RETRY_AFTER);
+    }
+
+    pub fn vote_later(&mut self, may_be_harmful: bool, now: Time) {
+        let wait = RETRY_AFTER.saturating_mul(2_u32.saturating_pow(self.ties)).min(VOTE_EVERY);
+        self.retry_at = Some(now + if may_be_harmful { VOTE_AFTER_LOSSES } else { wait });
+        (self.agreed, self.ties) = (None, self.ties + 1);
     }
 }

@@ -41,6 +41,28 @@ impl Servers {
         new
     }
 
+    /// Replaces those whose outputs need a second server's word.
+    pub fn set_disputed(&mut self, disputed: &[Culprit]) {
+        for link in &mut self.links {
+            let own = disputed.iter().filter(|it| it.server == link.server_id);
+            link.notices.disputed = own.map(|it| it.bundle).collect();
+        }
+        self.prefer_homes();
+    }
+
+    /// A query there takes two jobs, so they get none while as many others serve the bundle.
+    pub(super) fn avoid_disputed(&mut self) {
+        let bundles = self.links.iter().flat_map(|it| it.notices.disputed.iter().copied());
+        for bundle in FxHashSet::from_iter(bundles) {
+            let serving = self.links.iter_mut().filter(|it| it.serves(bundle));
+            let (disputed, others): (Vec<_>, Vec<_>) =
+                serving.partition(|it| it.notices.disputed.contains(&bundle));
+            if others.len() >= disputed.len() {
+                disputed.into_iter().for_each(|link| link.bundles.retain(|it| *it != bundle));
+            }
+        }
+    }
+
     pub fn is_excluded(&self, culprit: Culprit) -> bool {
         self.excluded.contains(&culprit) || self.is_barred(culprit)
     }
@@ -124,16 +146,16 @@ impl Servers {
         but: &[ServerId],
         rng: &mut impl Rng,
     ) -> (usize, Option<LinkId>) {
-        let peers =
-            || self.of_class(class).filter(|it| it.serves(bundle) && !but.contains(&it.server_id));
+        let is_avoided = |it: &Link| {
+            it.notices.disputed.contains(&bundle)
+                && it.offered.contains(&bundle)
+                && !self.excluded.contains(&it.culprit(bundle))
+        };
+        let has_a_vote =
+            |it: &&Link| (it.serves(bundle) || is_avoided(it)) && !but.contains(&it.server_id);
+        let peers = || self.of_class(class).filter(has_a_vote);
         let healthy = peers().filter(|it| !it.is_suspect()).choose(rng);
         let one = healthy.or_else(|| peers().find(|it| it.state != State::Silent));
         (peers().count(), one.map(|link| link.id))
-    }
-
-    /// Whether half of the class would still serve the bundle, were one more of it excluded.
-    pub fn can_spare_one(&self, bundle: Digest, class: Option<Class>) -> bool {
-        let out = self.of_class(class).filter(|it| self.is_excluded(it.culprit(bundle))).count();
-        self.of_class(class).filter(|it| it.serves(bundle)).count() >= out + 2
     }
 }

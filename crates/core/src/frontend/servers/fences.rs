@@ -13,14 +13,35 @@ pub struct Culprit {
     pub bundle: Digest,
 }
 
-/// A server that still differed from its class after a fresh load.
+/// How far the evidence against a server goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Verdict {
+    /// It differs from another, and either may be right. Those that gave its output have its `side`.
+    Disputed { side: u64 },
+    /// Most of its class agree on another output.
+    Outvoted,
+    /// It still differed from them after a fresh load.
+    Failed,
+    /// It was right, or a fresh load has mended it.
+    Cleared,
+}
+
+/// What a recheck has shown so far.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FailedRecheck {
     pub id: RecheckId,
     pub server: ServerInfo,
     pub bundle: Digest,
+    pub verdict: Verdict,
     /// Those that contradicted it. Only the frontend that asked them knows.
     pub witnesses: Vec<ServerId>,
+}
+
+impl FailedRecheck {
+    pub fn culprit(&self) -> Culprit {
+        Culprit { server: ServerId::of(&self.server.address), bundle: self.bundle }
+    }
 }
 
 /// The store's record of failed rechecks, applied to the fleet's present members.
@@ -30,6 +51,16 @@ pub struct Fences {
     /// For these, `servers` says who is kept out, and the address that failed no longer matters.
     pub recorded: Vec<RecheckId>,
     pub lifted: Vec<RecheckId>,
+    /// The rechecks that have not ended. The first server that is listed for each is the one to examine.
+    pub accused: Vec<Accused>,
+    pub cleared: Vec<RecheckId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Accused {
+    pub id: RecheckId,
+    pub culprit: Culprit,
+    pub verdict: Verdict,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +95,8 @@ pub struct Notices {
     /// The same, for the offer that is coming.
     pub next: Vec<(Digest, Option<RecheckId>)>,
     pub fences_sent: Vec<(Digest, RecheckId)>,
+    /// The bundles on which it is [disputed](Verdict::Disputed).
+    pub disputed: Vec<Digest>,
 }
 
 impl Notices {

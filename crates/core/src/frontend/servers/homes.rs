@@ -17,6 +17,7 @@ impl Servers {
                 others.for_each(|link| link.bundles.retain(|it| it != bundle));
             }
         }
+        self.avoid_disputed();
     }
 }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use exclusion::Witness;
-pub use fences::{Culprit, FailedRecheck, FencedServer, Fences};
+pub use fences::{Accused, Culprit, FailedRecheck, FencedServer, Fences, Verdict};
 pub use flight::{Flight, Watch};
 pub use known::{Capacity, Usage};
 pub use link::{Disconnect, Health, Place};

@@ -6,7 +6,7 @@ use crate::frontend::api::{Action, Refusal};
 use crate::frontend::checks::Case;
 use crate::frontend::plan::Sample;
 use crate::frontend::quarantine::Report;
-use crate::frontend::servers::{Disconnect, FailedRecheck, Flight};
+use crate::frontend::servers::{Disconnect, FailedRecheck, Flight, Verdict};
 use crate::protocol::{DropReason, JobId, LinkId, ToFrontend, Update};
 use crate::{Code, Digest, Fingerprint, Role, SizeId, Time};
 
@@ -29,7 +29,8 @@ impl<C: Code, T> Tasks<C, T> {
             Update::FailedRecheck(bundle, id) => {
                 self.cx.servers.note_contradicted(link, bundle, Some(id));
                 if let Some(server) = self.cx.servers.info(link).cloned() {
-                    let failed = FailedRecheck { id, server, bundle, witnesses: Vec::new() };
+                    let (verdict, witnesses) = (Verdict::Failed, Vec::new());
+                    let failed = FailedRecheck { id, server, bundle, verdict, witnesses };
                     self.checks.rechecks.fail(failed);
                 }
             }
@@ -48,15 +49,12 @@ impl<C: Code, T> Tasks<C, T> {
                     Sample { total: now - flight.sent_at, queued, ran },
                     now,
                 );
-                if !self.cx.servers.is_link_excluded(link, bundle) {
+                if self.checks.rechecks.job_ran(&mut self.cx, (link, job), Some(&output), now) {
+                    return;
+                }
+                if self.confirm(link, &flight, &output) {
                     self.job_done(link, &flight, output, now);
-                } else if !self.checks.rechecks.job_ran(
-                    &mut self.cx,
-                    (link, job),
-                    Some(&output),
-                    now,
-                ) {
-                    // It has been contradicted since it was sent the job.
+                } else {
                     self.job_dropped(link, &flight, DropReason::Faulty, now);
                 }
             }
@@ -68,10 +66,10 @@ impl<C: Code, T> Tasks<C, T> {
                 self.cx.servers.numerics(link).into_iter().for_each(|it| it.hear(&update))
             }
             Update::Granted => self.take_grant(link, now),
-            Update::Heartbeat
-            | Update::Collected { .. }
-            | Update::Appeals(..)
-            | Update::Epochs(_) => {}
+            Update::Appeals(bundle, input) => {
+                self.checks.rechecks.adopt(&mut self.cx, (link, bundle), &input, now)
+            }
+            Update::Heartbeat | Update::Collected { .. } | Update::Epochs(_) => {}
         }
     }
 

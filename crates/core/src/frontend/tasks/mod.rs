@@ -11,6 +11,7 @@
 //!    with a refusal. A reconstruction is [checked](super::checks) afterwards.
 
 mod backlog;
+mod confirming;
 mod copies;
 mod covering;
 mod ending;
@@ -334,7 +335,7 @@ impl<C: Code, T> Tasks<C, T> {
             stats: Stats {
                 suspicions: self.cx.servers.suspicions(),
                 jobs_by_zone: self.cx.servers.jobs_sent,
-                checks: self.checks.spot.checks.clone(),
+                checks: self.checks.counts(),
                 fenced,
                 suspended,
                 quarantined: self.quarantine.count(self.pauses.last_event),

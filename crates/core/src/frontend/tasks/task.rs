@@ -11,6 +11,7 @@ use crate::frontend::groups::GroupId;
 use crate::frontend::isolation::KeptBack;
 use crate::frontend::plan::{Plan, Schedule};
 use crate::frontend::servers::Needs;
+use crate::frontend::servers::Witness;
 use crate::point::ServerId;
 use crate::protocol::{Keep, LinkId, Priority, Tag};
 use crate::{Code, Digest, Fingerprint, Role, Time};
@@ -55,6 +56,8 @@ pub struct Task<C: Code, T> {
     pub is_owed_a_job: bool,
     /// Those whose model failed on it.
     pub failed_on: Vec<LinkId>,
+    /// Outputs that no second server has [confirmed](super::confirming).
+    pub unconfirmed: Vec<(Witness, C::Output)>,
     /// Whether the model has given an output for it, which shows that its input is harmless.
     pub has_run: bool,
     /// The worst that has befallen its jobs so far.
@@ -142,6 +145,7 @@ impl<C: Code, T> Task<C, T> {
             retry_at: Time::ZERO,
             is_owed_a_job: false,
             failed_on: Vec::new(),
+            unconfirmed: Vec::new(),
             has_run: false,
             setback: Setback::None,
             paused_before: Duration::ZERO,

@@ -19,6 +19,7 @@ fn failure(Member { name, address, rack, .. }: &Member) -> FailedRecheck {
         id: RecheckId(rand::random()),
         server,
         bundle: Digest([1; 32]),
+        verdict: Verdict::Failed,
         witnesses: Vec::new(),
     }
 }
@@ -77,7 +78,7 @@ fn but_all_of_it_is_kept_from_that_version_if_another_machine_contradicted_it() 
 }
 
 #[test]
-fn servers_that_contradict_each_other_at_once_leave_one_whoever_records_it_first() {
+fn servers_that_contradict_each_other_at_once_all_stay_out_whoever_records_it_first() {
     for others_come_first in [false, true] {
         let (fleet, mut list) = (fleet(3, 1), FenceList::default());
         let failures = [0, 1, 2].map(|it| witnessed(&fleet, it, [(it + 1) % 3, (it + 2) % 3]));
@@ -85,7 +86,7 @@ fn servers_that_contradict_each_other_at_once_leave_one_whoever_records_it_first
         let all = heard.iter().filter(|_| others_come_first).chain(&failures).chain(&heard);
         all.for_each(|it| list.record(it, &fleet, 3));
         let fences = list.apply(&fleet);
-        assert_eq!((fences.counts(), fences.lifted), ([0, 2], vec![failures[2].id]));
+        assert_eq!((fences.counts(), fences.lifted), ([0, 3], vec![]));
     }
 }
 
@@ -113,7 +114,7 @@ fn a_lifted_failure_is_not_recorded_again_and_leaves_room() {
     let (fleet, mut list) = (fleet(5, 1), FenceList::default());
     let first = failure(&fleet[0]);
     list.record(&first, &fleet, 5);
-    assert_eq!(list.lift("m0").len(), 1);
+    assert_eq!(list.lift("m0"), 1);
     list.record(&first, &fleet, 5);
     assert_eq!(list.fences, []);
     list.record(&failure(&fleet[1]), &fleet, 5);
@@ -139,4 +140,30 @@ fn frontends_that_race_fence_a_fifth_between_them_and_lose_no_failure() {
     });
     let list = runtime().block_on(FenceList::update(&*store, |it| it.clone())).unwrap();
     assert_eq!((fenced(&list, &fleet), list.fences.len()), (4, 10));
+}
+
+#[test]
+fn an_accusation_covers_the_newcomers_to_its_machine_and_not_its_neighbours() {
+    let (fleet, mut list) = (fleet(4, 2), FenceList::default());
+    let outvoted = FailedRecheck { verdict: Verdict::Outvoted, ..failure(&fleet[0]) };
+    list.record(&outvoted, &fleet, 4);
+    let later = [server(1, 0), server(77, 0), server(78, 1), server(0, 0)];
+    let accused = Vec::from_iter(list.apply(&later).accused.iter().map(|it| it.culprit.server));
+    assert_eq!(accused, [3, 1].map(|at| ServerId::of(&later[at].address)));
+
+    list.record(&FailedRecheck { verdict: Verdict::Cleared, ..outvoted.clone() }, &fleet, 4);
+    list.record(&outvoted, &fleet, 4);
+    assert_eq!(list.apply(&later).accused, []);
+}
+
+#[test]
+fn an_older_list_neither_lifts_a_fence_nor_brings_one_back() {
+    let fleet = fleet(10, 1);
+    let mut older = after_failures(&fleet, &[0]);
+    let mut known = older.clone();
+    known.lift("m0");
+    known.record(&failure(&fleet[1]), &fleet, 10);
+    known.record(&FailedRecheck { verdict: Verdict::Outvoted, ..failure(&fleet[2]) }, &fleet, 10);
+    older.restore(&known);
+    assert_eq!(older, known);
 }

@@ -1,0 +1,142 @@
+//! Which of two servers that differ is right.
+//!
+//! More servers of the class run the input, one at a time, until one output has a lead that the rest
+//! could not close. If none has, all that answered stay disputed, and the vote is taken again later.
+
+use rand::Rng;
+
+use super::{Rechecks, push_bounded};
+use crate::frontend::api::Finding;
+use crate::frontend::checks::case::Case;
+use crate::frontend::checks::pending::Pending;
+use crate::frontend::context::Context;
+use crate::frontend::servers::{Culprit, Verdict, Witness};
+use crate::point::ServerId;
+use crate::protocol::{Dispute, JobId, LinkId, RecheckId, ToServer};
+use crate::{Code, Time};
+
+impl<C: Code> Rechecks<C> {
+    /// For a spot check whose two outputs differ.
+    pub fn begin<T>(&mut self, cx: &mut Context<C, T>, case: Case<C>, now: Time) {
+        let bundle = case.code.digest();
+        let both = || case.answers.iter().map(|it| Culprit { server: it.0.server, bundle });
+        let is_pending = |culprit| self.pending.iter().any(|it| it.culprit() == culprit);
+        if both().any(|it| cx.servers.is_excluded(it)) || both().all(is_pending) {
+            return;
+        }
+        case.answers.iter().for_each(|answer| self.dispute(cx, &case, answer, now));
+        self.pursue(cx, case, now);
+        self.review(cx, now);
+    }
+
+    /// Takes any job's output.
+    pub fn count_vote<T>(
+        &mut self,
+        cx: &mut Context<C, T>,
+        (link, job): (LinkId, JobId),
+        output: &C::Output,
+        now: Time,
+    ) {
+        if let Some(mut case) = self.votes.remove(&job) {
+            case.answers.extend(cx.servers.witness(link).map(|it| (it, output.clone())));
+            self.pursue(cx, case, now);
+            self.review(cx, now);
+        }
+    }
+
+    /// Ends a vote, or else asks one more server.
+    pub(super) fn pursue<T>(&mut self, cx: &mut Context<C, T>, mut case: Case<C>, now: Time) {
+        let bundle = case.code.digest();
+        let (unasked, next) = cx.servers.peers(bundle, case.class(), &case.asked, &mut cx.rng);
+        // One that is left alone in a dispute is no majority.
+        let is_credible = |output: &&C::Output| {
+            let is_disputed = |server| self.sides.is_disputed(Culprit { server, bundle });
+            case.giving(output).count() > 1 || !case.giving(output).any(is_disputed)
+        };
+        if let Some(agreed) = case.agreed(unasked).filter(is_credible) {
+            return self.settle(cx, &case, agreed, now);
+        }
+        if let Some(next) = next.filter(|_| case.may_ask_another()) {
+            self.votes.insert(case.ask(cx, next, now), case);
+            return;
+        }
+        let differ = case.answers.iter().any(|it| case.giving(&it.1).count() < case.answers.len());
+        if differ {
+            case.answers.iter().for_each(|answer| self.dispute(cx, &case, answer, now));
+        }
+        self.unsettled += 1;
+        let mut is_news = false;
+        for pending in self.pending.iter_mut().filter(|it| it.awaits(&case)) {
+            is_news |= differ && pending.ties == 0;
+            pending.vote_later(case.may_be_harmful(), now);
+        }
+        if is_news {
+            let all = Vec::from_iter(case.answers.iter().map(|it| it.0.server));
+            case.report(cx, Finding::NoMajority, &all);
+        }
+    }
+
+    fn settle<T>(&mut self, cx: &mut Context<C, T>, case: &Case<C>, agreed: &C::Output, now: Time) {
+        for answer @ (witness, output) in &case.answers {
+            if !witness.numerics.allows(&*case.code, output, agreed) {
+                self.dispute(cx, case, answer, now);
+            }
+        }
+        for mut pending in Vec::from_iter(self.pending.extract_if(.., |it| it.awaits(case))) {
+            match pending.own.as_ref().map(|own| pending.numerics.allows(&*case.code, own, agreed))
+            {
+                Some(true) => {
+                    self.clear(cx, &case.code, pending);
+                    continue;
+                }
+                Some(false) => {
+                    pending.record.verdict = Verdict::Outvoted;
+                    case.report(cx, Finding::Contradicted, &[pending.culprit().server]);
+                }
+                None => {}
+            }
+            pending.record.witnesses = case.giving(agreed).collect();
+            pending.agreed = Some(agreed.clone());
+            self.pending.push(pending);
+        }
+    }
+
+    fn verdict_in(&self, case: &Case<C>, server: ServerId) -> Option<Verdict> {
+        let culprit = Culprit { server, bundle: case.code.digest() };
+        let own = self.pending.iter().find(|it| it.culprit() == culprit && it.input == case.input);
+        own.map(|it| it.record.verdict)
+    }
+
+    /// Begins a recheck of the server that gave one of the case's answers, unless it is out already.
+    fn dispute<T>(
+        &mut self,
+        cx: &mut Context<C, T>,
+        case: &Case<C>,
+        (witness, own): &(Witness, C::Output),
+        now: Time,
+    ) {
+        let (Case { code, input, .. }, server) = (case, witness.server);
+        let (bundle, Some(info)) = (code.digest(), cx.servers.find(server).cloned()) else {
+            return;
+        };
+        if self.verdict_in(case, server).is_some()
+            || cx.servers.is_excluded(Culprit { server, bundle })
+        {
+            return;
+        }
+        let id = RecheckId::new(cx.rng.random(), code.fingerprint(input));
+        let by = case.answers.iter().map(|it| code.distance(own, &it.1)).fold(0.0, f32::max);
+        cx.send(witness.link, ToServer::Disputed(Dispute { bundle, by, outvoted_on: None }));
+
+        let mut alike = case.giving(own).filter_map(|it| self.verdict_in(case, it));
+        let verdict = alike.find(|it| matches!(it, Verdict::Disputed { .. }));
+        let verdict = verdict.unwrap_or_else(|| Verdict::Disputed { side: cx.rng.random() });
+        drop(alike);
+        cx.versions.get_or_add(code);
+        let (input, own) = ((bundle, code.detach(input)), Some(own.clone()));
+        push_bounded(
+            &mut self.pending,
+            Pending::new((id, verdict), (info, *witness), input, own, now),
+        );
+    }
+}

@@ -1,0 +1,40 @@
+//! While servers differ and nobody knows which is right, an answer takes two that agree.
+
+use super::Tasks;
+use crate::frontend::servers::{Culprit, Flight};
+use crate::protocol::LinkId;
+use crate::{Code, Role};
+
+impl<C: Code, T> Tasks<C, T> {
+    /// Whether a job's output may be used. If it needs a second server's word, its task keeps it.
+    pub(super) fn confirm(&mut self, link: LinkId, flight: &Flight, output: &C::Output) -> bool {
+        let Some(witness) = self.cx.servers.witness(link) else { return false };
+        let (sides, bundle) = (&self.checks.rechecks.sides, flight.bundle);
+        let own = Culprit { server: witness.server, bundle };
+        if self.cx.servers.is_link_excluded(link, bundle) {
+            return false;
+        }
+        // A job with no task is a check, which may be its vote.
+        if !sides.is_disputed(own) || self.any_task(flight.job).is_none() {
+            return true;
+        }
+        let task = self.table.get_mut(&flight.job).filter(|_| flight.role == Role::Model);
+        let Some(task) = task else { return false };
+        let is_confirmed = task.unconfirmed.iter().any(|(server, theirs)| {
+            let other = Culprit { server: server.server, bundle };
+            sides.can_confirm(own, other)
+                && !self.cx.servers.is_excluded(other)
+                && witness.numerics.allows(&*task.code, output, theirs)
+        });
+        // Its input has proved harmless.
+        task.servers_left += usize::from(!std::mem::replace(&mut task.has_run, true));
+        task.unconfirmed.push((witness, output.clone()));
+        // One that had no room for it may be the only one left.
+        task.tried.retain(|&mut tried| {
+            task.unconfirmed.iter().any(|it| it.0.link == tried)
+                || task.failed_on.contains(&tried)
+                || self.cx.servers.flight(tried, flight.job).is_some()
+        });
+        is_confirmed
+    }
+}

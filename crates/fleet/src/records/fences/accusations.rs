@@ -1,0 +1,99 @@
+//! The rechecks that have not ended, so that the evidence outlives their frontends and their servers.
+
+use serde::{Deserialize, Serialize};
+use tailcut_core::Digest;
+use tailcut_core::frontend::{Accused, Culprit, FailedRecheck, ServerId, Verdict};
+use tailcut_core::protocol::RecheckId;
+
+use super::{MOST_REMEMBERED, machine};
+use crate::records::Member;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Accusations {
+    pub open: Vec<Accusation>,
+    /// Frontends remember an accusation until they see it here.
+    pub(super) cleared: Vec<RecheckId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Accusation {
+    pub(super) id: RecheckId,
+    pub(super) bundle: Digest,
+    pub verdict: Verdict,
+    pub server: String,
+    address: String,
+    /// `None` if the server had left by the time that this was written.
+    pub(super) machine: Option<String>,
+    /// The machine's other servers at the time. Any that came later may be the accused, renamed.
+    neighbours: Vec<String>,
+}
+
+impl Accusation {
+    fn new(recheck: &FailedRecheck, fleet: &[Member]) -> Self {
+        let FailedRecheck { id, bundle, verdict, ref server, .. } = *recheck;
+        let member = fleet.iter().find(|it| *it.address == *server.address);
+        let own = member.or_else(|| fleet.iter().find(|it| *it.name == *server.name)).map(machine);
+        let neighbours =
+            fleet.iter().filter(|it| Some(machine(it)) == own && *it.name != *server.name);
+        Self {
+            id,
+            bundle,
+            verdict,
+            server: server.name.to_string(),
+            address: server.address.to_string(),
+            machine: own.map(str::to_owned),
+            neighbours: neighbours.map(|it| it.name.clone()).collect(),
+        }
+    }
+
+    /// A container that is not told its machine has another at each start, so a name holds anywhere.
+    fn covers(&self, member: &Member) -> bool {
+        let is_there = match (&self.machine, &member.machine) {
+            (Some(own), _) if own == machine(member) => !self.neighbours.contains(&member.name),
+            (Some(_), Some(_)) => false,
+            _ => member.address == self.address,
+        };
+        is_there || member.name == self.server
+    }
+}
+
+impl Accusations {
+    pub(super) fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(super) fn record(&mut self, recheck: &FailedRecheck, fleet: &[Member]) {
+        self.add(Accusation::new(recheck, fleet));
+    }
+
+    pub(super) fn add(&mut self, new: Accusation) {
+        if let Some(known) = self.open.iter_mut().find(|it| it.id == new.id) {
+            if new.verdict == Verdict::Outvoted {
+                known.verdict = new.verdict;
+            }
+        } else if !self.cleared.contains(&new.id) && self.open.len() < MOST_REMEMBERED {
+            self.open.push(new);
+        }
+    }
+
+    pub(super) fn clear(&mut self, id: RecheckId) {
+        self.open.retain(|it| it.id != id);
+        if !self.cleared.contains(&id) {
+            self.cleared.push(id);
+            self.cleared.drain(..self.cleared.len().saturating_sub(MOST_REMEMBERED));
+        }
+    }
+
+    pub(super) fn apply(&self, fleet: &[Member]) -> Vec<Accused> {
+        let mut accused = Vec::new();
+        for it @ &Accusation { id, bundle, verdict, .. } in &self.open {
+            let mut members = Vec::from_iter(fleet.iter().filter(|member| it.covers(member)));
+            members.sort_by_key(|member| member.name != it.server);
+            accused.extend(members.iter().map(|member| {
+                let culprit = Culprit { server: ServerId::of(&member.address), bundle };
+                Accused { id, culprit, verdict }
+            }));
+        }
+        accused
+    }
+}

@@ -1,0 +1,135 @@
+"""What clients get once servers are known to differ, whatever is restarted or restored."""
+
+import shutil
+from collections import Counter
+from contextlib import suppress
+from http.client import HTTPException
+from threading import Event
+
+import numpy as np
+import pytest
+
+from clients import INFER, json_request, request
+from fleets import DEMO_BUNDLE, wait_until
+from relays import RECHECK, Meddler, WrongOnLabels
+from wrong_servers import (
+    ask,
+    ask_until,
+    ask_until_it_serves,
+    expected,
+    fences,
+    kill,
+    start,
+    start_sound,
+    status,
+    stop,
+    wait_for_links,
+)
+
+
+@pytest.fixture(autouse=True)
+def deployed(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+
+
+def warns(nodes, text: str) -> bool:
+    return text in " ".join(status(nodes)["warnings"])
+
+
+def one_by_one(frontend, images) -> Counter:
+    """Counts what became of each row, by whether the wrong server gets it wrong."""
+    seen = Counter()
+    for image, scores in zip(images, expected("1"), strict=False):
+        code, body = request(frontend, INFER, json_request(image[None]))
+        is_right = code == 200 and np.allclose(body["outputs"][0]["data"], scores, atol=1e-4)
+        outcome = "right" if is_right else "wrong" if code == 200 else "refused"
+        seen[bool(scores.argmax() < 5), outcome] += 1
+    return seen
+
+
+def two_that_differ(nodes, policy="plain"):
+    wrong = start(nodes, "bad", WrongOnLabels(0, 1, 2, 3, 4), "--name=one")
+    sound, frontend = start(nodes, "sound", None, "--name=two"), nodes.frontend(policy=policy)
+    ask_until(lambda: warns(nodes, "`tailcut unfence two`"), "a dispute", frontend)
+    return wrong, sound, frontend
+
+
+@pytest.mark.parametrize("policy", ["plain", "auto", "coded"])
+def test_two_that_differ_answer_only_where_they_agree_until_a_third_comes(nodes, images, policy):
+    _, sound, first = two_that_differ(nodes, policy)
+    wait_for_links(second := nodes.frontend(), 2)
+    assert set(one_by_one(second, images)) == {(False, "right"), (True, "refused")}
+    assert "wrong" not in ask(first, times=10)
+
+    start(nodes, "third")
+    assert "wrong" not in ask_until(lambda: list(fences(nodes)) == ["bad"], "a vote", first, second)
+    assert "wrong" not in ask_until_it_serves(sound, second)
+    wait_until(lambda: set(ask(first, second, times=3)) == {"right"}, "answers")
+    assert not warns(nodes, "`tailcut unfence two`")
+
+
+@pytest.mark.parametrize("survivor", ["wrong", "sound"])
+def test_one_that_is_left_alone_in_a_dispute_needs_an_operators_word(nodes, survivor):
+    wrong, sound, first = two_that_differ(nodes)
+    stop(sound if survivor == "wrong" else wrong)
+    frontends = [first, nodes.frontend()]
+    assert set(ask(*frontends, times=5)) == {"unavailable"}
+    if survivor == "sound":
+        nodes.run("unfence", "two")
+        wait_until(lambda: set(ask(*frontends)) == {"right"}, "answers")
+
+
+class OnRecheck(Meddler):
+    def __init__(self, act):
+        super().__init__(by=99)
+        self.act, self.has_acted = act, Event()
+
+    def to_server(self, frame):
+        if frame[0] == RECHECK and not self.has_acted.is_set():
+            self.act()
+            self.has_acted.set()
+        return frame
+
+
+def test_another_frontend_finishes_the_recheck_of_one_that_dies(nodes):
+    start(nodes, "bad", meddler := OnRecheck(lambda: kill(first)))
+    start_sound(nodes, 4)
+    first, second = nodes.frontend(), nodes.frontend()
+    with suppress(OSError, HTTPException):
+        ask_until(meddler.has_acted.is_set, "a recheck", first)
+    seen = ask_until(lambda: fences(nodes) == {"bad": "fenced"}, "a fence", second)
+    assert set(seen + ask(nodes.frontend(), times=5)) == {"right"}
+
+
+@pytest.mark.parametrize("name", ["odd", "renamed"])
+@pytest.mark.parametrize("accuser", ["lives", "dies"])
+def test_a_recheck_follows_its_machine_to_another_address(nodes, name, accuser):
+    wrong = start(nodes, "bad", meddler := OnRecheck(lambda: wrong.process.kill()), "--name=odd")
+    start_sound(nodes, 4)
+    frontend = nodes.frontend(policy="resend")
+    ask_until(meddler.has_acted.is_set, "a recheck", frontend)
+    if accuser == "dies":
+        kill(frontend)
+    start(nodes, "bad", Meddler(by=99), f"--name={name}")
+    seen = ask(nodes.frontend(policy="resend"), times=20)
+    if accuser == "lives":
+        seen += ask_until(lambda: list(fences(nodes)) == ["bad"], "a fence", frontend)
+    else:
+        assert warns(nodes, "`tailcut unfence odd`")
+    assert set(seen) == {"right"}
+
+
+def test_a_fence_outlasts_the_restore_of_an_older_store(nodes):
+    wrong, _ = start(nodes, "bad", Meddler(by=99)), start_sound(nodes, 4)
+    first, stored = nodes.frontend(), nodes.folder / "store/suspects/fences"
+    ask_until(lambda: fences(nodes), "a fence", first)
+    stop(wrong)
+    kill(first)
+    second = nodes.frontend()
+
+    (older := nodes.folder / "older").write_text('\n{"fences":[],"lifted":[]}')
+    shutil.move(older, stored)
+    wait_until(lambda: fences(nodes) == {"bad": "fenced"}, "the fence to be written again")
+    start(nodes, "bad", Meddler(by=99))
+    wait_for_links(second, 5)
+    assert set(ask(second, nodes.frontend(), times=5)) == {"right"}
