@@ -111,7 +111,7 @@ def test_odd_but_sound_photos_are_answered(nodes, tmp_path):
         "restarts": restarts,
         "a restart after the last": restarts[:-2] + b"\xff%c" % next_restart + restarts[-2:],
         "bytes between headers": jpeg[:tables] + bytes(9) + jpeg[tables:],
-        "bytes before the end": jpeg[:-2] + bytes(range(40)) + jpeg[-2:],
+        "bytes before the end": jpeg[:-2] + bytes(40) + jpeg[-2:],
         "bytes before a progressive end": progressive[:-2] + bytes(40) + progressive[-2:],
         "progressive restarts": saved("JPEG", progressive=True, restart_marker_blocks=1),
         "a second photo after the end": jpeg + jpeg,
@@ -339,6 +339,5 @@ def test_each_scan_of_a_progressive_jpeg_must_be_whole(fleet):
         assert request(fleet, PATIENT, whole[:end] + padding + whole[end:])[0] == 200
 
 
-@pytest.mark.xfail(strict=True, reason="it is a sound file of a picture that ends in a flat area")
 def test_zeros_that_mean_a_flat_area_do_not_stand_in_for_the_end_of_a_jpeg(fleet):
     assert request(fleet, PATIENT, smooth_jpeg()[:-8192] + bytes(8190) + b"\xff\xd9")[0] == 400

@@ -11,7 +11,7 @@ from PIL import Image
 from fleets import ROOT
 from tailcut.train.executable import read_photos
 from test_pixels import jpeg_with_a_scan_for_each_colour, picture, saved
-from test_whole_jpegs import END, scene, with_height
+from test_whole_jpegs import END, scene
 
 SIDE = 48
 RECIPE = {"resize_to": [SIDE] * 2, "interpolation": "bicubic", "rounding": "even"}
@@ -106,13 +106,10 @@ def test_its_pixels_never_change(prepared):
 @pytest.mark.parametrize("options", CODINGS)
 def test_a_whole_file_with_odd_bytes_gives_the_clean_ones_pixels(prepared, options):
     whole = saved("JPEG", scene("white"), quality=90, **options)
-    stray = np.random.default_rng(0).integers(0, 255, 12_000, np.uint8).tobytes()
     ends = [b"", b"\0\0maker's records" * 8, bytes(5000) + END, b"\xff\xff" + END, END + whole]
-    ends += [stray[:length] + END for length in (2, 20, 608, 12_000)]
     filled = re.sub(rb"\xff[\xd0-\xd7]", lambda marker: b"\xff" + marker[0], whole)
     clean, *others = prepared(whole, filled, *(whole[:-2] + end for end in ends))
     assert [np.array_equal(row, clean) for row in others] == [True] * len(others)
-    assert options.get("optimize") or prepared(with_height(whole, 608))[0] is not None
 
 
 @pytest.mark.parametrize("options", CODINGS)

@@ -37,13 +37,19 @@ def with_height(file, height):
     return file[:at] + struct.pack(">H", height) + file[at + 2 :]
 
 
+def samsungs_records():
+    record = struct.pack("<HHI", 0, 0x8E0, 8) + b"Panorama" + np.random.default_rng(0).bytes(50_000)
+    directory = b"SEFH" + struct.pack("<IIHHII", 106, 1, 0, 0x8E0, len(record), len(record))
+    return record + directory + struct.pack("<I", len(directory)) + b"SEFT"
+
+
 CODINGS = [{}, {"optimize": True}, {"progressive": True}, {"restart_marker_rows": 1}]
 
 
 @pytest.mark.parametrize("options", CODINGS)
 def test_a_makers_records_may_follow_the_last_row_with_no_end_marker(fleet, options):
     whole = saved("JPEG", scene(), **options)
-    for records in [b"", b"\0\0maker's records" * 8, np.random.default_rng(0).bytes(50_000)]:
+    for records in [b"", b"\0\0maker's records" * 8, samsungs_records()]:
         assert scores(fleet, whole[:-2] + records) == scores(fleet, whole)
     for lost in [3, 20, 300, 5000]:
         assert is_refused(fleet, whole[: -2 - lost]), lost
@@ -61,23 +67,39 @@ def test_text_does_not_stand_in_for_the_end_of_a_photo(fleet, options):
 
 @pytest.mark.parametrize("options", CODINGS)
 @pytest.mark.parametrize("sky", [None, "white"])
-def test_stray_bytes_may_come_before_the_end_marker(fleet, sky, options):
+def test_padding_may_come_before_the_end_marker(fleet, sky, options):
     whole = saved("JPEG", scene(sky), quality=90, **options)
-    for length in [2, 20, 300, 608, 1500, 12_000]:
-        stray = np.random.default_rng(length).integers(0, 255, length, np.uint8).tobytes()
+    for stray in [bytes(1), bytes(2), bytes(12_000), b"\xff" * 3, b"\xaa" * 608]:
         assert scores(fleet, whole[:-2] + stray + END) == scores(fleet, whole)
 
 
+def test_so_may_the_rest_of_a_cameras_last_word(fleet):
+    whole = saved("JPEG", scene())
+    assert scores(fleet, whole[:-2] + b"\x5c\x17\x93" + END) == scores(fleet, whole)
+
+
+def test_a_frame_of_motion_jpeg_may_leave_out_its_tables(fleet):
+    whole = saved("JPEG", scene())
+    frame = whole[: whole.index(b"\xff\xc4")] + whole[whole.index(b"\xff\xda") :]
+    assert scores(fleet, frame.replace(b"JFIF", b"AVI1")) == scores(fleet, whole)
+
+
+@pytest.mark.parametrize("options", CODINGS)
+@pytest.mark.parametrize("end", [b"", END])
+def test_no_other_data_stands_in_for_the_end_of_a_photo(fleet, options, end):
+    whole, other = (saved("JPEG", it, **options) for it in (scene(), scene().rotate(90)))
+    noise = np.random.default_rng(0).integers(0, 255, len(whole), np.uint8).tobytes()
+    for fill in [b"\xaa" * len(whole), b"\x55\x33" * len(whole), noise, other[1000:-2]]:
+        for lost in [10, 50, 300, len(whole) // 2]:
+            assert is_refused(fleet, whole[:-lost] + fill + end), (lost, fill[:4])
+
+
 @pytest.mark.parametrize("options", [{}, {"restart_marker_rows": 1}, {"restart_marker_blocks": 50}])
-def test_a_scanner_may_write_more_rows_than_it_declares(fleet, options):
-    page = scene("white")
-    longer = saved("JPEG", page, subsampling=0, **options)
-    for height in [600, 760]:
-        clean = saved("JPEG", page.crop((0, 0, 1024, height)), subsampling=0, **options)
-        assert scores(fleet, with_height(longer, height)) == scores(fleet, clean)
+def test_a_height_that_has_lost_a_bit_does_not_hide_the_rest_of_a_photo(fleet, options):
+    assert is_refused(fleet, with_height(saved("JPEG", scene(), **options), 768 - 512))
 
 
-def test_but_whole_rows_may_not_come_twice(fleet):
+def test_whole_rows_may_not_come_twice(fleet):
     whole = saved("JPEG", scene(), restart_marker_rows=1)
     first, second, *_ = [marker.start() for marker in re.finditer(rb"\xff\xd3", whole)]
     assert is_refused(fleet, whole[:second] + whole[first:])

@@ -56,7 +56,15 @@ impl Header {
     pub fn read(file: &[u8]) -> Result<Self, PhotoError> {
         let has = |at: usize, magic: &[u8]| file.get(at..).is_some_and(|it| it.starts_with(magic));
         let header = if has(0, b"\xFF\xD8\xFF") {
-            jpeg_segments(file).take(MOST_PARTS).find_map(|it| Self::of_jpeg(it, file))
+            let segments = || jpeg_segments(file).take(MOST_PARTS);
+            let header = segments().find_map(|it| Self::of_jpeg(it, file));
+            if header.is_none() && segments().any(|it| matches!(it.0, 0xC3 | 0xC5..=0xCF)) {
+                return Err(Unsupported(
+                    "this JPEG's coding is arithmetic, lossless or hierarchical, which few programs \
+                     read; save it again as an ordinary one",
+                ));
+            }
+            header
         } else if has(0, b"\x89PNG\r\n\x1A\n") {
             if has(12, b"IHDR") && has(24, &[16, 0]) {
                 // Pillow makes all but the darkest 256 of their 65,536 greys white.

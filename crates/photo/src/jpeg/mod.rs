@@ -1,31 +1,30 @@
-//! Decodes a JPEG once, and refuses it if that shows it to be damaged.
+//! Decodes a JPEG, and refuses it if it is damaged.
 
 mod baseline;
 mod damage;
-mod reader;
 mod scans;
 mod units;
+mod usual_tables;
 
 use std::ops::Range;
 
 use image::DynamicImage;
 use jpeg_decoder::{CodingProcess, PixelFormat};
 use zune_jpeg::errors::DecodeErrors;
+use zune_jpeg::zune_core::bytestream::ZCursor;
 use zune_jpeg::zune_core::colorspace::ColorSpace;
 use zune_jpeg::zune_core::options::DecoderOptions;
 use zune_jpeg::{JpegDecoder, JpegScale};
 
-use self::reader::{Input, Reader};
-use super::file::{Encoding, Header};
+use super::file::{END_OF_IMAGE, Header, bytes_at};
 use super::fit::image_of;
 use super::meter::Allowance;
 use super::{CUT_OFF, PhotoError, damaged};
 
 const HEADERS_DISAGREE: &str = "its headers disagree";
 const PART_MISSING: &str = "a part of it is missing";
-
-/// The pixels, and the parts of the file that the decoder had no need of.
-type Decoded = (Vec<u8>, Vec<Range<usize>>);
+const NONSENSE: &str = "some of its codes make no sense";
+const END: [u8; 2] = [0xFF, END_OF_IMAGE];
 
 pub struct Wanted {
     /// Each side comes out this many times shorter.
@@ -42,34 +41,43 @@ pub fn decode(
     wanted: &Wanted,
     allowance: Allowance,
 ) -> Result<DynamicImage, PhotoError> {
+    let file = without_records(file).unwrap_or(file);
     // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
     let is_too_short = (file.len() as u64) < header.pixels() / (64 * 8);
     let Some(scans) = scans::find(file).filter(|_| !is_too_short) else {
         return Err(damaged(format!("{CUT_OFF}, or its parts are out of order")));
     };
-    let with_guards = header.encoding == Encoding::ProgressiveJpeg || header.is_sampled_in_thirds;
-    let input = || Input::new(file, &scans, with_guards);
     let reduction = wanted.reduction;
     let [width, height] = [header.width, header.height].map(|side| side.div_ceil(reduction));
 
-    let (pixels, unread) =
-        if let Some(decoder) = baseline::Decoder::new(file, &scans, header, wanted) {
-            decoder.decode()?
-        } else if header.is_sampled_in_thirds {
-            (pixels_in_thirds(&input(), header, [width, height])?, Vec::new())
-        } else {
-            let (input, mut skipped) = (input(), Vec::new());
-            let pixels = pixels(Reader::new(&input, &mut skipped), header, reduction, allowance)?;
-            (pixels, input.in_file(skipped).ok_or_else(|| damaged(PART_MISSING))?)
-        };
-    if let Some(problem) = damage::find(file, &scans, &unread) {
-        return Err(damaged(problem));
-    }
+    let pixels = if let Some(decoder) = baseline::Decoder::new(file, &scans, header, wanted) {
+        let (pixels, took_all) = decoder.decode()?;
+        damage::check(file, &scans, took_all).map_err(damaged)?;
+        pixels
+    } else {
+        damage::check(file, &scans, false).map_err(damaged)?;
+        let image = [&file[..scans.last().map_or(0, |scan| scan.data.end)], &END].concat();
+        match header.is_sampled_in_thirds {
+            true => pixels_in_thirds(&image, header, [width, height])?,
+            false => pixels(&image, header, reduction, allowance)?,
+        }
+    };
     image_of(width, height, header.depth.into(), pixels).ok_or_else(|| damaged(HEADERS_DISAGREE))
 }
 
+/// What comes before a Samsung phone's records. Its panoramas have no end marker, but the records'
+/// directory, which ends the file, says how far before itself each one starts.
+fn without_records(file: &[u8]) -> Option<&[u8]> {
+    let (rest, length) = file.strip_suffix(b"SEFT")?.split_last_chunk()?;
+    let (rest, directory) =
+        rest.split_at(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?);
+    let entries = directory.strip_prefix(b"SEFH")?.get(8..)?.chunks_exact(12);
+    let furthest = entries.filter_map(|entry| bytes_at(entry, 4).map(u32::from_le_bytes)).max()?;
+    rest.get(..rest.len().checked_sub(furthest as usize)?)
+}
+
 fn pixels(
-    reader: Reader,
+    file: &[u8],
     header: Header,
     reduction: u32,
     allowance: Allowance,
@@ -84,7 +92,7 @@ fn pixels(
             8 => Some(JpegScale::Eighth),
             _ => None,
         });
-    let mut decoder = JpegDecoder::new_with_options(reader, options);
+    let mut decoder = JpegDecoder::new_with_options(ZCursor::new(file), options);
     decoder.set_cancel(move || allowance.is_spent());
     let failed = |error| match error {
         DecodeErrors::Cancelled => PhotoError::Bomb,
@@ -102,9 +110,9 @@ fn pixels(
     decoder.decode().map_err(failed)
 }
 
-/// The quick decoder knows only halves and quarters. This one cannot say what it left unread.
-fn pixels_in_thirds(input: &Input, header: Header, size: [u32; 2]) -> Result<Vec<u8>, PhotoError> {
-    let mut decoder = jpeg_decoder::Decoder::new(&*input.bytes);
+/// The quick decoder knows only halves and quarters.
+fn pixels_in_thirds(file: &[u8], header: Header, size: [u32; 2]) -> Result<Vec<u8>, PhotoError> {
+    let mut decoder = jpeg_decoder::Decoder::new(file);
     decoder.read_info().map_err(damaged)?;
     let is_ours = decoder.info().is_some_and(|info| {
         [info.width, info.height].map(u32::from) == [header.width, header.height]

@@ -3,6 +3,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use super::usual_tables::USUAL_TABLES;
 use crate::file::{END_OF_IMAGE, START_OF_SCAN, bytes_at, jpeg_segments};
 
 const PROGRESSIVE_FRAME: u8 = 0xC2;
@@ -28,6 +29,8 @@ pub struct Scan<'a> {
     pub units: [usize; 2],
     /// The DC and the AC table of each block in a unit.
     pub blocks: Vec<[HuffmanTable<'a>; 2]>,
+    /// The place of its last component in the frame.
+    pub component: usize,
     /// The coefficients that it has.
     pub band: RangeInclusive<u8>,
     /// It adds a bit to coefficients that an earlier scan began.
@@ -38,6 +41,7 @@ pub struct Scan<'a> {
 /// first, another image begins, or restart markers are missing or out of order.
 pub fn find(file: &[u8]) -> Option<Vec<Scan<'_>>> {
     let (mut frame, mut coding, mut at) = (None, Coding::default(), file.len());
+    coding.read(HUFFMAN_TABLES, USUAL_TABLES)?;
     // Look only after the segments before the scan: a thumbnail in one has markers of its own.
     for (marker, segment) in jpeg_segments(file) {
         match marker {
@@ -135,11 +139,10 @@ impl<'a> Frame<'a> {
         let band = first..=last.min(63);
 
         let (mut blocks, mut units_in_a_full_one) = (Vec::new(), [1, 1]);
-        let mut others = Vec::from_iter(0..self.components.len());
+        let (mut others, mut index) = (Vec::from_iter(0..self.components.len()), 0);
         for &[name, tables] in members.as_chunks().0 {
             // Some encoders give every component the same name.
-            let index =
-                others.remove(others.iter().position(|&it| self.components[it][0] == name)?);
+            index = others.remove(others.iter().position(|&it| self.components[it][0] == name)?);
             if bits & 15 == 0 {
                 self.unfinished[index] &= !band.clone().map(|it| 1 << it).sum::<u64>();
             }
@@ -176,6 +179,7 @@ impl<'a> Frame<'a> {
             last_interval,
             units,
             blocks,
+            component: index,
             band,
             refines: bits >> 4 != 0,
         })

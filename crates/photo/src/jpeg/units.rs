@@ -1,91 +1,100 @@
-//! Counts the units in a scan's data, however many the image has room for.
+//! Reads a scan's codes only to find where its units end (ITU-T T.81, annexes F and G).
 
-use super::scans::{HuffmanTable, Scan};
+use super::baseline::huffman::{Bits, Codes};
+use super::scans::Scan;
 
-/// `None` unless the data is whole units and then padding, as an encoder ends a scan.
-pub fn count(scan: &Scan, data: &[u8]) -> Option<usize> {
-    // What a refinement's bits mean depends on the coefficients so far.
-    if scan.refines || scan.band.is_empty() || scan.blocks.is_empty() {
-        return None;
-    }
-    let (mut bits, mut units, mut is_spliced) = (Bits { data, byte: 0, left: 0 }, 0, false);
-    while !bits.is_at_padding() {
-        match next_units(scan, &mut bits) {
-            Some(more) => units += more,
-            // Where damage ends, the codes may make no sense until they fall into step again.
-            None if !is_spliced && !bits.data.is_empty() => is_spliced = true,
-            None => return None,
-        }
-    }
-    Some(units)
-}
+/// The DC and the AC codes of one block in a unit, if they are defined.
+pub type BlockCodes<'a> = [Option<Codes<'a>>; 2];
 
-/// Reads one unit, which in a progressive scan may end others too.
-fn next_units(scan: &Scan, bits: &mut Bits) -> Option<usize> {
-    let (first, last) = (usize::from(*scan.band.start()), usize::from(*scan.band.end()));
-    let mut units = 1;
-    for &[dc, ac] in &scan.blocks {
-        if first == 0 {
-            let size = bits.symbol(dc)?;
-            bits.take(size)?;
-        }
-        let mut next = first.max(1);
-        while next <= last {
-            let symbol = bits.symbol(ac)?;
-            let (run, size) = (symbol >> 4, symbol & 15);
-            if size == 0 && run < 15 {
-                units += (1 << run) - 1 + bits.take(run)?;
-                break;
-            }
-            bits.take(size)?;
-            next += usize::from(run) + 1;
-            // Decoders let a run of zeros overshoot its block, but no coefficient.
-            if size > 0 && next > last + 1 {
-                return None;
-            }
-        }
-    }
-    Some(units)
-}
-
-struct Bits<'a> {
+/// One restart interval.
+pub struct Units<'a> {
+    scan: &'a Scan<'a>,
+    codes: &'a [BlockCodes<'a>],
     data: &'a [u8],
-    byte: u8,
-    /// How many bits of that byte are still to come.
-    left: u32,
+    bits: Bits,
+    /// How many blocks, from this one on, have no more new coefficients.
+    ended: u32,
 }
 
-impl Bits<'_> {
-    fn is_at_padding(&self) -> bool {
-        self.data.is_empty() && self.byte.trailing_ones() >= self.left
+impl<'a> Units<'a> {
+    /// `data` is unstuffed.
+    pub fn new(scan: &'a Scan, codes: &'a [BlockCodes], data: &'a [u8]) -> Self {
+        Self { scan, codes, data, bits: Bits::default(), ended: 0 }
     }
 
-    fn bit(&mut self) -> Option<usize> {
-        if self.left == 0 {
-            (self.byte, self.left) = (*self.data.split_off_first()?, u8::BITS);
-            if self.byte == 0xFF {
-                self.data.split_off_first()?;
+    pub fn bytes_read(&self) -> usize {
+        self.bits.bytes_read()
+    }
+
+    /// Whether a run of empty blocks goes on beyond the units that were read.
+    pub fn has_more_blocks(&self) -> bool {
+        self.ended > 0
+    }
+
+    /// Reads one unit. If that is one block, `begun` has a bit for each coefficient that is not zero.
+    pub fn read(&mut self, begun: &mut u64) -> Option<()> {
+        let (first, last) = (u32::from(*self.scan.band.start()), u32::from(*self.scan.band.end()));
+        for [dc, ac] in self.codes {
+            if first == 0 {
+                let size = if self.scan.refines { 1 } else { self.symbol(dc)? };
+                (size <= 16).then(|| self.bits.number(self.data, size))?;
             }
-        }
-        self.left -= 1;
-        Some(usize::from(self.byte >> self.left & 1))
-    }
-
-    fn take(&mut self, count: u8) -> Option<usize> {
-        (0..count).try_fold(0, |value, _| Some(value << 1 | self.bit()?))
-    }
-
-    fn symbol(&mut self, table: HuffmanTable) -> Option<u8> {
-        let (counts, mut symbols) = table.split_at_checked(16)?;
-        // The code so far, less the first code of its length.
-        let mut place = 0;
-        for &count in counts {
-            place = place << 1 | self.bit()?;
-            if let Some(&symbol) = symbols.split_off(..usize::from(count))?.get(place) {
-                return Some(symbol);
+            match (last, self.scan.refines) {
+                (0, _) => {}
+                (_, false) => self.begin(ac, first.max(1), last, begun)?,
+                (_, true) => self.refine(ac, first.max(1), last, begun)?,
             }
-            place -= usize::from(count);
+            self.ended = self.ended.saturating_sub(1);
         }
-        None
+        (self.bytes_read() <= self.data.len()).then_some(())
+    }
+
+    fn begin(&mut self, ac: &Option<Codes>, mut at: u32, last: u32, begun: &mut u64) -> Option<()> {
+        while self.ended == 0 && at <= last {
+            let (zeros, size) = self.step(ac)?;
+            at += zeros;
+            // Decoders let a run of zeros overshoot its block, but no coefficient.
+            if size > 0 {
+                *begun |= (at <= last).then(|| 1 << at)?;
+            }
+            at += 1;
+        }
+        Some(())
+    }
+
+    fn refine(&mut self, ac: &Option<Codes>, first: u32, last: u32, begun: &mut u64) -> Option<()> {
+        let mut ahead = u64::MAX.checked_shl(first)? & u64::MAX >> (63 - last);
+        while ahead != 0 {
+            let (zeros, size) = if self.ended == 0 { self.step(ac)? } else { (0, 0) };
+            let mut free = if self.ended == 0 { ahead & !*begun } else { 0 };
+            (0..zeros).for_each(|_| free &= free.wrapping_sub(1));
+            let (passed, place) =
+                (ahead & (free ^ free.wrapping_sub(1)), free & free.wrapping_neg());
+            // Each coefficient that was begun has one more bit.
+            let more = (passed & *begun).count_ones();
+            self.bits.number(self.data, more / 2);
+            self.bits.number(self.data, more - more / 2);
+            if size > 0 {
+                *begun |= (size == 1 && place != 0).then_some(place)?;
+            }
+            ahead &= !passed;
+        }
+        Some(())
+    }
+
+    /// Goes past a run of zeros and a coefficient, and gives the length of each.
+    fn step(&mut self, ac: &Option<Codes>) -> Option<(u32, u32)> {
+        let symbol = self.symbol(ac)?;
+        let (zeros, size) = (symbol >> 4, symbol & 15);
+        if size > 0 {
+            self.bits.number(self.data, size);
+        } else if zeros < 15 {
+            self.ended = (1 << zeros) + self.bits.number(self.data, zeros);
+        }
+        Some((zeros, size))
+    }
+
+    fn symbol(&mut self, codes: &Option<Codes>) -> Option<u32> {
+        self.bits.symbol(self.data, codes.as_ref()?).map(u32::from)
     }
 }

@@ -42,6 +42,10 @@ impl Pair {
 pub struct Table<'a, const SIZE: usize> {
     /// By the next bits.
     pairs: [Pair; SIZE],
+    codes: Codes<'a>,
+}
+
+pub struct Codes<'a> {
     /// For each length, the first code that is longer, in the high bits of 16.
     limits: [u32; LONGEST_CODE as usize],
     /// For each length, what a code is ahead of its symbol's place.
@@ -49,15 +53,17 @@ pub struct Table<'a, const SIZE: usize> {
     symbols: &'a [u8],
 }
 
-impl<'a, const SIZE: usize> Table<'a, SIZE> {
-    const BITS: u32 = SIZE.ilog2();
-
+impl<'a> Codes<'a> {
     /// `None` if it was never defined, or has more codes of some length than there are.
-    pub fn new(table: HuffmanTable<'a>, in_pairs: bool) -> Option<Box<Self>> {
+    pub fn new(table: HuffmanTable<'a>) -> Option<Self> {
+        Self::listing(table, |_| ())
+    }
+
+    /// Gives `list` each code, its length and its symbol, shortest first.
+    fn listing(table: HuffmanTable<'a>, mut list: impl FnMut((u32, u32, u8))) -> Option<Self> {
         let (counts, symbols) = table.split_at_checked(LONGEST_CODE as usize)?;
-        let (limits, offsets) = ([0; _], [0; _]);
-        let mut table = Box::new(Self { pairs: [Pair::TOO_LONG; _], limits, offsets, symbols });
-        let (mut code, mut place, mut short) = (0, 0, Vec::new());
+        let mut table = Self { limits: [0; _], offsets: [0; _], symbols };
+        let (mut code, mut place) = (0, 0);
         for (index, &count) in counts.iter().enumerate() {
             let (length, count) = (index as u32 + 1, u32::from(count));
             code *= 2;
@@ -66,10 +72,30 @@ impl<'a, const SIZE: usize> Table<'a, SIZE> {
                 return None;
             }
             let codes = (code..code + count).zip(symbols.get(place as usize..)?);
-            short.extend(codes.map(|(code, &symbol)| (code, length, symbol)));
+            codes.for_each(|(code, &symbol)| list((code, length, symbol)));
             (code, place) = (code + count, place + count);
             table.limits[index] = code << (LONGEST_CODE - length);
         }
+        Some(table)
+    }
+
+    /// The symbol that the high bits of `window` begin with, and how many it takes.
+    #[inline(always)]
+    fn find(&self, window: u64) -> Option<(u8, u32)> {
+        let start = (window >> (u64::BITS - LONGEST_CODE)) as u32;
+        let index = self.limits.iter().map(|&limit| u32::from(limit <= start)).sum::<u32>();
+        let (offset, length) = (self.offsets.get(index as usize)?, index + 1);
+        Some((*self.symbols.get(((start >> (LONGEST_CODE - length)) - offset) as usize)?, length))
+    }
+}
+
+impl<'a, const SIZE: usize> Table<'a, SIZE> {
+    const BITS: u32 = SIZE.ilog2();
+
+    pub fn new(table: HuffmanTable<'a>, in_pairs: bool) -> Option<Box<Self>> {
+        let mut short = Vec::new();
+        let codes = Codes::listing(table, |code| short.push(code))?;
+        let mut table = Box::new(Self { pairs: [Pair::TOO_LONG; _], codes });
         fill(&mut table.pairs, &short, None, in_pairs);
         Some(table)
     }
@@ -82,10 +108,7 @@ impl<'a, const SIZE: usize> Table<'a, SIZE> {
     /// The step that the high bits of `window` begin with, and how many it takes.
     #[inline(never)]
     fn search(&self, window: u64) -> Option<(Step, u32)> {
-        let start = (window >> (u64::BITS - LONGEST_CODE)) as u32;
-        let index = self.limits.iter().map(|&limit| u32::from(limit <= start)).sum::<u32>();
-        let (offset, length) = (self.offsets.get(index as usize)?, index + 1);
-        let symbol = *self.symbols.get(((start >> (LONGEST_CODE - length)) - offset) as usize)?;
+        let (symbol, length) = self.codes.find(window)?;
         let size = u32::from(symbol & 15);
         let bits = (window << length >> 1 >> (u64::BITS - 1 - size)) as u32;
         Some((Step::of(symbol, bits), length + size))
@@ -158,6 +181,21 @@ impl Bits {
     /// It is more than the data has if a step has read beyond its end.
     pub fn bytes_read(&self) -> usize {
         self.fetched - self.held as usize / 8
+    }
+
+    #[inline]
+    pub fn symbol(&mut self, data: &[u8], codes: &Codes) -> Option<u8> {
+        self.refill(data);
+        codes.find(self.window).inspect(|it| self.skip(it.1)).map(|it| it.0)
+    }
+
+    /// The next bits, up to 32 of them.
+    #[inline]
+    pub fn number(&mut self, data: &[u8], length: u32) -> u32 {
+        self.refill(data);
+        let number = self.window >> 1 >> (u64::BITS - 1 - length);
+        self.skip(length);
+        number as u32
     }
 
     /// Reads a block, and gives `put` its coefficients by their place in zigzag order. It may get a

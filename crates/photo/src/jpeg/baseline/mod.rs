@@ -6,7 +6,7 @@
 
 mod colour;
 mod frame;
-mod huffman;
+pub mod huffman;
 mod transform;
 
 use std::ops::Range;
@@ -16,9 +16,8 @@ use fearless_simd::{Level, dispatch};
 
 use self::huffman::{AcTable, Bits, DcTable};
 use self::transform::{Basis, Blocks, LANES};
-use super::reader::READ_AHEAD;
 use super::scans::{Scan, next_marker};
-use super::{Decoded, PART_MISSING, Wanted};
+use super::{NONSENSE, PART_MISSING, Wanted};
 use crate::file::Header;
 use crate::{PhotoError, damaged};
 
@@ -118,10 +117,11 @@ impl<'a> Decoder<'a> {
         })
     }
 
-    pub fn decode(mut self) -> Result<Decoded, PhotoError> {
+    /// The pixels, and whether they took all of the scan's bytes.
+    pub fn decode(mut self) -> Result<(Vec<u8>, bool), PhotoError> {
         let [across, down] = self.scan.units;
         let mut pixels = vec![0; self.size[0] * self.size[1] * self.components.len()];
-        let mut unread = Vec::new();
+        let mut took_all = true;
         // A pixel's colour may come in part from the units around it.
         let [columns, rows] = [0, 1].map(|axis| {
             let (wanted, unit) = (&self.wanted[axis], self.unit[axis]);
@@ -133,7 +133,7 @@ impl<'a> Decoder<'a> {
             while column < across {
                 let end = if column < columns.start { columns.start } else { across };
                 let count = LANES.min(end - column);
-                self.read_units(count, &mut unread)?;
+                self.read_units(count, &mut took_all)?;
                 if columns.contains(&column) && rows.contains(&row) {
                     self.transform(column, row);
                 }
@@ -145,19 +145,14 @@ impl<'a> Decoder<'a> {
             lines.start = ready.end;
             self.draw(ready, &mut pixels);
         }
-        unread.extend(self.rest_of_interval());
-        Ok((pixels, unread))
+        Ok((pixels, took_all && self.bits.bytes_read() == self.data.len()))
     }
 
-    fn read_units(
-        &mut self,
-        count: usize,
-        unread: &mut Vec<Range<usize>>,
-    ) -> Result<(), PhotoError> {
+    fn read_units(&mut self, count: usize, took_all: &mut bool) -> Result<(), PhotoError> {
         let mut lane = 0;
         while lane < count {
             if self.units_left == 0 {
-                unread.extend(self.rest_of_interval());
+                *took_all &= self.bits.bytes_read() == self.data.len();
                 self.begin_interval().ok_or_else(|| damaged(PART_MISSING))?;
             }
             let lanes = lane..count.min(lane + self.units_left);
@@ -166,7 +161,7 @@ impl<'a> Decoder<'a> {
             if self.bits.bytes_read() > self.data.len() {
                 return Err(damaged(PART_MISSING));
             }
-            read.ok_or_else(|| damaged("some of its codes make no sense"))?;
+            read.ok_or_else(|| damaged(NONSENSE))?;
         }
         Ok(())
     }
@@ -206,16 +201,6 @@ impl<'a> Decoder<'a> {
             if *restart_interval == 0 { units[0] * units[1] } else { *restart_interval };
         self.components.iter_mut().for_each(|component| component.dc = 0);
         Some(())
-    }
-
-    /// What has not been read of it, in the file. Like the other decoder, this overlooks a few bytes,
-    /// so that both refuse the same files.
-    fn rest_of_interval(&self) -> Option<Range<usize>> {
-        let read = self.bits.bytes_read();
-        (self.data.len() - read > READ_AHEAD).then(|| {
-            let stuffed = memchr::memchr_iter(0xFF, &self.data[..read]).count();
-            self.interval.start + read + stuffed..self.interval.end
-        })
     }
 
     /// The units that were last read begin here.
