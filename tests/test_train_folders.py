@@ -95,7 +95,7 @@ def test_another_runs_checkpoint_is_kept(photos, model, tmp_path, monkeypatch):
     assert (out / "checkpoint.pt").exists() and not (first / "checkpoint.pt").exists()
 
 
-@pytest.mark.parametrize("parts", [("train", "valid"), ("Training", "Validation")])
+@pytest.mark.parametrize("parts", [("train", "valid"), ("Training", "Validation"), ("val", "test")])
 def test_train_and_eval_each_keep_to_their_part(photos, tmp_path, parts):
     for part, colour in zip(parts, ["blue", "green"], strict=True):
         shutil.copytree(photos / colour, tmp_path / part)

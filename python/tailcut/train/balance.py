@@ -4,12 +4,25 @@ A moderation model flags one photo in hundreds. A parity model that never flags 
 99.6% of the time, and is worse than none.
 """
 
+import math
+from statistics import NormalDist
+
 import numpy as np
 
 from .forms import Form
 
 ENOUGH = 10
 """A class counts in full once it has this many photos. With fewer, its figures are mostly noise."""
+
+DEVIATIONS = 1.96
+"""To each side, for 95% confidence."""
+
+
+def interval(share: float, count: int, deviations: float = DEVIATIONS) -> tuple[float, float]:
+    """Wilson's, which unlike the usual one is still wide when a small sample has no miss."""
+    extra = deviations**2 / count
+    margin = math.sqrt(extra * share * (1 - share) + extra**2 / 4)
+    return (share + extra / 2 - margin) / (1 + extra), (share + extra / 2 + margin) / (1 + extra)
 
 
 class Classes:
@@ -31,14 +44,20 @@ class Classes:
         """How often the `rebuilt` scores keep a class, as the mean over the classes."""
         return float(self._kept(rebuilt)[self.counts > 0].mean())
 
-    def uncommon_kept(self, rebuilt: np.ndarray) -> float:
+    def uncommon_kept(self, rebuilt: np.ndarray, is_random: np.ndarray) -> float:
         """The same for all classes but the commonest. It assumes that one more photo would have
-        been lost, so that a handful of lucky ones prove nothing."""
+        been lost, so that a handful of lucky ones prove nothing. The others cannot make up for a
+        rare class that is clearly kept less often."""
         counts = np.where(np.arange(len(self.counts)) == self.counts.argmax(), 0, self.counts)
         if not counts.any():
             return 0.0
-        kept = np.average(self._kept(rebuilt), weights=counts.clip(max=ENOUGH))
-        return float(kept * counts.sum() / (counts.sum() + 1))
+        kept = self._kept(rebuilt)
+        mean = np.average(kept, weights=counts.clip(max=ENOUGH)) * counts.sum() / (counts.sum() + 1)
+        usual = self.given[is_random.ravel()].sum(0)
+        rare = np.flatnonzero((counts > 0) & (usual < usual[self.counts > 0].mean() / 2))
+        # Among many classes, some would look bad by chance.
+        deviations = NormalDist().inv_cdf(1 - 0.025 / max(len(rare), 1))
+        return float(min([mean, *(interval(kept[x], counts[x], deviations)[1] for x in rare)]))
 
     def _kept(self, rebuilt: np.ndarray) -> np.ndarray:
         return (self.given & Classes(self._form, rebuilt).given).sum(0) / self.counts.clip(1)

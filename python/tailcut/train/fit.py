@@ -6,7 +6,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import BrokenExecutor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from itertools import count
 from pathlib import Path
@@ -112,7 +112,11 @@ def fit(learner: Learner, plan: Any, checkpoint: Checkpoint, *, steps: int, seco
     next_save, next_show, losses = spent + SAVE_EVERY_S, spent, []
     with closing(stream()) as batches, _deferred_signals() as stop:
         while (progress := max(step / steps, spent / seconds)) < 1:
-            losses.append(learner.learn(batches, progress))
+            try:
+                losses.append(learner.learn(batches, progress))
+            except BrokenExecutor:
+                save()
+                raise
             step, spent = step + 1, time.monotonic() - started
             if spent >= next_show:
                 _show(step, progress, spent, fmean(losses))

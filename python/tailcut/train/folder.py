@@ -100,6 +100,11 @@ def adopt(checkpoint: Path) -> None:
         print(checkpoint.name, file=adopted)
 
 
+def keep_checkpoints(out: Path) -> None:
+    """For a run whose bundle will not hold what they have learned."""
+    (out / DRAFTS / ADOPTED).unlink(missing_ok=True)
+
+
 def publish(out: Path, files: dict[str, bytes], manifest: bytes) -> None:
     """Writes a bundle. A run that is killed meanwhile leaves none, or one to be moved out."""
     drafts = out / DRAFTS

@@ -128,9 +128,10 @@ class Images:
 def _training_part(folder: Path) -> Path:
     """A data set that is already split keeps its test images for `tailcut eval`."""
     parts = {path.name.lower(): path for path in sorted(folder.iterdir()) if path.is_dir()}
-    if parts.keys().isdisjoint(("test", "testing", "val", "valid", "validation")):
-        return folder  # `train` is just a class, of the kind that runs on rails
-    return parts.get("train") or parts.get("training") or folder
+    names = "train", "training", "validation", "valid", "val", "testing", "test"
+    found = [parts[name] for name in names if name in parts]
+    # By itself, `train` is just a class, of the kind that runs on rails.
+    return found[0] if found[1:] else folder
 
 
 def read_idx(path: Path) -> np.ndarray:

@@ -55,7 +55,7 @@ class Rebuilt:
 
     @cached_property
     def uncommon_kept(self) -> float:
-        return self.classes.uncommon_kept(self.scores)
+        return self.classes.uncommon_kept(self.scores, self.is_random)
 
     @property
     def erases(self) -> bool:

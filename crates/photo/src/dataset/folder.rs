@@ -32,14 +32,15 @@ pub(super) fn open(dir: &Path, output: &OutputSpec) -> Result<Found> {
 
 /// All of a folder, unless it is divided into parts. `python/tailcut/train/images.py` takes the other.
 fn test_part(dir: &Path) -> Result<PathBuf> {
-    let inside = entries(dir)?;
-    let part = |names: &[&str]| {
-        names.iter().find_map(|wanted| {
-            inside.iter().find(|path| name(path).eq_ignore_ascii_case(wanted) && path.is_dir())
-        })
-    };
-    let test = part(&["test", "testing", "val", "valid", "validation"]);
-    Ok(part(&["train", "training"]).and(test).map_or(dir, |path| path).to_path_buf())
+    let mut inside = entries(dir)?;
+    inside.retain(|path| path.is_dir());
+    let names = ["test", "testing", "val", "valid", "validation", "training", "train"];
+    let find = |wanted| inside.iter().find(|path| name(path).eq_ignore_ascii_case(wanted));
+    Ok(match Vec::from_iter(names.into_iter().filter_map(find))[..] {
+        [part, _, ..] => part.clone(),
+        [part] if inside.len() == 1 && !name(part).starts_with("train") => part.clone(),
+        _ => dir.into(),
+    })
 }
 
 fn collect_photos(path: &Path, photos: &mut Vec<Image>) -> Result<()> {

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterator
+from concurrent.futures import BrokenExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import cache
@@ -12,6 +13,7 @@ import onnx
 from ..console import say
 from ..cost import Stopwatch, multiply_adds
 from ..errors import Unusable
+from ..folder import keep_checkpoints
 from ..held_out import Sample
 from ..job import Candidate, Job, Size
 from ..model import Feed, Model
@@ -109,6 +111,11 @@ class Derived:
             yield
         except Unusable:
             raise
+        except (BrokenExecutor, MemoryError, OSError) as error:
+            raise Unusable(
+                f"the machine interrupted training: {str(error) or 'it ran out of memory'}",
+                "run the same command to carry on; fewer `--threads` take less memory",
+            ) from None
         except Exception as error:
             self.notes.append(f"{failure}: {Cannot(error)}")
             say(self.notes[-1])
@@ -194,6 +201,7 @@ class Derived:
             tuned.times = search.times
             how = "with a learned stem, " * has_stem + f"fine-tuned for {steps} steps"
             return replace(self._candidate(precision, tuned, self._plan(tuned), how), steps=steps)
+        keep_checkpoints(job.out)
         return None
 
     def _with_stem(self, seconds: float) -> tuple[Precision, Search]:

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from ..balance import Classes
+from ..balance import DEVIATIONS, Classes, interval
 from ..forms import Form
 from ..held_out import Sample
 from ..measure import UNCOMMON_FLOOR
@@ -15,15 +15,8 @@ FAITHFUL = 0.97
 FAITHFUL_COSINE = 0.99
 """The same for the mean similarity of its embeddings."""
 
-DEVIATIONS = 1.96
-"""To each side, for 95% confidence."""
-
-
-def interval(share: float, count: int) -> tuple[float, float]:
-    """Wilson's, which unlike the usual one is still wide when a small sample has no miss."""
-    extra = DEVIATIONS**2 / count
-    margin = math.sqrt(extra * share * (1 - share) + extra**2 / 4)
-    return (share + extra / 2 - margin) / (1 + extra), (share + extra / 2 + margin) / (1 + extra)
+FAITHFUL_ERROR = 0.25
+"""The same for the largest error, as a share of the range of the values."""
 
 
 class Agreement:
@@ -33,7 +26,7 @@ class Agreement:
         is_same = form.same_answer(found, sample.exact)[sample.is_random]
         self.mean, self.count = float(is_same.mean()), len(is_same)
         self.interval = interval(self.mean, self.count)
-        self.uncommon_kept = Classes(form, sample.exact).uncommon_kept(found)
+        self.uncommon_kept = Classes(form, sample.exact).uncommon_kept(found, sample.is_random)
         self.top1 = [sample.top1(scores.argmax(1)) for scores in (found, sample.exact)]
 
     def spec(self) -> dict[str, object]:
@@ -74,6 +67,8 @@ class Similarity:
         cosines = (ours * theirs).sum(1)
         self.mean, self.count = float(cosines.mean()), len(cosines)
         self.worst = float(cosines.min())
+        # A cosine is blind to length, and so to all of a single rating but its sign.
+        self.error = float(np.abs(found - sample.exact).max() / np.ptp(sample.exact))
         self.margin = DEVIATIONS * float(cosines.std(ddof=1)) / math.sqrt(self.count)
 
     def spec(self) -> dict[str, object]:
@@ -84,16 +79,18 @@ class Similarity:
         }
 
     def doubts(self) -> list[str]:
-        if self.mean >= FAITHFUL_COSINE:
+        if self.mean >= FAITHFUL_COSINE and self.error <= FAITHFUL_ERROR:
             return []
         return [
-            f"warning: the model quantises badly: in int8 its embeddings have a similarity of only "
-            f"{self.mean:.3f}\nhint: compare what your searches find before you serve it"
+            f"warning: the model quantises badly: in int8 its embeddings have a similarity of "
+            f"{self.mean:.3f}, and errors of up to {self.error:.0%} of their range\n"
+            "hint: compare what your searches find before you serve it"
         ]
 
     def __str__(self) -> str:
         return (
             f"On {self.count} images that had no part in making it, the cosine similarity of its "
             f"embeddings to the original's is {self.mean:.4f} on average (within "
-            f"{self.margin:.4f}, with 95% confidence), and {self.worst:.4f} at worst."
+            f"{self.margin:.4f}, with 95% confidence), and {self.worst:.4f} at worst. "
+            f"No value is off by more than {self.error:.1%} of their range."
         )

@@ -12,14 +12,12 @@ from unittest import mock
 import numpy as np
 import onnx
 import onnxruntime
-from onnx import helper
 from onnxruntime.quantization import CalibrationDataReader, QuantType, quantize_static
 
 from ..forms import Form
-from ..graphs import OPSET, Graph, attributes, walk
+from ..graphs import Graph, attributes, walk
 from ..held_out import Sample
 from ..job import Job
-from ..model import open_session
 from .equalising import equalised
 from .layers import PRODUCTS, Layer
 from .network import NORMALISED, finish, run
@@ -101,7 +99,6 @@ def quantised(
     products = [n for n, x in enumerate(network.graph.node) if x.op_type in PRODUCTS]
     first = products[skipped] if products else 0
 
-    is_7_bit = saturates()
     with tempfile.TemporaryDirectory() as folder, _quiet(), _on_few_threads():
         path = Path(folder, "network.onnx")
         onnx.save(network, path)
@@ -112,7 +109,8 @@ def quantised(
             op_types_to_quantize=list(operators),
             nodes_to_exclude=[node.name for node in network.graph.node[:first]],
             per_channel=True,
-            reduce_range=is_7_bit,
+            # A server without VNNI adds pairs of products in 16 bits, so weights get only 7.
+            reduce_range=True,
             activation_type=QuantType.QUInt8,
             weight_type=QuantType.QInt8,
             extra_options={
@@ -122,26 +120,8 @@ def quantised(
             },
         )
         graph = Graph(onnx.load(path))
-    round_again(graph, network, tiles, 63 if is_7_bit else 127, each)
-    return finish(graph, _unrounded(graph, "logits"))
-
-
-def saturates() -> bool:
-    """Whether this CPU adds pairs of int8 products in 16 bits, as x86 does without VNNI. Its
-    weights can then have only 7."""
-    graph = Graph(
-        helper.make_model(
-            onnx.GraphProto(), ir_version=8, opset_imports=[helper.make_opsetid("", OPSET)]
-        )
-    )
-    total = graph.add("MatMulInteger", "pixels", np.full((64, 64), 127, np.int8))
-    probe = graph.finish(
-        ("pixels", [4, 64]), (graph.add("Cast", total, to=onnx.TensorProto.FLOAT), "total", [4, 64])
-    )
-    [found] = open_session(probe.SerializeToString()).run(
-        None, {"pixels": np.full((4, 64), 255, np.uint8)}
-    )
-    return bool((found != 64 * 255 * 127).any())
+    round_again(graph, network, tiles, 63, each)
+    return finish(graph, _clipped_as(Graph(network), "logits", graph, _unrounded(graph, "logits")))
 
 
 def _narrow_first_layers(graph: Graph) -> int:
@@ -199,6 +179,19 @@ def _unrounded(graph: Graph, logits: str) -> str:
     if node.op_type in ("Reshape", "Flatten", "Identity"):
         node.input[0] = _unrounded(graph, node.input[0])
     return logits
+
+
+def _clipped_as(floats: Graph, source: str, graph: Graph, logits: str) -> str:
+    """The quantiser drops a last ReLU or Clip, and leaves its work to the rounding that we drop."""
+    node = floats.maker(source)
+    if node is None or node.op_type not in ("Relu", "Clip", "Reshape", "Flatten", "Identity"):
+        return logits
+    logits = _clipped_as(floats, node.input[0], graph, logits)
+    if node.op_type == "Clip":
+        for operator, name in zip(("Max", "Min"), node.input[1:], strict=False):
+            if (bound := floats.value(name)) is not None:
+                logits = graph.add(operator, logits, bound)
+    return graph.add("Relu", logits) if node.op_type == "Relu" else logits
 
 
 class _Tiles(CalibrationDataReader):
