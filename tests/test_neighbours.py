@@ -112,7 +112,7 @@ def test_a_tenants_own_rows_do_not_get_its_request_refused(start_fleet, images, 
 @pytest.mark.parametrize(
     ("share", "fix"), [("cy=0.5", "add one to `--tokens`"), ("ann=25", "at most 1")]
 )
-def test_a_wrong_share_is_refused(nodes, tokens, share, fix):
+def test_a_wrong_share_is_refused(nodes, share, fix):
     ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
-    flags = [f"--tokens={tokens}", f"--tenant-share={share}"]
+    flags = [f"--tenant-share={share}"]
     assert fix in nodes.run("frontend", *ports, *flags, check=False).stderr

@@ -49,7 +49,8 @@ def test_a_watch_passes_http_and_grpc_through_and_logs_each_inference(nodes, tmp
                 client.infer("another", [tensor])
         with frozen(*fleet.pids("frontends")), pytest.raises(InferenceServerException):
             client.infer("fashion", [tensor], client_timeout=1)
-        assert request(SimpleNamespace(http=dead), INFER, json_request(images[:1]))[0] == 502
+        with pytest.raises(ConnectionError):
+            request(SimpleNamespace(http=dead), INFER, json_request(images[:1]))
 
         def statuses():
             lines = (out / "requests.jsonl").read_text().split("\n")[:-1]
@@ -75,6 +76,28 @@ def tapped(nodes):
     watch = nodes.start("-c", 'ulimit -Sn 256; exec "$@"', "sh", *survey, program="sh")
     host, port = watch.ready()["listening"][0].split(":")
     return watch, (host, int(port)), server
+
+
+def test_a_watch_hangs_up_and_refuses_connections_when_its_server_does(tapped):
+    _, address, server = tapped
+    place = server.getsockname()
+
+    def is_open() -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex(address) == 0
+
+    with socket.create_connection(address, PATIENCE_S) as client:
+        client.sendall(b"GET /v2 HTTP/1.1\r\nhost: models\r\n\r\n")
+        with server.accept()[0] as served:
+            served.recv(1000)
+        assert client.recv(1000) == b""
+    server.close()
+    with socket.socket() as restarted:
+        restarted.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        restarted.bind(place)
+        wait_until(lambda: not is_open(), "the relay to refuse")
+        restarted.listen()
+        wait_until(is_open, "the relay to listen again")
 
 
 def test_a_watch_takes_all_the_descriptors_that_it_may(tapped):

@@ -11,16 +11,14 @@ use tailcut_secure::{CallerTls, EdgeTls, Exposure};
 use tailcut_transport::gate::Gate;
 use tailcut_transport::memory::Memory;
 use tailcut_transport::{Acceptor, Limits, Listener, Port, Protocol, Reserved, runtime};
-use tokio::time::{sleep, timeout};
 
+use crate::clients::Clients;
 use crate::driver::Driver;
 use crate::link::Dialing;
 use crate::names::{Name, Names, resolve};
 use crate::requests::Proxy;
 use crate::tokens::Tokens;
 
-/// How long the ready line waits for frontends that neither answer nor refuse.
-const CONNECT_PATIENCE: Duration = Duration::from_millis(250);
 /// Stands in for the frontends' usual deadline until one of them has spoken.
 const GUESSED_DEADLINE: Duration = Duration::from_secs(1);
 
@@ -130,16 +128,15 @@ async fn serve(args: Args) -> Result<()> {
     let gate = Arc::new(Gate::new(GUESSED_DEADLINE));
     let dialing =
         Dialing { tls, zone: args.zone.clone(), needs_tokens, heard_of_tokens: false.into() };
-    let client = Driver::start(config, dialing, gate.clone())?;
-    let (names, follower) = (Names::look_up(args.frontends.clone(), resolve).await, client.clone());
-    client.set_frontends(names.found());
+    let dialing = Arc::new(dialing);
+    let clients =
+        Arc::new(Clients::start(|| Driver::start(config, dialing.clone(), gate.clone()))?);
+    let (names, follower) =
+        (Names::look_up(args.frontends.clone(), resolve).await, clients.clone());
+    clients.set_frontends(names.found());
     tokio::spawn(tailcut_wire::vital(names.follow(move |found| follower.set_frontends(found))));
-    let connected = async {
-        while client.status().is_connecting {
-            sleep(Duration::from_millis(1)).await;
-        }
-    };
-    _ = timeout(CONNECT_PATIENCE, connected).await;
+    let client = clients.live.clone();
+    client.connected(Duration::MAX).await;
     // Only now, since a request's time runs while it waits to be accepted.
     let mut ports = Vec::new();
     for (place, taken, protocol, tls) in places {
@@ -160,7 +157,16 @@ async fn serve(args: Args) -> Result<()> {
     };
     let memory = Memory::of_process(&limits);
     let (tokens, refusals) = (Tokens::new(client.clone()), Arc::default());
-    let proxy = Arc::new(Proxy { limits, memory, gate: gate.clone(), client, tokens, refusals });
+    let proxy = Arc::new(Proxy {
+        limits,
+        memory,
+        gate: gate.clone(),
+        client,
+        clients,
+        tokens,
+        refusals,
+        hidden_timeouts: Default::default(),
+    });
     let serve_metrics = async {
         Some(metrics?.serve_text(|| proxy.metrics(), || proxy.client.status().ready > 0).await)
     };

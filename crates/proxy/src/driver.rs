@@ -24,6 +24,9 @@ use crate::deadlines::KnownDeadlines;
 use crate::link::{self, Dialing};
 use crate::names::Found;
 
+/// How long to wait for frontends that neither answer nor refuse.
+const CONNECT_PATIENCE: Duration = Duration::from_millis(250);
+
 /// What the core's client carries for us, and never looks into.
 pub struct Relayed;
 
@@ -41,7 +44,7 @@ pub struct Driver {
     last_call: AtomicU64,
     /// The core may want its next tick at another time.
     has_changed: Notify,
-    dialing: Dialing,
+    dialing: Arc<Dialing>,
     /// It must be told the usual deadline, which only frontends know.
     gate: Arc<Gate>,
 }
@@ -72,7 +75,7 @@ impl Drop for Waiting<'_> {
 
 impl Driver {
     /// It has no frontends until [`set_frontends`](Self::set_frontends).
-    pub fn start(config: Config, dialing: Dialing, gate: Arc<Gate>) -> io::Result<Arc<Self>> {
+    pub fn start(config: Config, dialing: Arc<Dialing>, gate: Arc<Gate>) -> io::Result<Arc<Self>> {
         let (frontends, links, troubles, deadlines, has_met_release_0_3) = Default::default();
         let state = State {
             core: Client::new(config),
@@ -133,6 +136,11 @@ impl Driver {
         self.state.lock().unwrap().deadlines.of(model)
     }
 
+    /// For a call that runs no model, such as one for health. The link may be longer than any deadline.
+    pub fn time_to_inform(&self) -> Duration {
+        self.gate.deadline().max(Duration::from_secs(1))
+    }
+
     /// A frontend that last told us that it has this model, and this `version` unless that is empty.
     pub fn holder_of(&self, model: &str, version: &str) -> Option<Arc<str>> {
         self.state.lock().unwrap().deadlines.holder_of(model, version)
@@ -155,6 +163,14 @@ impl Driver {
         state.frontends = found;
         drop(state);
         self.tell(Event::Frontends(addresses));
+    }
+
+    /// Ends once every frontend has answered or refused, or it has waited this long at `most`.
+    pub async fn connected(&self, most: Duration) {
+        let until = now() + most.min(CONNECT_PATIENCE);
+        while self.status().is_connecting && now() < until {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
     }
 
     pub fn status(&self) -> Status {
@@ -222,8 +238,8 @@ impl Driver {
                 let theirs: Zone = postcard::from_bytes(rest).unwrap_or_default();
                 let ours = self.dialing.zone.as_ref().filter(|zone| !zone.is_empty());
                 is_remote = !theirs.is_empty() && ours.is_some_and(|ours| *ours != theirs);
-                // One that is not ready may have yet to hear of any model.
-                if ready {
+                // One that is not ready may have yet to hear of any model, and a stranger is told of none.
+                if ready && models != Default::default() {
                     state.deadlines.hear(link, address, models);
                 }
             }

@@ -7,6 +7,7 @@
 //!
 //! All of it shares one thread.
 
+mod clients;
 mod command;
 mod deadlines;
 mod driver;

@@ -2,7 +2,7 @@
 //! A mistake in either is for the frontend to explain.
 
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::header::CONTENT_ENCODING;
@@ -13,10 +13,10 @@ use tailcut_transport::error::Error;
 use tailcut_transport::grpc::{self, Peeked};
 use tailcut_transport::memory::SMALL_BYTES;
 use tailcut_transport::models::{longest_timeout, models_in};
-use tailcut_transport::{MAX_TIMEOUT, Protocol, Service, http, json};
+use tailcut_transport::{Due, MAX_TIMEOUT, Protocol, Service, http, json};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::requests::Proxy;
 
@@ -40,10 +40,10 @@ impl Lane {
         Self { threads: threads.expect("threads can be started"), jobs: Arc::default() }
     }
 
-    /// Leaves `work` undone if all threads are taken, and none comes free within `patience`.
+    /// Leaves `work` undone if all threads are taken, and none comes free before `patience` ends.
     async fn run<T: Send + 'static>(
         &self,
-        patience: Duration,
+        patience: impl Future<Output = ()>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let is_taken = Arc::strong_count(&self.jobs) > THREADS;
@@ -52,19 +52,35 @@ impl Lane {
             let _job = job;
             begin.send(()).ok().map(|()| work())
         });
-        timeout(if is_taken { patience } else { MAX_TIMEOUT }, begun).await.ok()?.ok()?;
+        tokio::select! {
+            biased;
+            begun = begun => begun.ok()?,
+            () = patience, if is_taken => return None,
+        }
         outcome.await.ok()?
     }
 }
 
 impl Proxy {
     /// A request that names no timeout is given its model's.
-    pub async fn peek(&self, protocol: Protocol, head: &Parts, body: &Bytes) -> Option<Peeked> {
+    pub async fn peek(
+        &self,
+        protocol: Protocol,
+        head: &Parts,
+        body: &Bytes,
+        due: &Due,
+    ) -> Option<Peeked> {
         let mut peeked = match protocol {
-            Protocol::Http => self.peek_http(head, body).await?,
-            Protocol::Grpc => self.peek_grpc(head, body).await?,
+            Protocol::Http => self.peek_http(head, body, due).await?,
+            Protocol::Grpc => self.peek_grpc(head, body, due).await?,
         };
-        let usual = || longest_timeout(&peeked.model, |model| self.client.deadline_of(model));
+        let method = head.uri.path().trim_end_matches('/').rsplit('/').next();
+        let usual = || match method? {
+            "infer" | "classify" | "embed" | "ModelInfer" | grpc::stream::METHOD => {
+                longest_timeout(&peeked.model, |model| self.client.deadline_of(model))
+            }
+            _ => Some(self.client.time_to_inform()),
+        };
         peeked.timeout = peeked.timeout.or_else(usual);
         // Over gRPC, only a comma makes a list.
         if peeked.model.contains(',') || protocol == Protocol::Http && peeked.model.contains('/') {
@@ -83,17 +99,20 @@ impl Proxy {
     pub async fn check_digest(&self, head: &Parts, body: &Bytes) -> Result<(), Error> {
         let Some(digest) = ContentDigest::from_headers(&head.headers)? else { return Ok(()) };
         let body = body.clone();
-        let checked = LARGE.run(MAX_TIMEOUT, move || digest.check(&body)).await;
+        let checked = LARGE.run(sleep(MAX_TIMEOUT), move || digest.check(&body)).await;
         checked.unwrap_or_else(|| Err(Error::shed(Self::NAME)))
     }
 
-    async fn peek_http(&self, head: &Parts, body: &Bytes) -> Option<Peeked> {
+    async fn peek_http(&self, head: &Parts, body: &Bytes, due: &Due) -> Option<Peeked> {
         let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING)).ok()?;
-        let body =
-            self.enough_of(body, encoding, |it| http::peek_timeout(head, it).is_some()).await;
+        let timeout_in = |it: &Bytes| http::peek_timeout(head, it);
+        let body = self.enough_of(body, encoding, due, timeout_in).await;
         let timeout = match http::json_in_doubt(head, &body) {
-            Some(it) => LARGE.run(self.patience(), move || json::timeout(&it)).await.flatten(),
-            None => http::peek_timeout(head, &body),
+            Some(it) => {
+                let found = LARGE.run(self.patience(), move || json::timeout(&it)).await;
+                self.learn(found, due)
+            }
+            None => timeout_in(&body),
         };
         if let Some(list) = http::listed_models(head) {
             return Some(Peeked { model: list.into(), timeout, ..Peeked::default() });
@@ -109,13 +128,13 @@ impl Proxy {
         })
     }
 
-    async fn peek_grpc(&self, head: &Parts, body: &Bytes) -> Option<Peeked> {
+    async fn peek_grpc(&self, head: &Parts, body: &Bytes, due: &Due) -> Option<Peeked> {
         let (message, encoding) = grpc::unframe(&head.headers, body.clone()).ok()?;
-        let will_do = |start: &Bytes| {
+        let timeout_in = |start: &Bytes| {
             let Peeked { model, timeout, .. } = grpc::peek(start);
-            timeout.is_some() && !model.is_empty()
+            timeout.filter(|_| !model.is_empty())
         };
-        let message = self.enough_of(&message, encoding, will_do).await;
+        let message = self.enough_of(&message, encoding, due, timeout_in).await;
         // Each of these methods' messages begins with its model's name.
         let has_model = head.uri.path().contains("/Model");
         let peeked = if has_model { grpc::peek(&message) } else { Peeked::default() };
@@ -128,31 +147,43 @@ impl Proxy {
         &self,
         body: &Bytes,
         encoding: Encoding,
-        will_do: impl Fn(&Bytes) -> bool,
+        due: &Due,
+        timeout_in: impl Fn(&Bytes) -> Option<Duration>,
     ) -> Bytes {
         let start = encoding.start_of(body);
-        if encoding == Encoding::Identity || will_do(&start) {
+        if encoding == Encoding::Identity || timeout_in(&start).is_some() {
             return start;
         }
-        self.plain(body, encoding).await.unwrap_or(start)
+        let plain = Box::pin(self.plain(body, encoding)).await;
+        self.learn(plain.as_ref().map(|it| it.as_ref().and_then(timeout_in)), due);
+        plain.flatten().unwrap_or(start)
+    }
+
+    /// Takes note of what was `found`. If there was no time to look, no refusal may say `deadline`.
+    fn learn(&self, found: Option<Option<Duration>>, due: &Due) -> Option<Duration> {
+        match found {
+            Some(timeout) => self.hidden_timeouts.note(timeout),
+            None => due.call_a_guess(),
+        }
+        found?
     }
 
     /// Each body that may be small is first tried as that, so that those never wait behind large ones.
-    /// A long one takes long even if it unpacks to nothing.
-    async fn plain(&self, body: &Bytes, encoding: Encoding) -> Option<Bytes> {
+    /// A long one takes long even if it unpacks to nothing. Gives `None` if it found no thread in time.
+    async fn plain(&self, body: &Bytes, encoding: Encoding) -> Option<Option<Bytes>> {
         let lanes = [(&*SMALL, SMALL_BYTES), (&*LARGE, self.limits.max_body_bytes())];
         for (lane, limit) in lanes.into_iter().filter(|&(_, limit)| body.len() <= limit) {
             let (body, lease) = (body.clone(), self.memory.lease());
             let decoded = lane.run(self.patience(), move || encoding.decode(&body, limit, lease));
-            if let Some(plain) = decoded.await?.ok()? {
-                return Some(plain);
+            if let Some(ended) = decoded.await?.transpose() {
+                return Some(ended.ok());
             }
         }
-        None
+        Some(None)
     }
 
     /// Its own deadline cannot be seen yet, and it may have to wait three times.
-    fn patience(&self) -> Duration {
-        self.gate.deadline() / 4
+    fn patience(&self) -> impl Future<Output = ()> {
+        self.hidden_timeouts.run_out(Instant::now(), self.gate.deadline(), 0.25)
     }
 }

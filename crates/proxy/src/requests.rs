@@ -22,8 +22,9 @@ use tailcut_transport::grpc::stream::{Reader, Received};
 use tailcut_transport::grpc::{CallBody, Peeked};
 use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::RequestHead;
-use tailcut_transport::{Due, Limits, Origin, Protocol, Service, grpc, http};
+use tailcut_transport::{Due, HiddenTimeouts, Limits, Origin, Protocol, Service, grpc, http};
 
+use crate::clients::Clients;
 use crate::driver::Driver;
 use crate::link::Response;
 use crate::tokens::Tokens;
@@ -49,7 +50,10 @@ pub struct Proxy {
     pub limits: Limits,
     pub memory: Arc<Memory>,
     pub gate: Arc<Gate>,
+    /// The one of the `clients` that is always connected.
     pub client: Arc<Driver>,
+    pub clients: Arc<Clients>,
+    pub hidden_timeouts: HiddenTimeouts,
     pub tokens: Arc<Tokens>,
     pub refusals: Arc<Refusals>,
 }
@@ -217,17 +221,19 @@ impl Proxy {
     ) -> Result<Response, Error> {
         self.check_token_again(head, origin);
         let Peeked { model, version, timeout, .. } =
-            self.peek(protocol, head, &body).await.unwrap_or_default();
+            self.peek(protocol, head, &body, &origin.due).await.unwrap_or_default();
         if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
             return Err(Error::shed(Self::NAME).because(Cause::Client));
         }
         if self.client.has_met_release_0_3() {
             Box::pin(self.check_digest(head, &body)).await?;
         }
+        let usual = self.client.deadline_of(&model).unwrap_or_else(|| self.gate.deadline());
+        let client = self.clients.choose(body.len(), timeout.unwrap_or(usual), usual).await;
         let request = (RequestHead::new(protocol, head), body);
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();
         timeout.inspect(|&timeout| origin.due.set(origin.arrived + timeout));
-        let reply = self.client.call(request, arrived, timeout).await;
+        let reply = client.call(request, arrived, timeout).await;
         self.check_token_again(head, origin);
         let Reply { frontend, mut response } = reply.map_err(|error| origin.due.explain(error))?;
         // The frontend was told only the earliest time at which the request can have come.
@@ -265,7 +271,10 @@ impl Proxy {
 
     pub fn metrics(&self) -> String {
         let status = self.client.status();
-        let Stats { calls, pings, silences, collected, resent, cross_zone } = status.stats;
+        let count = |of: fn(Stats) -> u64| self.clients.count(of);
+        let (calls, cross_zone) = (count(|it| it.calls), count(|it| it.cross_zone));
+        let (pings, silences) = (count(|it| it.pings), count(|it| it.silences));
+        let (collected, resent) = (count(|it| it.collected), count(|it| it.resent));
         let refusals = self.refusals.0.lock().unwrap().clone();
         metrics::render(move |text| {
             text.gauge("tailcut_proxy_frontends_ready", "Frontends that would be given a request.")

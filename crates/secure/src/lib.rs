@@ -27,5 +27,5 @@ pub use exposure::Exposure;
 pub use reload::{Reloading, read_text};
 pub use strangers::serve_strangers;
 pub use stream::Stream;
-pub use tokens::{Tokens, token_in};
+pub use tokens::{Tokens, tenant_of, token_in};
 pub use tokio_rustls::server::TlsStream;

@@ -24,12 +24,6 @@ impl Tokens {
         table.map(Self)
     }
 
-    /// The tenant of this name, if it has a token.
-    pub fn named(&self, name: &str) -> Option<Tenant> {
-        let tenant = tenant_of(name);
-        self.name_of(tenant).and(Some(tenant))
-    }
-
     pub fn name_of(&self, tenant: Tenant) -> Option<String> {
         self.0.get().1.get(&tenant).cloned()
     }
@@ -81,7 +75,7 @@ pub fn token_in(header: &[u8]) -> Option<&[u8]> {
 }
 
 /// From its name, so that a tenant stays the same when the file changes.
-fn tenant_of(name: &str) -> Tenant {
+pub fn tenant_of(name: &str) -> Tenant {
     Tenant(u64::from_le_bytes(*Sha256::digest(name).first_chunk().expect("a digest is longer")))
 }
 

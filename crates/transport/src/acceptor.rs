@@ -69,13 +69,15 @@ impl<S: Service> Acceptor<S> {
     ) {
         let connections = limits.reserve_descriptors();
         let memory = service.memory().unwrap_or_else(|| Memory::of_process(&limits));
+        let supervisor = Supervisor::new(connections, limits.read_timeout());
+        let pools = Pools::new(&supervisor.slots);
         let acceptor = Arc::new(Self {
             service,
             gate,
             limits,
-            supervisor: Supervisor::new(connections, limits.read_timeout()),
+            supervisor,
             turning_away: Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE)),
-            pools: Pools::new(),
+            pools,
             budget: Budget::new(limits.connection_bytes(), memory),
             anonymous: Anonymous::default(),
         });

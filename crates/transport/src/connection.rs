@@ -1,5 +1,6 @@
 //! What a connection shares with its requests, and with the acceptor that watches over it.
 
+use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -13,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 use crate::due::WeakDue;
 use crate::error::{Error, Reason};
 use crate::gate::Gate;
+use crate::memory::account::charge;
 use crate::memory::budget::{Charge, NO_TOKEN};
 use crate::memory::{Lease, Memory};
 use crate::socket::reads::ReadState;
@@ -65,6 +67,25 @@ pub(crate) struct State {
     /// The last good token that it showed, and when that was first found to be good no more.
     token: Option<HeaderValue>,
     revoked: Option<Instant>,
+    /// Unless it needs no token.
+    holder: Option<Arc<Holder>>,
+}
+
+/// One for each token. Each of its connections has a clone, and each of its spare calls one of `calls`.
+#[derive(Default)]
+struct Holder {
+    calls: Arc<()>,
+}
+
+/// One of the calls that connections may have beyond their first.
+pub(crate) struct SpareCall {
+    _permit: OwnedSemaphorePermit,
+    _of_token: Option<Arc<()>>,
+}
+
+/// The last sixteenth of a pool is kept from a token that has over a quarter of it.
+fn is_kept_for_others(pool: &Semaphore, size: usize, held: usize) -> bool {
+    pool.available_permits() < size / 16 && held > size / 4
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,12 +108,15 @@ pub struct Guard(Arc<Connection>, Activity);
 /// Each call takes memory, however small it is.
 pub struct OpenCall {
     _guard: Guard,
-    _spare: Option<OwnedSemaphorePermit>,
+    _spare: Option<SpareCall>,
     _head: Option<Lease>,
 }
 
 /// What all connections share.
 pub(crate) struct Pools {
+    /// One for each connection, and their number.
+    slots: (Arc<Semaphore>, usize),
+    holders: Mutex<HashMap<u64, Arc<Holder>>>,
     calls: Arc<Semaphore>,
     heads: Arc<Memory>,
     /// Apart from the heads' memory, since a connection keeps its part of this for life.
@@ -101,10 +125,11 @@ pub(crate) struct Pools {
 }
 
 impl Pools {
-    pub fn new() -> Arc<Self> {
+    pub fn new(slots: &Arc<Semaphore>) -> Arc<Self> {
+        let (slots, holders) = ((slots.clone(), slots.available_permits()), Mutex::default());
         let [heads, refusals] = [SPARE_BYTES; 2].map(Memory::new);
         let [calls, wide_starts] = [SPARE_CALLS, WIDE_STARTS].map(Semaphore::new).map(Arc::new);
-        Arc::new(Self { calls, heads, refusals, wide_starts })
+        Arc::new(Self { slots, holders, calls, heads, refusals, wide_starts })
     }
 }
 
@@ -167,7 +192,13 @@ impl Connection {
             let needed = shown.filter(|_| !is_authorized(&HeaderMap::new()));
             let bare = needed.and_then(|it| token_in(it.as_bytes()));
             let hasher = BuildHasherDefault::<DefaultHasher>::new();
-            self.charge.assign(bare.map_or(NO_TOKEN, |it| hasher.hash_one(it)));
+            let (token, Pools { slots, holders, .. }) =
+                (bare.map(|it| hasher.hash_one(it)), &*self.pools);
+            state.holder = token
+                .map(|it| charge(None, || holders.lock().unwrap().entry(it).or_default().clone()));
+            let held = state.holder.as_ref().map_or(0, Arc::strong_count);
+            self.charge
+                .assign(token.unwrap_or(NO_TOKEN), !is_kept_for_others(&slots.0, slots.1, held));
             // A copy, since the original keeps all of the buffer that it was read into.
             state.token = shown.and_then(|it| HeaderValue::from_bytes(it.as_bytes()).ok());
             (state.is_authorized, state.revoked) = (true, None);
@@ -224,10 +255,15 @@ impl Connection {
     }
 
     /// Anyone can make up a token, so half are kept for those whose token has been taken.
-    pub(crate) fn spare_call(&self) -> Option<OwnedSemaphorePermit> {
-        let calls = &self.pools.calls;
-        let has_room = self.is_authorized() || calls.available_permits() > SPARE_CALLS / 2;
-        has_room.then(|| calls.clone().try_acquire_owned().ok())?
+    pub(crate) fn spare_call(&self) -> Option<SpareCall> {
+        let (calls, state) = (&self.pools.calls, self.state());
+        let _of_token = state.holder.as_ref().map(|it| it.calls.clone());
+        let has_room = match &_of_token {
+            Some(held) => !is_kept_for_others(calls, SPARE_CALLS, Arc::strong_count(held)),
+            None => state.is_authorized || calls.available_permits() > SPARE_CALLS / 2,
+        };
+        let _permit = has_room.then(|| calls.clone().try_acquire_owned().ok())??;
+        Some(SpareCall { _permit, _of_token })
     }
 
     /// For a request that has come whole.

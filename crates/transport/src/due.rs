@@ -25,6 +25,8 @@ struct State {
     deadline: Option<Instant>,
     /// The request may have come this much later than its deadline counts from.
     doubt: Duration,
+    /// Its `timeout` could not be read.
+    is_a_guess: bool,
     callbacks: Vec<Box<Callback>>,
     /// That of the request which this is a part of.
     whole: Option<Due>,
@@ -58,6 +60,10 @@ impl Due {
         self.state().deadline = Some(deadline);
     }
 
+    pub fn call_a_guess(&self) {
+        self.state().is_a_guess = true;
+    }
+
     /// The time that it had left at `then`, once its deadline is known.
     pub(crate) fn left_at(&self, then: Instant) -> Option<Duration> {
         self.state().deadline.map(|deadline| deadline - then)
@@ -85,7 +91,13 @@ impl Due {
     /// For a part of the answer, which has a deadline of its own and leaves with the rest.
     pub fn part(&self) -> Self {
         let (doubt, whole) = (self.state().doubt, Some(self.clone()));
-        Self(Arc::new(Mutex::new(State { deadline: None, doubt, callbacks: Vec::new(), whole })))
+        Self(Arc::new(Mutex::new(State {
+            deadline: None,
+            doubt,
+            is_a_guess: false,
+            callbacks: Vec::new(),
+            whole,
+        })))
     }
 
     pub(crate) fn check_before_write(&self) -> Result<(), Error> {
@@ -97,8 +109,10 @@ impl Due {
 
     /// Whether the request may have had time left, for all that we know.
     pub fn is_in_doubt(&self) -> bool {
-        let State { deadline, doubt, .. } = *self.state();
-        doubt > SLIGHT_DOUBT && deadline.is_none_or(|deadline| Instant::now() < deadline + doubt)
+        let State { deadline, doubt, is_a_guess, .. } = *self.state();
+        is_a_guess
+            || doubt > SLIGHT_DOUBT
+                && deadline.is_none_or(|deadline| Instant::now() < deadline + doubt)
     }
 
     /// A refusal says `deadline` only if that is known to be true.

@@ -10,5 +10,6 @@ mod log;
 mod picture;
 mod report;
 mod tap;
+mod upstream;
 
 pub use command::{Args, run};

@@ -11,24 +11,26 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Collected, Either, Full};
+use http_body_util::{BodyExt, Collected, Either};
 use hyper::body::Incoming;
-use hyper::http::uri::{Authority, Scheme};
+use hyper::http::uri::Authority;
 use hyper::service::service_fn;
-use hyper::{HeaderMap, Request, Response, StatusCode, Uri, Version};
-use hyper_util::client::legacy::Client;
+use hyper::{HeaderMap, Request, Response, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
+use tailcut_transport::PlainAuthority;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
-use tower::util::BoxCloneSyncService;
+use tokio::sync::Notify;
+
+use crate::upstream::{Failure, Upstream, dial, reopen};
 
 /// What nginx logs when the client went away first.
 const CLIENT_GONE: u16 = 499;
 
-type Body = Either<Incoming, Either<Collected<Bytes>, Full<Bytes>>>;
+type Body = Either<Incoming, Collected<Bytes>>;
 
 #[derive(Clone, Debug)]
 pub struct Route {
@@ -78,9 +80,9 @@ async fn relay(routes: &[Route], lines: Sender<String>) -> Result<()> {
         let listener = TcpListener::bind(listen)
             .await
             .with_context(|| format!("cannot listen on {listen}"))?;
-        addresses.push(listener.local_addr()?);
+        let address = *addresses.push_mut(listener.local_addr()?);
         let tap = Tap { server: server.clone(), lines: lines.clone() };
-        tokio::spawn(tap.accept(listener));
+        tokio::spawn(tap.accept(listener, address));
     }
     println!("{}", json!({ "listening": addresses }));
     eprintln!(
@@ -92,9 +94,6 @@ async fn relay(routes: &[Route], lines: Sender<String>) -> Result<()> {
     }
 }
 
-/// Dials one server, whichever a request names.
-type Dialer = BoxCloneSyncService<Uri, TokioIo<TcpStream>, std::io::Error>;
-
 #[derive(Clone)]
 struct Tap {
     server: Authority,
@@ -102,78 +101,70 @@ struct Tap {
 }
 
 impl Tap {
-    async fn accept(self, listener: TcpListener) {
+    async fn accept(self, mut listener: TcpListener, address: SocketAddr) {
+        let mut is_dead = Arc::new(Notify::new());
         loop {
-            let Ok((socket, _)) = listener.accept().await else {
-                // Most likely we are out of descriptors, and retrying at once would only spin.
-                tokio::time::sleep(Duration::from_millis(50)).await;
-                continue;
-            };
-            _ = socket.set_nodelay(true);
-            let tap = self.clone();
-            tokio::spawn(async move {
-                // Each connection has its own to the server, whose limits then apply as they would
-                // without us.
-                let clients = [false, true].map(|http2| tap.client(http2));
-                let service = service_fn(|request: Request<Incoming>| {
-                    let client = &clients[usize::from(request.version() == Version::HTTP_2)];
-                    tap.clone().pass(client.clone(), request)
-                });
-                let mut http = auto::Builder::new(TokioExecutor::new());
-                http.http1().half_close(true).http2().max_concurrent_streams(None);
-                // Calls expire unseen during a pause of ours, and twenty would close the connection.
-                http.http2().max_pending_accept_reset_streams(usize::MAX);
-                _ = http.serve_connection(TokioIo::new(socket), service).await;
-            });
+            tokio::select! {
+                accepted = listener.accept() => match accepted {
+                    Ok((socket, _)) => _ = tokio::spawn(self.clone().serve(socket, is_dead.clone())),
+                    // Most likely we are out of descriptors, and retrying at once would only spin.
+                    Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+                },
+                () = is_dead.notified() => {
+                    drop(listener);
+                    (listener, is_dead) = (reopen(address, &self.server).await, Arc::default());
+                }
+            }
         }
     }
 
-    fn client(&self, http2: bool) -> Client<Dialer, Incoming> {
-        let server = self.server.to_string();
-        let dial = tower::service_fn(move |_: Uri| {
-            let socket = TcpStream::connect(server.clone());
-            async {
-                let socket = socket.await?;
-                socket.set_nodelay(true).map(|()| TokioIo::new(socket))
-            }
-        });
-        Client::builder(TokioExecutor::new()).http2_only(http2).build(Dialer::new(dial))
+    /// The client's connection ends when the server's does.
+    async fn serve(self, socket: TcpStream, is_dead: Arc<Notify>) {
+        let Ok(upstream) = dial(&self.server).await.map(Upstream::new) else {
+            // It stands for the request that the connection was opened for.
+            Entry::begin(&self).status = StatusCode::BAD_GATEWAY.as_u16();
+            return is_dead.notify_one();
+        };
+        _ = socket.set_nodelay(true);
+        let upstream = Arc::new(upstream);
+        let service = service_fn(|request| self.clone().pass(upstream.clone(), request));
+        let mut http = auto::Builder::new(TokioExecutor::new());
+        http.http1().half_close(true).http2().max_concurrent_streams(None);
+        // Calls expire unseen during a pause of ours, and twenty would close the connection.
+        http.http2().max_pending_accept_reset_streams(usize::MAX);
+        let socket = TokioIo::new(PlainAuthority::new(socket));
+        let mut serving = std::pin::pin!(http.serve_connection(socket, service));
+        tokio::select! {
+            _ = &mut serving => return,
+            () = upstream.has_ended.notified() => {}
+        }
+        serving.as_mut().graceful_shutdown();
+        _ = serving.await;
     }
 
+    /// If the server gives no response, nor do we.
     async fn pass(
         self,
-        client: Client<Dialer, Incoming>,
+        upstream: Arc<Upstream>,
         request: Request<Incoming>,
-    ) -> hyper::http::Result<Response<Body>> {
+    ) -> Result<Response<Body>, Failure> {
         let path = request.uri().path();
         let is_inference = path.ends_with("/infer") || path.ends_with("/ModelInfer");
         let mut entry = is_inference.then(|| Entry::begin(&self));
-        let (response, status) = match self.forward(client, request, is_inference).await {
-            Ok(passed) => passed,
-            Err(error) => {
-                let error = json!({ "error": format!("cannot reach {}: {error:#}", self.server) });
-                let body = Either::Right(Either::Right(error.to_string().into()));
-                let status = StatusCode::BAD_GATEWAY;
-                (Response::builder().status(status).body(body)?, status)
-            }
-        };
+        let passed = Self::forward(&upstream, request, is_inference).await;
+        let status = passed.as_ref().map_or(StatusCode::BAD_GATEWAY, |it| it.1);
         entry.iter_mut().for_each(|entry| entry.status = status.as_u16());
-        Ok(response)
+        Ok(passed?.0)
     }
 
     /// An inference's response is read `whole`, to time its end and see how it went. Any other may
     /// be a stream.
     async fn forward(
-        &self,
-        client: Client<Dialer, Incoming>,
-        mut request: Request<Incoming>,
+        upstream: &Upstream,
+        request: Request<Incoming>,
         whole: bool,
-    ) -> Result<(Response<Body>, StatusCode)> {
-        let mut uri = request.uri().clone().into_parts();
-        uri.scheme.get_or_insert(Scheme::HTTP);
-        uri.authority.get_or_insert_with(|| self.server.clone());
-        *request.uri_mut() = Uri::from_parts(uri)?;
-        let (head, body) = client.request(request).await?.into_parts();
+    ) -> Result<(Response<Body>, StatusCode), Failure> {
+        let (head, body) = upstream.send(request).await?.into_parts();
         let grpc_in_head = grpc_status(&head.headers);
         let status = grpc_in_head.unwrap_or(head.status);
         // A gRPC error that comes in the head must go on as a head alone.
@@ -182,7 +173,7 @@ impl Tap {
         }
         let body = body.collect().await?;
         let status = body.trailers().and_then(grpc_status).unwrap_or(status);
-        Ok((Response::from_parts(head, Either::Right(Either::Left(body))), status))
+        Ok((Response::from_parts(head, Either::Right(body)), status))
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::Context;
 use hyper::HeaderMap;
 use hyper::header::AUTHORIZATION;
 use tailcut_core::frontend::{Refusal, Tenant};
-use tailcut_secure::{EdgeTls, Tokens};
+use tailcut_secure::{EdgeTls, Tokens, tenant_of};
 
 use tailcut_transport::Protocol;
 use tailcut_transport::error::{Error, Reason};
@@ -56,12 +56,14 @@ impl Access {
             |it: Protocol| args.tls.as_ref().map(|dir| EdgeTls::new(dir, it.alpn())).transpose();
         let tokens = args.tokens.as_deref().map(Tokens::new).transpose()?;
         let shares = args.tenant_share.iter().map(|(name, share)| {
-            let tenant =
-                tokens.as_ref().and_then(|tokens| tokens.named(name)).with_context(|| {
-                    format!(
-                        "`--tenant-share` names `{name}`, which has no token; add one to `--tokens`"
-                    )
-                })?;
+            let advice = format!(
+                "`--tenant-share` names `{name}`, which has no token; add one to `--tokens`"
+            );
+            let tenant = tenant_of(name);
+            // Its token may have been revoked, which must not keep the others' frontends from starting.
+            if tokens.as_ref().context(advice.clone())?.name_of(tenant).is_none() {
+                tracing::warn!("{advice}");
+            }
             Ok((tenant, *share))
         });
         let shares = shares.collect::<anyhow::Result<_>>()?;

@@ -1,6 +1,6 @@
 //! Reads, checks and decompresses request bodies, within their tenant's memory.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,12 +8,12 @@ use hyper::body::Body;
 use tailcut_core::frontend::Tenant;
 use tailcut_transport::body::{Encoding, read, too_large};
 use tailcut_transport::digest::ContentDigest;
-use tailcut_transport::error::Error;
+use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::Memory;
 use tailcut_transport::triage::wait_turn;
-use tailcut_transport::{MAX_TIMEOUT, Origin};
+use tailcut_transport::{HiddenTimeouts, MAX_TIMEOUT, Origin};
 
-use super::workers::{TIMER_SLACK, Work};
+use super::workers::{TIMER_SLACK, Work, busy};
 use super::{Caller, Edge};
 
 /// Hashing this much takes tens of microseconds, and stays on the runtime's thread.
@@ -49,17 +49,31 @@ impl Edge {
         digest: Option<(ContentDigest, Bytes)>,
         (body, encoding): (Bytes, Encoding),
         caller: &Caller,
-        peek: impl FnOnce(&Bytes) -> Allowed,
+        peek: impl Fn(&Bytes) -> Allowed,
     ) -> Result<Bytes, Error> {
         if digest.is_none() && encoding == Encoding::Identity {
             return Ok(body);
         }
         let unpack = async move {
-            let allowed = peek(&encoding.start_of(&body));
+            let allowed = match peek(&encoding.start_of(&body)) {
+                Allowed::Usually(timeout) if encoding == Encoding::Identity => {
+                    Allowed::Known(timeout)
+                }
+                allowed => allowed,
+            };
             if let Some((digest, sent)) = digest {
                 self.check_digest(digest, sent, caller, allowed).await?;
             }
-            self.decompress(body, encoding, caller, allowed).await
+            let plain = self.decompress(body, encoding, caller, allowed).await;
+            let found = match (&plain, allowed) {
+                (_, Allowed::Known(_)) | (Err(Error { reason: Reason::Refused(_), .. }), _) => {
+                    return plain;
+                }
+                (plain, _) => plain.as_ref().ok().map(peek),
+            };
+            let timeout = if let Some(Allowed::Known(it)) = found { Some(it) } else { None };
+            self.hidden_timeouts_of(caller.tenant).note(timeout);
+            plain
         };
         Box::pin(unpack).await
     }
@@ -77,33 +91,52 @@ impl Edge {
             LIGHT_HASHED_BYTES..=SMALL_INFLATED_BYTES => Work::Tensor,
             _ => Work::LargeTensor,
         };
-        let (start_by, end_by) = self.time_for(caller, allowed).await?;
-        let job = move || digest.check(&body);
-        self.workers.run_between(start_by, end_by, work, caller.tenant, job).await
+        self.run_unparsed(work, caller, allowed, move || digest.check(&body)).await
     }
 
-    /// By when work on a body that has not been parsed must start, and end.
-    async fn time_for(
+    fn hidden_timeouts_of(&self, tenant: Tenant) -> Arc<HiddenTimeouts> {
+        self.hidden_timeouts.lock().unwrap().entry(tenant).or_default().clone()
+    }
+
+    /// Runs a job on a body that has not been parsed.
+    async fn run_unparsed<T: Send + 'static>(
         &self,
+        work: Work,
         caller: &Caller,
         allowed: Allowed,
-    ) -> Result<(Instant, Instant), Error> {
+        job: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
         // It may be a photo, whose deadline is the later one.
-        let since = caller.uploaded;
-        Ok(match allowed {
+        let (since, tenant) = (caller.uploaded, caller.tenant);
+        let usual = match allowed {
+            Allowed::Usually(usual) => usual,
             Allowed::Known(timeout) => {
                 caller.due.set(since + timeout);
                 if since + timeout <= Instant::now() {
                     return Err(caller.too_late("decoded", since + timeout));
                 }
                 wait_turn(|| (since + timeout).saturating_duration_since(Instant::now())).await;
-                (since + timeout - TIMER_SLACK, since + timeout - TIMER_SLACK)
+                let end_by = since + timeout - TIMER_SLACK;
+                return self.workers.run_between(end_by, end_by, work, tenant, job).await;
             }
-            // A refusal for waiting must be in time even if it is not a patient request.
-            Allowed::Usually(timeout) => {
-                (since + timeout * 3 / 4, since + timeout.max(self.settings.limits.read_timeout()))
-            }
-        })
+        };
+        let has_begun = Arc::new(OnceLock::new());
+        let begin = has_begun.clone();
+        let job = move || {
+            _ = begin.set(());
+            job()
+        };
+        // A refusal for waiting must be in time even if it is not a patient request.
+        let waits_too_long = async {
+            self.hidden_timeouts_of(tenant).run_out(since, usual, 0.75).await;
+            has_begun.get().is_none()
+        };
+        let end_by = since + usual.max(self.settings.limits.read_timeout());
+        tokio::select! {
+            biased;
+            outcome = self.workers.run_between(end_by, end_by, work, tenant, job) => outcome,
+            true = waits_too_long => Err(busy()),
+        }
     }
 
     /// A body's size says little of what it holds. So each gets one try as small work, and one that
@@ -118,12 +151,11 @@ impl Edge {
         if encoding == Encoding::Identity {
             return Ok(body);
         }
-        let (start_by, end_by) = self.time_for(caller, allowed).await?;
         let tenant = caller.tenant;
         let attempt = |work, limit| {
             let (body, lease) = (body.clone(), self.memory_of(tenant).lease());
             let job = move || encoding.decode(&body, limit, lease);
-            self.workers.run_between(start_by, end_by, work, tenant, job)
+            self.run_unparsed(work, caller, allowed, job)
         };
         if body.len() <= SMALL_INFLATED_BYTES
             && let Some(plain) = attempt(Work::Tensor, SMALL_INFLATED_BYTES).await?

@@ -41,9 +41,9 @@ mod workers;
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 pub use access::{Access, AccessArgs};
@@ -58,7 +58,9 @@ use tailcut_observe::trace::Parent;
 use tailcut_transport::error::Error;
 use tailcut_transport::gate::{Gate, Turn};
 use tailcut_transport::memory::Memory;
-use tailcut_transport::{Acceptor, Connection, Due, Io, Listener, Origin, Port, Protocol, Service};
+use tailcut_transport::{
+    Acceptor, Connection, Due, HiddenTimeouts, Io, Listener, Origin, Port, Protocol, Service,
+};
 use tokio::sync::{Notify, watch};
 
 use self::receipt::ProxyCall;
@@ -85,6 +87,7 @@ struct Edge {
     memory: Arc<Memory>,
     /// Of the tenants that have a share.
     memory_parts: HashMap<Tenant, Arc<Memory>>,
+    hidden_timeouts: Mutex<HashMap<Tenant, Arc<HiddenTimeouts>>>,
     pixels: pixels::Pixels,
     second_chances: photo::SecondChances,
     workers: Workers,
@@ -267,6 +270,7 @@ pub async fn serve(
         memory_parts: access.shares.iter().map(part).collect(),
         pixels: pixels::Pixels::new(&settings, memory.clone()),
         memory,
+        hidden_timeouts: Mutex::default(),
         second_chances: Default::default(),
         workers: Workers::new(settings.decode_threads())
             .with_small_photos(settings.threads_for_small_photos()),

@@ -98,6 +98,8 @@ impl Edge {
         caller: &Caller,
         deadline: Instant,
     ) -> Result<Vec<Bytes>, Error> {
+        // First, since it takes a search of the whole file to forecast a JPEG.
+        caller.shed(deadline)?;
         let bundle = &target.bundle;
         let (bundles, first) = match shared {
             Some(shared) => shared.decoded_with(bundle, &files[0], &self.settings)?,
@@ -130,7 +132,6 @@ impl Edge {
         let spread = times.iter().sum::<Duration>() / at_once as u32;
         let decoding = times.iter().copied().fold(spread, Duration::max);
 
-        caller.shed(deadline)?;
         let timeout = deadline - caller.arrived;
         let least = self.dispatcher.least_times(bundle.digest()).await.unwrap_or_default();
         let (model, key) = (least.exact, (caller.tenant, bundle.digest()));

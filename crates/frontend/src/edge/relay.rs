@@ -22,8 +22,8 @@ use tailcut_transport::error::Error;
 use tailcut_transport::grpc::stream;
 use tailcut_transport::http::{Response, describe};
 use tailcut_transport::relay::{
-    CHECKSUMS, Deadlines, FromProxy, Headers, NEEDS_TOKENS, PROTOCOL, Reader, RequestHead,
-    ResponseHead, ToProxy, malformed, write_all,
+    CHECKSUMS, Deadlines, FromProxy, Headers, Inventory, NEEDS_TOKENS, PROTOCOL, Reader,
+    RequestHead, ResponseHead, ToProxy, malformed, write_all,
 };
 use tailcut_transport::{
     ANONYMOUS_CALLS, Connection, Io, MAX_TIMEOUT, Origin, Protocol, Service, charged,
@@ -146,7 +146,11 @@ impl Session<'_> {
     ) -> io::Result<()> {
         let (chunks, receiver) = mpsc::channel(1);
         let request = head.to_request(Upload { chunks: receiver, left: reader.unread() })?;
+        let was_a_stranger = !self.connection.is_authorized();
         self.edge.note_token(self.connection, request.headers());
+        if was_a_stranger && self.connection.is_authorized() {
+            self.say_alive().await;
+        }
         let place = self.take_place().await;
         let open = self.connection.open_call().inspect_err(|error| self.edge.turned_away(error));
 
@@ -193,21 +197,25 @@ impl Session<'_> {
                 _ = configured.changed() => {}
                 _ = stocks.changed() => {}
             }
-            let (ready, usual_timeout) =
-                (self.edge.is_ready().await, self.edge.settings.deadline());
-            let deadlines: Deadlines = (configured.borrow().iter())
+            self.say_alive().await;
+        }
+    }
+
+    /// It tells of no model until a call has shown a token.
+    async fn say_alive(&self) {
+        let Edge { catalog, settings, dispatcher, .. } = &**self.edge;
+        let (ready, usual_timeout) = (self.edge.is_ready().await, settings.deadline());
+        let place = self.take_place().await;
+        let body = if self.connection.is_authorized() {
+            let deadlines: Deadlines = (catalog.deadlines.borrow().iter())
                 .map(|(model, deadline)| (model.clone(), deadline.unwrap_or(usual_timeout)))
                 .collect();
-            let body = postcard::to_stdvec(&(
-                deadlines,
-                &*stocks.borrow_and_update(),
-                &self.edge.settings.zone,
-            ));
-            let body = body.expect("it is plain data").into();
-            let alive =
-                ToProxy::Alive { ready, usual_timeout, point: self.edge.dispatcher.point.0 };
-            _ = self.outbox.send(Outgoing::Frame(alive, body, self.take_place().await));
-        }
+            postcard::to_stdvec(&(deadlines, &*catalog.stocks.borrow(), &settings.zone))
+        } else {
+            postcard::to_stdvec(&(Deadlines::new(), Inventory::new(), &settings.zone))
+        };
+        let alive = ToProxy::Alive { ready, usual_timeout, point: dispatcher.point.0 };
+        _ = self.outbox.send(Outgoing::Frame(alive, body.expect("it is plain data").into(), place));
     }
 
     /// Until a call has shown a token, each takes so many places that only a few fit.

@@ -8,12 +8,13 @@ use futures::{FutureExt, StreamExt, stream};
 use hyper::body::Frame;
 use hyper::header::HeaderValue;
 use prost::Message;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 
 use super::proto::infer_parameter::Choice;
 use super::proto::{InferParameter, ModelInferResponse, ModelStreamInferResponse};
 pub use super::reader::{Reader, Received};
 use super::{PREFIX_BYTES, RequestBody, Response, ending, framed, respond};
+use crate::connection::SpareCall;
 use crate::error::{Error, Reason};
 use crate::timeout::within;
 use crate::{Connection, Due, charged};
@@ -48,7 +49,7 @@ struct Finished {
     id: String,
     due: Due,
     frame: Frame<Bytes>,
-    _call: Option<OwnedSemaphorePermit>,
+    _call: Option<SpareCall>,
 }
 
 impl Finished {
@@ -138,7 +139,7 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
     ending.unwrap_or(Ok(()))
 }
 
-fn spare_call(connection: &Connection) -> Option<OwnedSemaphorePermit> {
+fn spare_call(connection: &Connection) -> Option<SpareCall> {
     connection.charge.has_room_to_spare().then(|| connection.spare_call())?
 }
 

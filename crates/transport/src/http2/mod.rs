@@ -1,6 +1,7 @@
 //! A gRPC connection. Each call is worked on by a task of its own, but its response is handed to
 //! `h2` by the connection's task, so that nothing comes between the last look at the clock and the write.
 
+pub(crate) mod authority;
 pub(crate) mod peek;
 
 use std::future::poll_fn;
@@ -59,7 +60,7 @@ pub(crate) async fn serve<S: Service>(
             // After a pause of ours, many calls may have been cancelled before we saw them. By
             // default twenty would close the connection, and take its live calls along.
             .max_pending_accept_reset_streams(STREAMS as usize)
-            .handshake(socket),
+            .handshake(authority::PlainAuthority::new(socket)),
     );
     let Ok(mut http2) = handshake.await.map(Box::new) else { return };
     let mut writers = FuturesUnordered::new();

@@ -13,7 +13,7 @@ use crate::stream::{BUFFER_BYTES, Stream};
 use crate::triage::PeekedTimeout;
 use crate::{MAX_TIMEOUT, grpc};
 
-const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+pub(super) const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 /// The name `grpc-timeout`, plain and in HPACK's Huffman code.
 const CALL_TIMEOUT: [&[u8]; 2] = [b"grpc-timeout", b"\x9a\xca\xc8\xb2\x4d\x49\x4f\x6a\x7f"];
 /// That code's digits and units (RFC 7541, appendix B): their length in bits, the first code, and what it

@@ -188,11 +188,11 @@ impl Charge {
     }
 
     /// Moves it to the token that it has shown. A new connection is refused if that has no room.
-    pub fn assign(&self, token: u64) {
+    pub fn assign(&self, token: u64, has_slot: bool) {
         let (Self { budget, .. }, state) = (self, &mut *self.state.lock().unwrap());
         let holder = budget.holder(Some(token));
         let is_new = Arc::ptr_eq(&state.holder, &budget.anonymous) && state.reservations == 0;
-        if is_new && !budget.has_room(Level::Connection, &holder) {
+        if is_new && !(has_slot && budget.has_room(Level::Connection, &holder)) {
             self.is_refused.store(true, Relaxed);
             self.task.wake();
         }
@@ -301,7 +301,7 @@ impl Charge {
 pub(crate) fn no_room() -> Error {
     Error::overloaded(
         "this process has too many connections and requests for its memory; retry later, or raise \
-         `--max-buffered-mb`",
+         `--max-buffered-mb` and `--max-connections`",
     )
 }
 
@@ -350,7 +350,7 @@ mod tests {
         assert!(budget.open(Protocol::Grpc, Some(1)).is_none());
 
         let newcomer = budget.open(Protocol::Grpc, None).expect("it was shut out");
-        newcomer.assign(2);
+        newcomer.assign(2, true);
         assert!(newcomer.reserve(0).is_ok());
     }
 }

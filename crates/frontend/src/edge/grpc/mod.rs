@@ -90,6 +90,8 @@ async fn respond(
         (SERVICE, _) => {
             let (head, body) = request.into_parts();
             let body = edge.read_body(body, tenant, &mut origin).await?;
+            // Its token may have been withdrawn while its body came.
+            edge.access.tenant(&head.headers)?;
             origin.take_turn_for(&head.headers, &body).await;
             let mut caller = Caller::new(tenant, &head.headers, &origin, entry, proxy_call);
             caller.timeout = call_timeout(&head.headers)?;

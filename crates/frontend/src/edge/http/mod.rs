@@ -133,6 +133,12 @@ pub async fn handle(
             (Ok(body), Ok(route)) => (body, route),
             (Err(error), _) | (_, Err(error)) => break 'outcome Err(error),
         };
+        // Its token may have been withdrawn while its body came.
+        if !route.is_probe()
+            && let Err(error) = edge.access.tenant(&head.headers)
+        {
+            break 'outcome Err(error);
+        }
         origin.add_trailers_to(&mut head.headers);
         let mut caller = Caller::new(tenant, &head.headers, origin, &entry, proxy_call);
         match select(pin!(answer(edge, route, head, body, &mut caller)), pin!(gone)).await {
