@@ -9,3 +9,5 @@ Models, settings, metadata, the store's key and the fences now end with one chec
 A value that an older release wrote has no checksum until it is next written. A value that is edited by hand must lose its checksum.
 
 Tests: `tests/test_damaged_stores.py`, and `no_flipped_bit_changes_what_is_read`.
+
+An independent test of this fix found that damaged metadata, or a damaged key, passed for none. The next command wrote over it, and a repeated `--once` brought back a version that had been rolled back. Commands now fail until that key is restored or deleted, and `status` names it. Test: `test_no_order_writes_over_damaged_metadata`.

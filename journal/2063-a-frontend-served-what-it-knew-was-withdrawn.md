@@ -7,3 +7,5 @@ Each link was judged alone, and the lease was a flag that another task set. Now 
 [2067](2067-a-quorum-stands-in-for-the-store.md) deals with a pair that nobody reaches. The clock is monotonic, so it misses a suspension that stops it too.
 
 The last two tests in `tests/test_quorums.py` cover these. The first fails on 5ad347da. The second is of a race, which that release won in our one run.
+
+An independent test of this fix found an outage. After a wiped store was refilled differently, one restarted server announced the new store's terms, and those bound every link. Terms now bind no other link if the frontend has itself read that model's record and declined it. Test: `test_one_server_that_follows_a_refilled_store_stops_no_other`.

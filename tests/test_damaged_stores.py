@@ -1,5 +1,7 @@
 """One bit of a stored value flips, and leaves it valid JSON."""
 
+import pytest
+
 from fleets import DEMO_BUNDLE, SECOND, wait_until
 from relays import Meddler
 from test_withdrawals import answer, copy_of
@@ -49,3 +51,13 @@ def test_a_frontend_does_not_start_on_a_damaged_list_of_fences(nodes):
     assert all(it["joining"] for it in status(nodes)["nodes"] if it["name"] == "late")
     path.write_bytes(sound)
     late.ready()
+
+
+@pytest.mark.parametrize("key, place", [("models", b'"answers":{"'), ("recalls", b'"order":1')])
+def test_no_order_writes_over_damaged_metadata(nodes, key, place):
+    nodes.run("deploy", DEMO_BUNDLE)
+    flip_after(path := nodes.folder / "store/lasting" / key, place)
+    assert f"`lasting/{key}` is damaged" in nodes.run("status").stdout
+    assert f"`lasting/{key}` is damaged" in nodes.run("deploy", SECOND, check=False).stderr
+    path.unlink()
+    nodes.run("deploy", SECOND)

@@ -250,6 +250,33 @@ def test_a_servers_machine_is_its_node_and_not_its_pod(values):
     assert variables(values, "server")["TAILCUT_MACHINE"] == "spec.nodeName"
 
 
+def test_helm_test_fails_while_another_version_serves_than_the_values_name(nodes):
+    def check(version):
+        bundle = BUNDLE | {"version": version, "store": "s3://models"}
+        [container] = only(INSECURE | {"bundle": bundle}, "Pod")["spec"]["containers"]
+        return nodes.run(*container["args"], check=False).stderr
+
+    run_job(nodes, 1)
+    nodes.server().ready()
+    nodes.frontend()
+    wait_until(lambda: not check(1), "a sound fleet")
+    assert "fashion/2 is not serving" in check(2)
+
+
+def test_a_frontend_is_probed_where_no_client_connects():
+    [container] = pod(EVERYTHING, "frontend")["containers"]
+    for probe in ["livenessProbe", "readinessProbe"]:
+        assert container[probe]["httpGet"]["port"] == "metrics"
+
+
+def test_a_frontends_limit_covers_what_clients_can_make_it_use(nodes):
+    usage = nodes.run("frontend", "--help").stdout
+    heif_mb = int(re.search(r"--max-heif-mb <.*?default: (\d+)", usage, re.DOTALL)[1])
+    [container] = pod(INSECURE, "frontend")["containers"]
+    limit = container["resources"]["limits"]["memory"]
+    assert int(limit.removesuffix("Gi")) * 1024 >= 512 + 3 * heif_mb
+
+
 def test_a_frontend_has_time_to_drain():
     environment = variables(EVERYTHING, "frontend")
     grace_s = pod(EVERYTHING, "frontend")["terminationGracePeriodSeconds"]

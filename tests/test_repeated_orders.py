@@ -1,6 +1,8 @@
 """`rollout start --once`, by which a tool's repeated order undoes nothing."""
 
-from fleets import DEMO_BUNDLE, SECOND, copy_of
+import yaml
+
+from fleets import DEMO_BUNDLE, ROOT, SECOND, copy_of
 from test_commands import models
 from test_upgrade import oldest  # noqa: F401
 
@@ -32,3 +34,13 @@ def test_what_release_0_3_rolled_back_stays_so(nodes, oldest):  # noqa: F811
         assert models(nodes)[0]["current"] == "1"
         nodes.run(*ORDER, f"--once={fresh}")
         assert models(nodes)[0]["current"] == "2"
+
+
+def test_the_deploy_that_compose_repeats_brings_back_no_model(nodes):
+    services = yaml.safe_load((ROOT / "deploy/compose/compose.yaml").read_text())["services"]
+    places = {"/bundles/1": DEMO_BUNDLE, "/var/lib/tailcut/bundles": nodes.folder / "bundles"}
+    command = [places.get(word, word) for word in services["admin"]["command"].split()]
+    nodes.run(*command)
+    nodes.run("undeploy", "fashion", "--force")
+    nodes.run(*command)
+    assert "no model is deployed" in nodes.run("status").stdout

@@ -4,9 +4,14 @@ import json
 import shutil
 import time
 
-from fleets import DEMO_BUNDLE, SECOND, copy_of, wait_until
+import pytest
+
+from etcd import Etcd
+from fleets import DEMO_BUNDLE, SECOND, copy_of, frozen, wait_until
+from monitoring import is_ready
+from open_bugs import final_check, open_bug
 from test_cut_off import island
-from test_lost_stores import classifier
+from test_lost_stores import classifier, wait_for_nodes_to_follow, wipe_unseen
 from test_withdrawals import answer, cut_off
 
 
@@ -69,3 +74,87 @@ def test_a_bundle_store_that_was_moved_can_be_named_without_new_known_answers(no
     old.rename(new)
     nodes.run("deploy", DEMO_BUNDLE, f"--bundle-store={new}", "--no-known-answers")
     nodes.server().ready()
+
+
+def test_a_restore_is_followed_though_the_store_was_refilled_first(nodes, images):
+    store, backup = nodes.folder / "store", nodes.folder / "backup"
+    nodes.run("deploy", DEMO_BUNDLE)
+    _, fleet = island(nodes)
+    copy(store, backup)
+    nodes.run("deploy", SECOND)
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    with cut_off(nodes):
+        shutil.rmtree(store)
+        nodes.run("deploy", SECOND)
+    wait_for_nodes_to_follow(nodes, 2)
+    with cut_off(nodes):
+        shutil.rmtree(store)
+        backup.rename(store)
+    wait_until(lambda: answer(fleet, images[:1]) == "1", "the backup's version")
+
+
+def lose_an_order(nodes, order):
+    """Version 2 serves until the order, and etcd then returns with its disk from before that."""
+    etcd, old_disk = nodes.enter_context(Etcd(nodes.folder)), nodes.folder / "old-disk"
+    nodes.environment["TAILCUT_STORE"] = etcd.address
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle, f"--bundle-store={nodes.folder}/bundles")
+    (server := nodes.server()).ready()
+    fleet = nodes.frontend()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    with frozen(etcd.process.pid):
+        shutil.copytree(etcd.data, old_disk)
+    nodes.run(*order)
+    etcd.__exit__()
+    shutil.rmtree(etcd.data)
+    old_disk.rename(etcd.data)
+    etcd.start()
+    return server, fleet
+
+
+@pytest.mark.parametrize(
+    "order, kept",
+    [
+        (["rollout", "rollback"], {"1"}),
+        (["undeploy", "fashion", "--force"], {"unavailable", "unknown_model"}),
+    ],
+)
+def test_an_order_holds_though_etcd_returns_with_an_old_disk(nodes, images, order, kept):
+    _, fleet = lose_an_order(nodes, order)
+
+    def have_noticed():
+        assert answer(fleet, images[:1]) in kept
+        return all("has lost orders" in it.read_text() for it in nodes.folder.glob("node-*.log"))
+
+    wait_until(have_noticed, "the nodes to read it")
+    nodes.run("deploy", copy_of(SECOND, nodes.folder / "shoes", model="shoes"))
+    assert answer(fleet, images[:1]) in kept
+    nodes.run("rollout", "start", "2", "--model=fashion", "--hold-s=0")
+    wait_until(lambda: answer(fleet, images[:1]) == "2", "them to follow when they are told to")
+
+
+def test_a_lost_order_can_be_given_again(nodes, images):
+    _, fleet = lose_an_order(nodes, ["rollout", "rollback"])
+    wait_until(lambda: nodes.run("status", "--json").stdout.count('"foreign"') == 2, "the nodes")
+    assert "has lost orders" in nodes.run("status", "--check", check=False).stderr
+    nodes.run("rollout", "start", "1")
+    assert [answer(it, images[:1]) for it in [fleet, nodes.frontend()]] == ["1", "1"]
+
+
+@open_bug("only the nodes that were running remember the order")
+def test_a_lost_order_holds_for_nodes_that_start_afterwards(nodes, images):
+    lose_an_order(nodes, ["rollout", "rollback"])
+    nodes.server().ready()
+    seen = answer(nodes.frontend(), images[:1])
+    final_check(seen != "2", seen)
+
+
+def test_one_server_that_follows_a_refilled_store_stops_no_other(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    _, fleet = island(nodes)
+    wipe_unseen(nodes, SECOND)
+    metrics = nodes.server().ready()["metrics"]
+    wait_until(lambda: is_ready(metrics, "/ready"), "the frontend to reach it")
+    for _ in range(30):
+        assert answer(fleet, images[:1]) == "1"
+        time.sleep(0.1)

@@ -42,11 +42,11 @@ services:
       --listen-client-urls http://0.0.0.0:2379 --advertise-client-urls http://etcd:2379
     volumes: ["etcd:/data"]
 
-  # Runs once. Run it again for any other command, as in `docker compose run --rm admin status`.
+  # Runs at each `up`, and deploys only at the first. Run it for any other command, as in `docker compose run --rm admin status`.
   admin:
     <<: *node
     restart: on-failure
-    command: deploy /bundles/1 --bundle-store /var/lib/tailcut/bundles
+    command: deploy /bundles/1 --if-new --bundle-store /var/lib/tailcut/bundles
     volumes:
       - bundles:/var/lib/tailcut/bundles
       - ${BUNDLES:-../../demo/bundles}:/bundles:ro

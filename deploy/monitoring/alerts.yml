@@ -128,6 +128,14 @@ groups:
         annotations:
           summary: "The frontend {{ $labels.instance }} is {{ $value | humanizePercentage }} busy"
 
+      - alert: TailcutNoFrontend
+        # No miss is counted then.
+        expr: absent(tailcut_frontend_demand_seconds_total)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No frontend can be scraped, so the fleet may be answering nothing
+
       - alert: TailcutNodeDown
         expr: up{job=~".*tailcut.*"} == 0
         for: 5m

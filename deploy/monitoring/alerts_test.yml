@@ -170,6 +170,22 @@ tests:
             exp_annotations:
               summary: The frontend front is 90% busy
 
+  - name: One frontend is enough, and none is not
+    interval: 1m
+    input_series:
+      - series: tailcut_frontend_demand_seconds_total{instance="a"}
+        values: 0x5 stale
+      - series: tailcut_frontend_demand_seconds_total{instance="b"}
+        values: 0x19 stale
+    alert_rule_test:
+      - { alertname: TailcutNoFrontend, eval_time: 19m }
+      - alertname: TailcutNoFrontend
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No frontend can be scraped, so the fleet may be answering nothing
+
   - name: Only our own nodes count
     interval: 1m
     input_series:

@@ -1,5 +1,6 @@
 //! `tailcut frontend`.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -176,8 +177,16 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         std::future::pending().await
     };
     let deadline_ms = args.edge.deadline().as_micros() as f64 / 1e3;
-    let snapshot =
-        async || Some(FrontendSnapshot { deadline_ms, ..view.dispatcher.snapshot().await? });
+    let is_draining = Cell::new(false);
+    let signalled = async {
+        signalled.await;
+        is_draining.set(true);
+    };
+    let snapshot = async || {
+        let is_ready =
+            !is_draining.get() && view.dispatcher.can_serve_any(view.catalog.defaults()).await;
+        Some(FrontendSnapshot { deadline_ms, is_ready, ..view.dispatcher.snapshot().await? })
+    };
     // Our own dispatcher keeps the task alive, so it can only end first by failing.
     let View { catalog, dispatcher, .. } = view.clone();
     tokio::select! {

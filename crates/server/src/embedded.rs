@@ -233,6 +233,8 @@ impl Engine for Embedded {
     }
 
     fn give_up(&self, why: &Error) {
+        // The model is out of service, and the alert goes by a count that ends with us.
+        tailcut_observe::metrics::wait_for_scrape();
         exit_to_restart(&format!("its model is wrong, and a reload did not mend it: {why:#}"));
     }
 }

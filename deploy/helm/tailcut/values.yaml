@@ -128,7 +128,8 @@ frontend:
   flags: {}
   resources:
     requests: { cpu: "1", memory: 256Mi }
-    limits: { memory: 1Gi }
+    # The most that clients can make it use: 512 MiB, and three times `max-heif-mb`.
+    limits: { memory: 3Gi }
   maxUnavailable: 1
   maxSurge: 25%
   nodeSelector: {}

@@ -38,11 +38,22 @@ pub struct Args {
     // measured (journal 520).
     #[arg(long)]
     refill: bool,
+    /// Do nothing if the store has had this model before, even if it was undeployed since
+    // Makes a deploy safe to repeat unasked. Off, as a person who repeats one means it. Use it where a
+    // tool deploys at every start, as the Compose file does. Nothing was measured (journal 2078).
+    #[arg(long)]
+    if_new: bool,
 }
 
 /// Stores the `bundle` that was made of what the arguments name. One inference `took` that long here.
 pub fn run(args: Args, bundle: Bundle, took: Option<Duration>) -> Result<()> {
     let (address, place) = (args.store.address(), args.bundle_store.as_deref());
+    let name = &bundle.manifest().model;
+    let is_new = async { Ok(Transaction::of(&*address.open()?, name).await?.may_be_lost()) };
+    if args.if_new && !block_on(is_new)? {
+        println!("{name} was deployed before, and is left as it is");
+        return Ok(());
+    }
     let model = block_on(async {
         deploy_to(&*address.open()?, &address, &bundle, place, args.refill).await
     })?;

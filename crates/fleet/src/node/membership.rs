@@ -56,7 +56,7 @@ pub async fn follow(context: Arc<Context>) {
         publish(&context.rank, directory.rank());
         directory.with_members(|members| {
             if std::mem::replace(&mut cell, directory.cell().into()) != cell {
-                roster = Roster::default();
+                roster.change_cell(!cell.is_empty());
             }
             roster.update(members, began);
         });

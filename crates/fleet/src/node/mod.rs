@@ -13,6 +13,7 @@ mod host;
 mod in_flight;
 mod loader;
 mod loads;
+mod lost_orders;
 mod membership;
 mod processors;
 mod pushes;

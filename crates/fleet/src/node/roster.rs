@@ -25,9 +25,18 @@ pub struct Roster {
     doubtful: BTreeMap<String, bool>,
     /// The expired whose leases ended together with most others.
     lost_together: BTreeSet<String>,
+    /// Of the cell that we have left, while we keep its members: how many servers and frontends it had.
+    last_cell: Option<(usize, usize)>,
 }
 
 impl Roster {
+    /// The next entries are of another cell, or else of the whole fleet. After a wipe a cell may have no
+    /// server yet, so the last one's stay until it has over half as many for each frontend.
+    pub fn change_cell(&mut self, is_cell: bool) {
+        let size = (self.members(Kind::Server).count(), self.members(Kind::Frontend).count());
+        self.last_cell = Some(size).filter(|_| is_cell);
+    }
+
     /// `entries` are all that the store has now.
     pub fn update(&mut self, entries: &mut dyn Iterator<Item = (&str, &str)>, now: Instant) {
         for (_, expired) in self.known.values_mut() {
@@ -44,6 +53,12 @@ impl Roster {
                 Ok(member) => _ = self.known.insert(key.into(), (member, None)),
                 Err(error) => tracing::warn!("ignoring member `{key}`: {error}"),
             }
+        }
+        let [servers, frontends] =
+            [Kind::Server, Kind::Frontend].map(|it| self.registered(it).count());
+        if self.last_cell.take_if(|last| 2 * servers * last.1 > last.0 * frontends).is_some() {
+            self.known.retain(|_, (_, expired)| expired.is_none());
+            self.arrivals.clear();
         }
         let is_expired = |key: &String| self.known.get(key).is_some_and(|it| it.1.is_some());
         self.doubtful.retain(|key, _| is_expired(key));
@@ -208,6 +223,20 @@ mod tests {
         assert_eq!(doubtful.len(), 5);
         roster.presume_dead(&doubtful[0]);
         assert_eq!(count(&mut roster, (0..5).map(server), start + 4 * FORGET_AFTER), 9);
+    }
+
+    #[test]
+    fn a_cells_servers_stay_until_the_next_cell_has_enough() {
+        let with_frontend = |servers: std::ops::Range<usize>| {
+            servers.map(server).chain([Member::frontend("f", "")])
+        };
+        let (mut roster, now) = (Roster::default(), Instant::now());
+        count(&mut roster, with_frontend(0..10), now);
+        for is_cell in [false, true] {
+            roster.change_cell(is_cell);
+            assert_eq!(count(&mut roster, with_frontend(0..1), now), 10);
+        }
+        assert_eq!(count(&mut roster, with_frontend(8..14), now), 6);
     }
 
     #[test]

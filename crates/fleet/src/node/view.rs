@@ -1,14 +1,16 @@
 //! A node's copy of the models and their settings.
 //!
-//! It follows the store wherever that goes, even back in time, with two exceptions. A record that has
+//! It follows the store wherever that goes, even back to a backup, with three exceptions. A record that has
 //! become unreadable, or has vanished without `undeploy`, stays in force. So does one for which a
-//! store with another identity, as after a wipe, has something else that no order has asked for.
+//! store with another identity, as after a wipe, has something else that no order has asked for. And
+//! so does one whose [orders were lost](LostOrders).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use tokio::time::Instant;
 
+use super::lost_orders::LostOrders;
 use crate::records::{
     Confirmed, Contents, Epoch, Model, Number, Placement, Settings, StoreId, StoreKey, Terms,
     Version,
@@ -30,12 +32,17 @@ pub struct View {
     terms: BTreeMap<String, Terms>,
     /// The models that are wholly as that reading had them.
     current: BTreeSet<String>,
+    /// As in [`Confirmed`].
+    declined: BTreeSet<String>,
     pub pushed: Pushed,
     /// The last that the store had.
     pub key: Option<StoreKey>,
     store: Option<StoreId>,
     /// The store that each of the models came from.
     origins: BTreeMap<String, Option<StoreId>>,
+    /// Each model with each store that it has ever come from. Such a store is back only by a restore.
+    former_origins: BTreeSet<(String, StoreId)>,
+    lost_orders: LostOrders,
     /// The digests of those of our versions whose names this store gives to other bundles.
     renamed: BTreeSet<String>,
     /// The model for requests that name none.
@@ -73,9 +80,10 @@ impl View {
         self.oldest.as_ref() == Some(&model.name)
     }
 
-    /// Whether we have it from another store than the one that is there now.
+    /// Whether we have it from another store than the one that is there now, or from what that has lost.
     pub fn is_foreign(&self, model: &str) -> bool {
         self.origins.get(model).is_some_and(|origin| *origin != self.store)
+            || self.lost_orders.concern(model)
     }
 
     /// Its live versions, but for those that a push has ended, or whose names now mean other bundles.
@@ -96,7 +104,11 @@ impl View {
     }
 
     pub fn confirmed(&self) -> Confirmed {
-        Confirmed { models: self.current.clone(), at: self.asked_at.map(Instant::into_std) }
+        Confirmed {
+            models: self.current.clone(),
+            declined: self.declined.clone(),
+            at: self.asked_at.map(Instant::into_std),
+        }
     }
 
     /// What we read later gets a later number, even from a store that has gone back.
@@ -104,6 +116,7 @@ impl View {
         let is_current =
             |name: &&String| !fresh.damage.contains_key(*name) && !self.is_foreign(name);
         self.current = fresh.models.keys().filter(is_current).cloned().collect();
+        self.declined = fresh.models.keys().filter(|it| self.is_foreign(it)).cloned().collect();
         let before = std::mem::take(&mut self.terms);
         for (name, model) in &self.models {
             let number = if self.current.contains(name) { self.number } else { Number::default() };
@@ -115,9 +128,14 @@ impl View {
             self.terms.insert(name.clone(), terms);
         }
         // To leave one out would say only that we do not have it, as after a wipe.
-        for name in fresh.settings.keys().filter(|name| fresh.was_undeployed(name)) {
+        for name in fresh
+            .settings
+            .keys()
+            .filter(|name| fresh.was_undeployed(name) && !self.models.contains_key(*name))
+        {
             self.terms.insert(name.clone(), Terms { number: self.number, ..Terms::default() });
         }
+        self.terms.extend(self.lost_orders.undeployed());
     }
 
     pub fn adopt(&mut self, fresh: &Contents) {
@@ -125,12 +143,19 @@ impl View {
         self.store = fresh.key.as_ref().map(StoreKey::id);
         self.key = fresh.key.clone().or(self.key.take());
         self.number = fresh.epoch().number;
+        self.lost_orders.follow(&self.terms, fresh);
 
-        self.models.retain(|name, _| !fresh.was_undeployed(name));
+        self.models.retain(|name, _| !fresh.was_undeployed(name) || self.lost_orders.concern(name));
         self.origins.retain(|name, _| self.models.contains_key(name));
         for (name, model) in &fresh.models {
             let is_whole = self.models.contains_key(name) || !fresh.damage.contains_key(name);
-            if is_whole && (!self.is_foreign(name) || self.is_continued_by(model, fresh)) {
+            let origin = self.store.map(|store| (name.clone(), store));
+            let is_back = origin.as_ref().is_some_and(|it| self.former_origins.contains(it));
+            if is_whole
+                && !self.lost_orders.concern(name)
+                && (is_back || !self.is_foreign(name) || self.is_continued_by(model, fresh))
+            {
+                self.former_origins.extend(origin);
                 let ours = self.models.get(name).filter(|_| fresh.unranked.contains(name));
                 let rank = ours.unwrap_or(model).rank;
                 self.models.insert(name.clone(), Model { rank, ..model.clone() });

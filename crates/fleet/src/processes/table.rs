@@ -137,6 +137,8 @@ pub struct Processes {
     /// The one under way.
     pub round: u64,
     all: Vec<Process>,
+    /// Those that have said goodbye within the last lease.
+    pub left: Vec<Member>,
     entries: Entries,
     /// The keys of the shared parts that are in use.
     parts: BTreeSet<String>,
@@ -208,9 +210,12 @@ impl Processes {
             has_ended: false,
         }));
         let has_left = |it: &Report| it.member.leaving;
-        processes.retain(|it| !it.record.node.leaving && !it.report.as_ref().is_some_and(has_left));
+        let left = processes.extract_if(.., |it| {
+            it.record.node.leaving || it.report.as_ref().is_some_and(has_left)
+        });
+        let left = left.map(|it| it.record.node).collect();
         processes.sort_by_cached_key(|it| it.record.node.key());
-        Self { round, all: processes, entries, parts }
+        Self { round, all: processes, left, entries, parts }
     }
 
     /// By then a process that has just died is absent.

@@ -9,7 +9,7 @@ use super::metadata::Metadata;
 use super::model::Model;
 use super::settings::Settings;
 use super::store_key::StoreKey;
-use crate::store::{Snapshot, Store};
+use crate::store::{Election, Snapshot, Store};
 
 #[derive(Default)]
 pub(crate) struct Contents {
@@ -19,10 +19,13 @@ pub(crate) struct Contents {
     /// For each record that cannot be read, or whose settings cannot, the reason.
     pub damage: BTreeMap<String, String>,
     pub metadata: Metadata,
+    /// Why no order can be given.
+    pub blocked: Option<String>,
     /// The models that the store has no rank for, as between two writes to a folder.
     pub unranked: BTreeSet<String>,
     /// A store has none until a command has written to it.
     pub key: Option<StoreKey>,
+    pub election: Option<Election>,
 }
 
 impl Contents {
@@ -32,8 +35,13 @@ impl Contents {
 
     pub fn of(snapshot: &Snapshot) -> Self {
         let key = StoreKey::parse(snapshot.metadata.get(StoreKey::KEY));
-        let mut all =
-            Self { metadata: Metadata::parse(&snapshot.metadata), key, ..Self::default() };
+        let mut all = Self {
+            metadata: Metadata::parse(&snapshot.metadata),
+            key,
+            election: snapshot.election,
+            ..Self::default()
+        };
+        all.blocked = Metadata::check(&snapshot.metadata).err().map(|it| it.to_string());
         for (name, json) in &snapshot.settings {
             all.settings.extend(Settings::parse(name, json).map(|it| (name.clone(), it)));
         }

@@ -107,6 +107,8 @@ impl Epoch {
 pub(crate) struct Confirmed {
     pub models: BTreeSet<String>,
     pub at: Option<Instant>,
+    /// Those of which that reading had a record that the frontend does not follow.
+    pub declined: BTreeSet<String>,
 }
 
 /// How far a process has followed the store. Servers send theirs on every link.

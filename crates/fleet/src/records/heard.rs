@@ -34,7 +34,8 @@ impl HeardTerms {
         let digest = bundle.to_string();
         self.0.iter().all(|(name, (theirs, _))| {
             let own = ours.epoch.models.get(name).filter(|it| it.shares.contains_key(&digest));
-            own.is_none_or(|own| theirs.allow(own, &digest))
+            ours.confirmed.declined.contains(name)
+                || own.is_none_or(|own| theirs.allow(own, &digest))
         })
     }
 }

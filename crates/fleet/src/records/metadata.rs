@@ -3,13 +3,15 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
 use super::checksum::Checksum;
 use super::model::Model;
 use super::report::Report;
 use super::settings::Settings;
-use crate::store::Entries;
+use super::store_key::StoreKey;
+use crate::store::{Entries, Section};
 
 /// By model.
 #[derive(Default, Serialize, Deserialize)]
@@ -45,6 +47,24 @@ impl Metadata {
         let mut metadata: Self = read.unwrap_or_default();
         metadata.0.remove(Checksum::ENTRY_KEY);
         metadata
+    }
+
+    /// Fails if a value in this section is damaged. A command would write over it, as if there had been none.
+    pub fn check(section: &Entries) -> Result<()> {
+        let is_whole = |json: &String| Checksum::ENTRY.read::<Self>(json).is_some();
+        let key = section.get(StoreKey::KEY);
+        let (name, loss) = if !section.get(Self::KEY).is_none_or(is_whole) {
+            (Self::KEY, "an order with `--once` would then be carried out again")
+        } else if key.is_some() && StoreKey::parse(key).is_none() {
+            (StoreKey::KEY, "nodes that are away would then take the store for another")
+        } else {
+            return Ok(());
+        };
+        bail!(
+            "the store's key `{}/{name}` is damaged, so it takes no order\n\
+             hint: restore the store, or delete that key; {loss}",
+            Section::Metadata.name()
+        )
     }
 
     /// Gives the records their ranks. One that has none here comes after all that have.

@@ -3,7 +3,7 @@
 //! Commands write only through this, and the write holds only if none of it has changed since. One
 //! that loses a race reads again and decides afresh, so two commands act as if one came first.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 
 use super::checksum::Checksum;
 use super::contents::{Contents, settings_of};
@@ -25,12 +25,15 @@ pub(crate) struct Transaction<'a> {
     model: Option<Model>,
     settings: Option<Settings>,
     pub metadata: Metadata,
+    /// As in [`Contents`].
+    blocked: Option<String>,
 }
 
 impl<'a> Transaction<'a> {
     pub async fn of(store: &'a dyn Store, name: &'a str) -> Result<Self> {
         let mut stored = store.snapshot().await?;
-        let Contents { mut models, mut settings, mut metadata, .. } = Contents::of(&stored);
+        let Contents { mut models, mut settings, mut metadata, blocked, .. } =
+            Contents::of(&stored);
         // An `undeploy` that is killed on a folder may leave this behind.
         if !stored.models.contains_key(name) && settings.get(name).is_some_and(|it| it.undeployed) {
             metadata.forget_deployment(name);
@@ -45,6 +48,7 @@ impl<'a> Transaction<'a> {
             model: models.remove(name),
             settings: settings.remove(name),
             metadata,
+            blocked,
         })
     }
 
@@ -149,6 +153,9 @@ impl<'a> Transaction<'a> {
     }
 
     async fn write(&self, writes: &[Entry<'_>]) -> Result<bool> {
+        if let Some(why) = &self.blocked {
+            bail!("{why}");
+        }
         let read = [
             (Section::Models, self.name, self.stored_model.as_deref()),
             (Section::Settings, self.name, self.stored_settings.as_deref()),

@@ -24,6 +24,12 @@ pub struct Status {
     pub warnings: Vec<String>,
     pub nodes: Vec<Report>,
     pub absent: Vec<Absent>,
+    /// The nodes that have just said goodbye.
+    #[serde(skip)]
+    pub left: Vec<Member>,
+    /// The store is too damaged to take an order.
+    #[serde(skip)]
+    pub is_blocked: bool,
 }
 
 /// A node that has gone from the store, and could be answering though an order has said otherwise.
@@ -65,7 +71,7 @@ impl Status {
         }
         let servers = racks.values().sum();
         let (mut models, mut warnings) =
-            (Vec::new(), Vec::from_iter(stored.damage.values().cloned()));
+            (Vec::new(), Vec::from_iter(stored.damage.values().chain(&stored.blocked).cloned()));
         for (name, model) in &stored.models {
             let settings = stored.settings.get(name).cloned().unwrap_or_default();
             models.push(ModelStatus { settings, ..ModelStatus::new(model.clone(), &nodes) });
@@ -103,6 +109,8 @@ impl Status {
             warnings,
             nodes,
             absent,
+            is_blocked: stored.blocked.is_some(),
+            left: processes.left.clone(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::fences::{FenceState, FenceStatus};
 use super::fleet::Status;
-use super::warnings::names;
+use super::warnings::{foreign, names};
 use crate::records::{Model, Phase, Report, Version};
 
 /// Whether the node has loaded the version, and is not kept from using it.
@@ -15,7 +15,7 @@ pub fn is_serving(node: &Report, Version { digest, .. }: &Version, fences: &[Fen
 }
 
 impl Status {
-    /// Why some model's queries are refused, if any are.
+    /// Why some model's queries are not answered as the store says, if any are not.
     pub fn outage(&self) -> Option<String> {
         self.models.iter().find_map(|it| self.outage_of(&it.model))
     }
@@ -23,6 +23,9 @@ impl Status {
     fn outage_of(&self, model: &Model) -> Option<String> {
         if model.closing {
             return Some(format!("`{}` is being undeployed", model.name));
+        }
+        if let Some(warning) = foreign(model, &self.nodes) {
+            return Some(warning);
         }
         let canary = model.rollout.iter();
         let canary = canary.filter(|it| it.phase == Phase::Canary && it.plan.canary_share > 0.0);

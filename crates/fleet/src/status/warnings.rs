@@ -121,7 +121,8 @@ pub fn foreign(model: &Model, nodes: &[Report]) -> Option<String> {
         ));
     }
     Some(format!(
-        "the store was wiped or replaced, and version `{theirs}` of `{name}` goes on serving as it \
+        "the store was wiped or replaced, or has lost orders, and version `{theirs}` of `{name}` \
+         goes on serving as it \
          did before on {}, since this store would change its version, its settings or the model of \
          `/classify`. To keep it, deploy it, give its settings again, and run `tailcut rollout start \
          {theirs} --model {name}`. To follow this store at once, run `tailcut rollout start {current} \

@@ -41,7 +41,7 @@ impl Section {
         matches!(self, Self::Members | Self::Reports | Self::Suspects)
     }
 
-    pub(super) fn name(self) -> &'static str {
+    pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Models => "models",
             Self::Settings => "settings",
@@ -64,6 +64,24 @@ pub struct Snapshot {
     pub metadata: Entries,
     /// From etcd, the [connection](Store::changes) and the revision at which it was read.
     pub revision: Option<(u64, i64)>,
+    pub election: Option<Election>,
+}
+
+/// A cluster of etcd, and its leader's term.
+#[derive(Clone, Copy)]
+pub struct Election {
+    pub cluster: u64,
+    pub term: u64,
+}
+
+impl Election {
+    /// That of a new cluster's first leader. A restore makes a new cluster, even if its id is the old one's.
+    const FIRST_TERM: u64 = 2;
+
+    /// Whether etcd has gone on from the `earlier` one, as far as terms can show that it was not restored.
+    pub(crate) fn follows(self, earlier: Self) -> bool {
+        self.cluster == earlier.cluster && self.term >= earlier.term && self.term > Self::FIRST_TERM
+    }
 }
 
 impl Snapshot {
@@ -134,7 +152,7 @@ pub trait Store: Send + Sync {
             let metadata = self.list(Section::Metadata).await?;
             let models = self.list(Section::Models).await?;
             let settings = self.list(Section::Settings).await?;
-            let read = Snapshot { models, settings, metadata, revision: None };
+            let read = Snapshot { models, settings, metadata, ..Snapshot::default() };
             if last.as_ref().map(Snapshot::sections) == Some(read.sections()) {
                 return Ok(read);
             }

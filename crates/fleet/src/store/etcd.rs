@@ -18,7 +18,7 @@ use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::api::{Entries, Entry, Lease, Put, Section, Snapshot, Store};
+use super::api::{Election, Entries, Entry, Lease, Put, Section, Snapshot, Store};
 use super::credentials::Credentials;
 use super::etcd_connection::{Connection, LARGEST_REPLY};
 use crate::backoff::Backoff;
@@ -27,7 +27,7 @@ use crate::backoff::Backoff;
 const PAGE: usize = 2000;
 
 type Get = (String, GetOptions);
-type Replies = Result<(Vec<GetResponse>, Option<i64>), etcd_client::Error>;
+type Replies = Result<(Vec<GetResponse>, Option<ResponseHeader>), etcd_client::Error>;
 
 #[derive(Clone)]
 pub struct Etcd {
@@ -52,8 +52,8 @@ impl Etcd {
         self.connection.call(|client| async { keys(client).txn(txn.clone()).await }).await
     }
 
-    /// The replies to several reads at one revision, and that revision.
-    async fn get_each(&self, gets: &[Get]) -> Result<(Vec<GetResponse>, i64)> {
+    /// The replies to several reads at one revision, and the header that names it.
+    async fn get_each(&self, gets: &[Get]) -> Result<(Vec<GetResponse>, ResponseHeader)> {
         let get = |client| async {
             if self.connection.may_batch_reads() {
                 get_together(keys(client), gets).await
@@ -61,9 +61,9 @@ impl Etcd {
                 get_in_turn(keys(client), gets).await
             }
         };
-        let (replies, revision) = self.connection.call(get).await?;
+        let (replies, header) = self.connection.call(get).await?;
         ensure!(replies.len() == gets.len(), "etcd left out a reply");
-        Ok((replies, revision.context("no header")?))
+        Ok((replies, header.context("no header")?))
     }
 
     /// The first `most` keys that begin with `start` and with none of `skipped`, and the revision that
@@ -112,7 +112,8 @@ impl Etcd {
             GetOptions::new().with_prefix().with_min_mod_revision(since.map_or(0, |it| it + 1));
         let gets = roots.clone().map(|root| (root, options.clone()));
         let generation = self.generation.load(Relaxed);
-        let (replies, revision) = self.get_each(&gets).await?;
+        let (replies, header) = self.get_each(&gets).await?;
+        let revision = header.revision();
         let read = roots
             .iter()
             .zip(&replies)
@@ -137,6 +138,8 @@ impl Etcd {
             old.extend(new);
         }
         snapshot.revision = Some((generation, revision));
+        snapshot.election =
+            Some(Election { cluster: header.cluster_id(), term: header.raft_term() });
         Ok(Some(has_changed))
     }
 
@@ -187,19 +190,20 @@ async fn get_together(mut keys: KvClient, gets: &[Get]) -> Replies {
         TxnOpResponse::Get(got) => Some(got),
         _ => None,
     });
-    Ok((replies.collect(), reply.header().map(ResponseHeader::revision)))
+    Ok((replies.collect(), reply.header().cloned()))
 }
 
 /// The later ones are read at the revision of the first.
 async fn get_in_turn(mut keys: KvClient, gets: &[Get]) -> Replies {
-    let (mut replies, mut revision) = (Vec::new(), None);
+    let (mut replies, mut first) = (Vec::new(), None);
     for (key, options) in gets {
-        let options = options.clone().with_revision(revision.unwrap_or(0));
+        let options =
+            options.clone().with_revision(first.as_ref().map_or(0, ResponseHeader::revision));
         let got = keys.get(&**key, Some(options)).await?;
-        revision = revision.or(got.header().map(ResponseHeader::revision));
+        first = first.or(got.header().cloned());
         replies.push(got);
     }
-    Ok((replies, revision))
+    Ok((replies, first))
 }
 
 /// The first key after all that begin with this text, in which no byte is 255.

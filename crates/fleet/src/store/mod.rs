@@ -11,6 +11,6 @@ mod local_etcd;
 
 pub use address::{Address, StoreArgs};
 pub(crate) use api::MOST_WRITES;
-pub use api::{Entries, Entry, Lease, Put, Section, Snapshot, Store};
+pub use api::{Election, Entries, Entry, Lease, Put, Section, Snapshot, Store};
 pub use credentials::Credentials;
 pub use local_etcd::LocalEtcd;

@@ -225,6 +225,18 @@ impl Dispatcher {
         partners
     }
 
+    pub(crate) async fn can_serve_any(
+        &self,
+        bundles: impl IntoIterator<Item = Arc<Bundle>>,
+    ) -> bool {
+        for bundle in bundles {
+            if self.can_serve(bundle.digest()).await {
+                return true;
+            }
+        }
+        false
+    }
+
     pub fn announce(&self, ours: Announcement) {
         self.tell(|it| it.announce(ours));
     }

@@ -124,12 +124,7 @@ impl Edge {
     /// Whether any model can be served. If it took all of them, deploying one bad model would make
     /// load balancers drop every frontend. Each model has a readiness of its own.
     pub(super) async fn is_ready(&self) -> bool {
-        for bundle in self.catalog.defaults() {
-            if self.can_serve(&bundle).await {
-                return true;
-            }
-        }
-        false
+        !self.draining.load(Relaxed) && self.dispatcher.can_serve_any(self.catalog.defaults()).await
     }
 
     pub(super) async fn can_serve(&self, bundle: &Bundle) -> bool {

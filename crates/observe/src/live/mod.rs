@@ -3,6 +3,7 @@
 pub mod command;
 mod history;
 mod page;
+mod targets;
 mod view;
 
 pub use page::{Page, SCRIPT, refuse_foreign_host};

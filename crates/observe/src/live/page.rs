@@ -61,7 +61,7 @@ impl Page {
             // Only the demo has any, and serves them in place of this.
             "/controls.js" => web::ok(SCRIPT, ""),
             "/state" => web::json(&*self.view.borrow()),
-            "/targets" => web::json(&self.view.borrow().targets),
+            "/targets" => web::json(&self.view.borrow().targets.list()),
             _ => web::error(StatusCode::NOT_FOUND, "nothing is here; the page is at /"),
         }
     }

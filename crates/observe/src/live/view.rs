@@ -1,6 +1,7 @@
 //! All that the page shows, as it is sent to the browser.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -8,6 +9,7 @@ use tailcut_core::frontend::Health;
 use tailcut_fleet::{Kind, Member, Status};
 
 use super::history::History;
+use super::targets::Targets;
 use crate::metrics::{Agreement, FrontendSnapshot, Minutes, ServerSnapshot};
 use crate::status::Traffic;
 
@@ -28,9 +30,8 @@ pub struct View {
     history: History,
     #[serde(skip)]
     pub members: Vec<Member>,
-    /// In the form of Prometheus's HTTP service discovery.
     #[serde(skip)]
-    pub targets: Vec<Value>,
+    pub targets: Targets,
     #[serde(skip)]
     last_heard: Minutes<ServerSnapshot>,
 }
@@ -48,7 +49,7 @@ struct Server {
 impl View {
     pub fn take_status(&mut self, status: anyhow::Result<Status>) {
         self.store_error = status.as_ref().err().map(|error| format!("{error:#}"));
-        let Ok(Status { models, warnings, nodes, frontends, .. }) = status else { return };
+        let Ok(Status { models, warnings, nodes, frontends, left, .. }) = status else { return };
         let with_line = models.iter().map(|model| {
             let mut value = json!(model);
             value["rollout_line"] = json!(model.rollout_line());
@@ -56,12 +57,7 @@ impl View {
         });
         (self.models, self.warnings, self.frontends) = (with_line.collect(), warnings, frontends);
         self.members = nodes.into_iter().map(|node| node.member).collect();
-        let target = |Member { kind, name, metrics, .. }: &Member| {
-            Some(
-                json!({ "targets": [metrics.as_ref()?], "labels": { "instance": name, "node": kind } }),
-            )
-        };
-        self.targets = self.members.iter().filter_map(target).collect();
+        self.targets.update(&self.members, &left, Instant::now());
     }
 
     pub fn take_snapshots(

@@ -15,6 +15,8 @@ pub struct FrontendSnapshot {
     pub uptime_s: f64,
     /// For requests that set none.
     pub deadline_ms: f64,
+    #[serde(skip)]
+    pub is_ready: bool,
     pub outcomes: Vec<Outcomes>,
     pub usage: Vec<Usage>,
     /// Requests that got an error response, by its reason.
@@ -106,6 +108,10 @@ fn word(health: Health) -> &'static str {
 }
 
 impl Snapshot for FrontendSnapshot {
+    fn is_ready(&self) -> bool {
+        self.is_ready
+    }
+
     fn write(&self, text: &mut Text) {
         self.write_outcomes(text);
         self.write_usage(text);

@@ -4,6 +4,7 @@ mod frontend;
 mod histogram;
 mod port;
 mod scrape;
+mod scrapes;
 mod server;
 mod snapshot;
 mod text;
@@ -12,6 +13,7 @@ pub use frontend::{Agreement, FrontendSnapshot, Outcomes, ServerHealth, ServiceT
 pub use histogram::Histogram;
 pub use port::{MetricsArgs, MetricsPort};
 pub use scrape::ask;
+pub use scrapes::wait_for_scrape;
 pub use server::{JobCounts, ServerSnapshot};
 pub use snapshot::{Minute, Minutes, Snapshot};
 pub use text::{CONTENT_TYPE, Text, render};

@@ -4,13 +4,14 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
 use tailcut_secure::Exposure;
 use tokio::net::TcpListener;
 
+use super::scrapes::note_scrape;
 use super::snapshot::{Minute, Snapshot};
 use super::text::CONTENT_TYPE;
 use crate::web::{self, Request, StatusCode};
@@ -70,7 +71,7 @@ impl MetricsPort {
     ) -> Infallible {
         let respond = async |request: Request| match request.uri().path() {
             "/metrics" => web::ok(CONTENT_TYPE, text()),
-            "/ready" => readiness(Some(is_ready())),
+            "/ready" => readiness(is_ready()),
             _ => web::error(StatusCode::NOT_FOUND, "nothing is here; GET /metrics"),
         };
         web::serve(self.listener, respond).await
@@ -93,12 +94,16 @@ impl MetricsPort {
                 "/metrics" => true,
                 "/snapshot" => false,
                 "/ready" => {
-                    return readiness(snapshot().await.map_or(Some(false), |s| s.is_ready()));
+                    return readiness(snapshot().await.is_some_and(|it| it.is_ready()));
                 }
                 _ => return web::error(StatusCode::NOT_FOUND, "nothing is here; GET /metrics"),
             };
+            let asked_at = Instant::now();
             match snapshot().await {
-                Some(snapshot) if as_text => web::ok(CONTENT_TYPE, snapshot.into_text()),
+                Some(snapshot) if as_text => {
+                    note_scrape(&request, asked_at);
+                    web::ok(CONTENT_TYPE, snapshot.into_text())
+                }
                 Some(now) => web::json(&Minute { now, before: kept.borrow()[0].clone() }),
                 None => web::error(StatusCode::SERVICE_UNAVAILABLE, "this node is stopping"),
             }
@@ -107,10 +112,9 @@ impl MetricsPort {
     }
 }
 
-fn readiness(is_ready: Option<bool>) -> web::Response {
+fn readiness(is_ready: bool) -> web::Response {
     match is_ready {
-        Some(true) => web::ok("text/plain", "ready\n".to_owned()),
-        Some(false) => web::error(StatusCode::SERVICE_UNAVAILABLE, "this node takes no queries"),
-        None => web::error(StatusCode::NOT_FOUND, "GET /v2/health/ready on the `--http` port"),
+        true => web::ok("text/plain", "ready\n".to_owned()),
+        false => web::error(StatusCode::SERVICE_UNAVAILABLE, "this node takes no queries"),
     }
 }

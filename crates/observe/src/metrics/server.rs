@@ -43,8 +43,8 @@ pub struct JobCounts {
 }
 
 impl Snapshot for ServerSnapshot {
-    fn is_ready(&self) -> Option<bool> {
-        Some(self.joined && !self.draining && !self.versions.is_empty())
+    fn is_ready(&self) -> bool {
+        self.joined && !self.draining && !self.versions.is_empty()
     }
 
     fn write(&self, text: &mut Text) {

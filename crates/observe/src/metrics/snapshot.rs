@@ -13,10 +13,8 @@ use super::text::{Text, render};
 pub trait Snapshot: Serialize + DeserializeOwned + Clone + Default + Send + Sync + 'static {
     fn write(&self, text: &mut Text);
 
-    /// What `/ready` says. Frontends have none here: theirs is on the port that clients use.
-    fn is_ready(&self) -> Option<bool> {
-        None
-    }
+    /// What `/ready` says.
+    fn is_ready(&self) -> bool;
 
     /// The body of `/metrics`.
     fn into_text(self) -> String {

@@ -34,11 +34,12 @@ pub struct Args {
     #[arg(long, conflicts_with = "json")]
     nodes: bool,
     /// Fail unless every version that has traffic is loaded on a server and on all frontends, every node
-    /// has joined, the frontends answer and reach their servers, and the store has room
+    /// has joined, the frontends answer and reach their servers, and the store has room. A version
+    /// that is named must be serving, or be a canary
     // Lets a script, such as `helm test`, tell a fleet that serves. Off, as a look at a fleet in trouble
     // has not failed. Nothing was measured (journal 1522).
-    #[arg(long, conflicts_with = "nodes")]
-    check: bool,
+    #[arg(long, conflicts_with = "nodes", value_name = "MODEL/VERSION", require_equals = true)]
+    check: Option<Option<String>>,
 }
 
 /// The nodes are kept apart, as a large fleet's would take seconds to pass through a `Value`.
@@ -84,8 +85,9 @@ async fn show(args: Args) -> Result<()> {
     let models = Vec::from_iter(status.models.iter().map(|it| &*it.model.name));
     let zones = Zones::new(&status.nodes, &models, [traffic.servers.busy, traffic.frontends.busy]);
     let fault = fault(&status, &traffic)
+        .or_else(|| lack(&status, args.check.as_ref()?.as_ref()?))
         .or(is_full.then(|| "the store is full".into()))
-        .filter(|_| args.check);
+        .filter(|_| args.check.is_some());
     if args.json {
         let nodes = std::mem::take(&mut status.nodes);
         let mut status = serde_json::to_value(&status)?;
@@ -104,10 +106,18 @@ fn fault(status: &Status, traffic: &Traffic) -> Option<String> {
     let faults = [
         status.models.is_empty().then(|| "no model is deployed".into()),
         status.outage(),
+        status.is_blocked.then(|| "the store is damaged".into()),
         (status.frontends == 0).then(|| "no frontend is running".into()),
         unready.map(|it| format!("{} is not ready", it.member.name)),
         traffic.unheard_frontends.first().map(|name| format!("{name} does not answer")),
         traffic.lost_servers.first().map(|name| format!("frontends cannot reach {name}")),
     ];
     faults.into_iter().flatten().next()
+}
+
+fn lack(status: &Status, wanted: &str) -> Option<String> {
+    let models = status.models.iter().map(|it| &it.model);
+    let mut live =
+        models.flat_map(|model| model.live_by_name().map(|it| format!("{}/{}", model.name, it.0)));
+    (!live.any(|it| it == wanted)).then(|| format!("{wanted} is not serving"))
 }

@@ -21,10 +21,8 @@
             - { name: grpc, containerPort: 8001 }
             - { name: metrics, containerPort: 9100 }
           readinessProbe:
-            httpGet:
-              path: /v2/health/ready
-              port: http
-              scheme: {{ if $security.edgeSecret }}HTTPS{{ else }}HTTP{{ end }}
+            # Not on the clients' port, where strangers could keep it waiting.
+            httpGet: { path: /ready, port: metrics }
             periodSeconds: 1
             failureThreshold: 2
           volumeMounts:

@@ -13,7 +13,11 @@ spec:
   containers:
     - name: test
       {{- include "tailcut.image" . | nindent 6 }}
-      args: [status, --check]
+      args:
+        - status
+        {{- with .Values.bundle }}
+        - {{ if .volume }}{{ printf "--check=%s/%s" (include "tailcut.text" .model | trimAll "\"") (include "tailcut.text" .version | trimAll "\"") | quote }}{{ else }}--check{{ end }}
+        {{- end }}
       securityContext:
         {{- include "tailcut.unprivileged" . | nindent 8 }}
       resources: { requests: { cpu: 100m, memory: 64Mi } }
