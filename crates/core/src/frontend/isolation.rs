@@ -67,6 +67,8 @@ struct Choice {
     made_at: Time,
     /// How many servers there were. It does follow a fleet that grows, as one does after an outage.
     among: usize,
+    /// How many it left to its tenant, less those that were lost under that tenant's jobs since.
+    left: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -127,8 +129,15 @@ impl Isolation {
             } else {
                 Standing::Free
             };
+        // Its servers may stop or stall by no doing of its own, and it must then get others.
+        let is_deprived = |it: &Choice| {
+            standing == Standing::Confined && left_by(&it.kept, bundle, servers) < it.left
+        };
         let stands = |it: &&Choice| {
-            it.standing == standing && now - it.made_at < STANDS_FOR && among <= it.among
+            it.standing == standing
+                && now - it.made_at < STANDS_FOR
+                && among <= it.among
+                && !is_deprived(it)
         };
         if let Some(choice) = record.choices.get(&bundle).filter(stands) {
             return choice.kept.clone();
@@ -140,7 +149,8 @@ impl Isolation {
             Standing::Small => first(among / ONE_IN),
             Standing::Confined => self.kept_from_the_blamed(bundle, servers, now),
         };
-        let choice = Choice { kept: kept.clone(), standing, made_at: now, among };
+        let left = left_by(&kept, bundle, servers);
+        let choice = Choice { kept: kept.clone(), standing, made_at: now, among, left };
         self.tenants.entry(tenant).or_default().choices.insert(bundle, choice);
         kept
     }
@@ -149,14 +159,16 @@ impl Isolation {
     fn kept_from_the_blamed(&self, bundle: Digest, servers: &Servers, now: Time) -> KeptBack {
         // Those that are out count too, or each that came back would be theirs, and none would last.
         let listed = servers.places_or_out(bundle);
-        let all = if servers.holding(bundle) > 1 { servers.places(bundle) } else { listed.clone() };
+        let awake = Vec::from_iter(awake(bundle, servers));
+        let all = if awake.len() > 1 { awake } else { listed.clone() };
         let (holding, all) = (all.len() as f32, in_order(all, 0));
         let work: Duration =
             self.tenants.values().filter(|it| it.is_blamed(now)).map(|it| it.work).sum();
         let share = work.div_duration_f32(self.work.max(LEAST_WORK));
         let needed = HEADROOM * share * holding.max(servers.in_service() as f32);
         let left = needed.clamp(CONFINED_TO.0 * holding, CONFINED_TO.1 * holding) as usize;
-        let theirs = &all[all.len().saturating_sub(left.max(1))..];
+        // With one, a query that met a stall would have nowhere else to go.
+        let theirs = &all[all.len().saturating_sub(left.max((all.len() / 2).clamp(1, 2)))..];
         listed.iter().map(|it| it.server).filter(|it| !theirs.contains(it)).collect()
     }
 
@@ -174,7 +186,8 @@ impl Isolation {
             tenants.min_by_key(|it| self.tenants.get(it).map(|it| (!it.is_blamed(now), it.work)));
         if let Some(tenant) = likeliest.filter(|_| is_new) {
             self.latest_losses.push((link, now));
-            let losses = &mut self.tenants.entry(tenant).or_default().losses;
+            let Record { losses, choices, .. } = self.tenants.entry(tenant).or_default();
+            choices.values_mut().for_each(|it| it.left = it.left.saturating_sub(1));
             losses.push_back(now);
             if losses.len() > LOSSES {
                 losses.pop_front();
@@ -193,6 +206,14 @@ impl Isolation {
             self.work = self.tenants.values().map(|it| it.work).sum();
         }
     }
+}
+
+fn awake(bundle: Digest, servers: &Servers) -> impl Iterator<Item = Place> {
+    servers.places(bundle).into_iter().filter(|it| !servers.is_silent(it.link))
+}
+
+fn left_by(kept: &[ServerId], bundle: Digest, servers: &Servers) -> usize {
+    awake(bundle, servers).filter(|it| !kept.contains(&it.server)).count()
 }
 
 /// The order in which servers are kept back, which is another for each `salt` and much the same at every

@@ -290,3 +290,21 @@ fn a_tenant_that_is_blamed_for_an_outage_has_the_servers_as_they_come_back() {
         assert!(reached(h) >= 14, "it does nearly all of the work, and has {}", reached(h));
     }
 }
+
+#[test]
+fn a_blamed_tenant_gets_other_servers_for_those_that_stop_or_stall() {
+    for stalls in [false, true] {
+        let h = &mut warm_fleet();
+        send_one_a_second(h, 1, 1..2);
+        ask(h, 1, 100..132);
+        let theirs = std::mem::take(&mut h.sent);
+        let links = Vec::from_iter(theirs.iter().map(|it| it.link));
+        if !stalls {
+            h.dead.extend(theirs.iter().map(|it| it.server));
+            links.iter().for_each(|&link| h.handle(Event::LinkDown(link)));
+        }
+        h.run_until(h.now_ms() + 100, &links);
+        ask(h, 1, 200..201);
+        assert!(h.jobs(200).first().is_some_and(|it| !links.contains(&it.link)));
+    }
+}
