@@ -123,7 +123,7 @@ def test_a_server_that_a_fresh_load_mends_needs_no_operator_and_no_accuser(nodes
     assert set(ask_until_it_serves(wrong, second)) == RIGHT and not fences(nodes)
 
 
-def test_so_it_does_if_the_input_has_over_4_mb(nodes, deployed, images):
+def test_so_it_does_if_the_input_has_over_4_mb(nodes, deployed):
     class MendedByALoad(Meddler):
         checks = 0
 
@@ -157,9 +157,6 @@ def test_so_it_does_if_the_input_has_over_4_mb(nodes, deployed, images):
         return max(answer["outputs"][0]["data"]) < 1
 
     def is_rechecked() -> bool:
-        """Small queries fill the gaps between spot checks."""
-        for batch in np.split(images[:999], 9):
-            assert request(frontend, INFER, json_request(batch))[0] == 200
         is_right()
         return meddler.by == 0
 
@@ -310,14 +307,16 @@ def test_a_fleet_on_one_machine_loses_only_the_wrong_server(nodes, deployed):
 
 
 @pytest.mark.parametrize("fault", [Misreader, lambda: Meddler(by=99)], ids=["seen", "unseen"])
-def test_every_frontend_keeps_it_out_while_the_store_is_down(nodes, fault):
+def test_every_frontend_keeps_it_out_while_the_store_is_down(nodes, images, fault):
     etcd = nodes.enter_context(Etcd(nodes.folder))
     nodes.environment["TAILCUT_STORE"] = etcd.address
     nodes.run("deploy", DEMO_BUNDLE, f"--bundle-store={nodes.folder / 'bundles'}")
     wrong, _ = start(nodes, "bad", fault()), start_sound(nodes, 4)
     first, second = nodes.frontend(), nodes.frontend()
+    wait_for_links(second, 5)
     # These are too few for a spot check.
-    assert ask(second, times=5)["wrong"]
+    scores = request(second, INFER, json_request(images[:25]))[1]["outputs"][0]["data"]
+    assert not np.allclose(scores, expected("1")[:25].ravel(), atol=1e-4)
     with frozen(etcd.process.pid):
         has_failed = re.compile("has failed its recheck|lift the fence").search
         ask_until(lambda: has_failed(wrong.log.read_text()), "a failed recheck", first)

@@ -15,7 +15,6 @@ from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, TAILCUT, Oracle, sample_images, wait_until
 from monitoring import metric
 
-# One job in 1,000 is checked, so with a prime number of rows each has its turn.
 ROWS = 97
 
 
@@ -123,6 +122,6 @@ def wait_for_links(frontend, count: int):
 
 
 def ask_until_it_serves(server, *frontends) -> Counter:
-    """A recheck takes 100 of its jobs, and spot checks one in 1,000."""
+    """A recheck takes 100 of its jobs, and one that is out gets no spot checks."""
     enough = runs(server) + 500
     return ask_until(lambda: runs(server) > enough, "the server to get queries", *frontends)

@@ -54,7 +54,7 @@ impl<C: Code, T> Context<C, T> {
     /// Runs an input for no client.
     pub fn launch_check(
         &mut self,
-        link: LinkId,
+        (link, priority): (LinkId, Priority),
         (bundle, role): (Digest, Role),
         (input, tenant): (C::Input, Tenant),
         now: Time,
@@ -70,7 +70,7 @@ impl<C: Code, T> Context<C, T> {
             start_by: now + CHECK_TIME,
             patience: CHECK_TIME,
             extra: true,
-            priority: Priority::LIVE,
+            priority,
             heartbeat: Some(SLOWEST_HEARTBEAT),
             quiet: Duration::ZERO,
             keep: None,

@@ -156,11 +156,10 @@ impl<C: Code, T> Frontend<C, T> {
         if let Some((query, (_, output))) = self.collector.settle(link, tag, answers).zip(found) {
             let witness = Witness { link, server, numerics };
             let Tasks { cx, checks, .. } = &mut self.tasks;
-            if let Some(other) = checks.spot.second_server(cx, &query.code, witness) {
-                let (code, input) = (query.code.clone(), query.input.clone());
-                let case = Case::new(code, Role::Model, input, (witness, output.clone()));
-                checks.spot.ask(cx, case, other, now);
-            }
+            let Query { code, input, .. } = &query;
+            let case =
+                || Case::new(code.clone(), Role::Model, input.clone(), (witness, output.clone()));
+            checks.spot.count(cx, (code, witness), case, now);
             self.tasks.stats.collected += u64::from(now <= query.deadline);
             let answer = Answer { output, reconstruction: None };
             self.tasks.cx.actions.push_back(Action::respond(

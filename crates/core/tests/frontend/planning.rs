@@ -38,9 +38,8 @@ impl Stream {
 
     /// Lets every job end, and returns the frontend with nothing in flight.
     pub fn settled(mut self) -> Harness {
-        self.running.drain(..).for_each(|sent| self.h.complete(&sent));
-        while let Some(sent) = self.h.sent.pop() {
-            self.h.complete(&sent);
+        while !(self.running.is_empty() && self.h.sent.is_empty()) {
+            self.step();
         }
         self.h.outcomes.clear();
         self.h
@@ -50,20 +49,24 @@ impl Stream {
         for _ in 0..ms {
             self.h.query(self.next_input);
             self.next_input += 1;
-            self.h.run_until(self.h.now_ms() + 1, &self.frozen);
-            self.started.extend(self.h.sent.iter().cloned());
-            self.running.append(&mut self.h.sent);
-            let has_ended = |sent: &mut Sent| {
-                let time = match sent.job.role {
-                    Role::Model => 1.0,
-                    Role::Parity(size) => (self.parity_time)(size.index() + 1),
-                };
-                let end = sent.job.sent_at + Duration::from_secs_f32(time * self.query_ms / 1e3);
-                end.as_nanos() / 1_000_000 <= self.h.now_ms() && !self.frozen.contains(&sent.link)
-            };
-            let ended: Vec<Sent> = self.running.extract_if(.., has_ended).collect();
-            ended.iter().for_each(|sent| self.h.complete(sent));
+            self.step();
         }
+    }
+
+    fn step(&mut self) {
+        self.h.run_until(self.h.now_ms() + 1, &self.frozen);
+        self.started.extend(self.h.sent.iter().cloned());
+        self.running.append(&mut self.h.sent);
+        let has_ended = |sent: &mut Sent| {
+            let time = match sent.job.role {
+                Role::Model => 1.0,
+                Role::Parity(size) => (self.parity_time)(size.index() + 1),
+            };
+            let end = sent.job.sent_at + Duration::from_secs_f32(time * self.query_ms / 1e3);
+            end.as_nanos() / 1_000_000 <= self.h.now_ms() && !self.frozen.contains(&sent.link)
+        };
+        let ended: Vec<Sent> = self.running.extract_if(.., has_ended).collect();
+        ended.iter().for_each(|sent| self.h.complete(sent));
     }
 
     /// Extra jobs for each of a thousand queries.

@@ -280,7 +280,7 @@ fn collect_wrong(h: &mut Harness, is_wrong: bool) -> bool {
 #[test]
 fn a_server_whose_collected_outputs_are_wrong_is_found() {
     let h = &mut fleet(5, Some(CPU));
-    assert_eq!((0..2000).filter(|_| collect_wrong(h, true)).count(), 1000);
+    assert!((0..2000).filter(|_| collect_wrong(h, true)).count() <= 70);
     assert_eq!((serve(h, 300, is_odd), &h.contradicted[..]), (right_from(4), &[ODD][..]));
 }
 
@@ -375,12 +375,13 @@ fn an_input_that_turns_harmful_ends_two_other_servers_or_the_contradicted_one_th
         count
     };
     let h = &mut fleet(9, Some(CPU));
-    serve(h, 999, |_, _| false);
-    h.query(7);
-    for output in [7, 14] {
-        let sent = h.sent.pop().unwrap();
-        h.reply(&sent, sent.job.bundle, output);
+    while h.sent.is_empty() {
+        h.query(1000 + h.outcomes.len() as i64);
+        let own = h.sent.pop().unwrap();
+        h.complete(&own);
     }
+    let check = h.sent.pop().unwrap();
+    h.reply(&check, check.job.bundle, 2 * check.job.input);
     assert_eq!((crashes(h), serve(h, 300, |_, _| false)), (2, right_from(7)));
     serve(h, 6000, |_, _| false);
     assert_eq!(serve(h, 1000, |_, _| false), right_from(9));

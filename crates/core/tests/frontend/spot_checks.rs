@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use tailcut_core::frontend::Policy;
+use tailcut_core::protocol::Priority;
 
 use crate::harness::{Harness, Multiply};
 
@@ -30,13 +31,13 @@ fn serve(h: &mut Harness, queries: i64, mut factor: impl FnMut(usize) -> f64) ->
 }
 
 #[test]
-fn spot_checks_find_an_occasional_liar_for_a_thousandth_more_work() {
+fn spot_checks_find_an_occasional_liar_for_a_fiftieth_more_work() {
     let (h, mut rng) = (&mut Harness::new(Policy::Plain, 5, 5), Pcg32::seed_from_u64(1));
     let jobs =
         serve(h, 200_000, |server| if server == 3 && rng.random_bool(0.1) { 1.1 } else { 1.0 });
     // Each time, it and the one that it was compared with.
     assert!(!h.reloaded.is_empty() && h.reloaded.chunks(2).all(|pair| pair.contains(&3)));
-    assert!((200_190..=200_200).contains(&jobs), "{jobs}");
+    assert!((203_900..=204_100).contains(&jobs), "{jobs}");
 }
 
 #[test]
@@ -71,4 +72,38 @@ fn rounding_and_a_model_that_draws_random_numbers_raise_no_alarm() {
         serve(h, 20_000, |_| if rng.random_bool(0.5) { factor } else { 1.0 });
         assert!(h.reloaded.is_empty());
     }
+}
+
+#[test]
+fn two_versions_that_take_turns_are_each_checked_on_every_input() {
+    let h = &mut Harness::new(Policy::Plain, 5, 5);
+    let mut checks = [0; 20];
+    h.shows_checks = true;
+    for input in 0..20_000 {
+        let code = h.versions[input as usize % 2].clone();
+        h.query_with(input, |query| query.code = code);
+        while let Some(sent) = h.sent.pop() {
+            checks[input as usize % 20] += usize::from(sent.job.extra);
+            h.complete(&sent);
+        }
+    }
+    assert!(checks.iter().all(|&count| count >= 10), "{checks:?}");
+}
+
+#[test]
+fn a_check_yields_to_queries_and_is_repeated_until_it_has_run() {
+    let h = &mut Harness::new(Policy::Plain, 5, 5);
+    h.warm_up_with(200, 20);
+    let mut tries = Vec::new();
+    h.shows_checks = true;
+    for input in 0..1100 {
+        h.query(input);
+        h.pause(20);
+        while let Some(sent) = h.sent.pop() {
+            tries.extend(sent.job.extra.then_some((sent.job.input, sent.job.priority)));
+            if sent.job.priority.yields() { h.turn_away(&sent) } else { h.complete(&sent) }
+        }
+    }
+    let live = Vec::from_iter(tries.iter().filter(|it| it.1 == Priority::LIVE));
+    assert_eq!(live, [&(tries[0].0, Priority::LIVE)]);
 }

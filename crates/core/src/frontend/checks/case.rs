@@ -6,7 +6,7 @@ use crate::frontend::api::{Action, Finding, Tenant};
 use crate::frontend::context::Context;
 use crate::frontend::servers::Witness;
 use crate::point::ServerId;
-use crate::protocol::{Class, JobId, LinkId};
+use crate::protocol::{Class, JobId, LinkId, Priority};
 use crate::{Code, Role, Time};
 
 /// No more servers than this run one input, however large the class.
@@ -38,6 +38,10 @@ impl<C: Code> Case<C> {
         Self { code, role: Role::Model, input, asked, answers, lost: 0, class }
     }
 
+    pub fn first(&self) -> Witness {
+        self.answers[0].0
+    }
+
     pub fn class(&self) -> Option<Class> {
         self.class.or_else(|| self.answers.iter().find_map(|(witness, _)| witness.numerics.class))
     }
@@ -53,10 +57,15 @@ impl<C: Code> Case<C> {
     }
 
     /// Has one more server run the input.
-    pub fn ask<T>(&mut self, cx: &mut Context<C, T>, link: LinkId, now: Time) -> JobId {
+    pub fn ask<T>(
+        &mut self,
+        cx: &mut Context<C, T>,
+        (link, priority): (LinkId, Priority),
+        now: Time,
+    ) -> JobId {
         self.asked.extend(cx.servers.witness(link).map(|it| it.server));
         let input = (self.input.clone(), Tenant::default());
-        cx.launch_check(link, (self.code.digest(), self.role), input, now)
+        cx.launch_check((link, priority), (self.code.digest(), self.role), input, now)
     }
 
     /// Tells the operator about these of its servers.

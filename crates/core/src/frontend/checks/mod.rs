@@ -26,9 +26,9 @@ pub struct Checks<C: Code> {
 }
 
 impl<C: Code> Checks<C> {
-    pub fn new() -> Self {
+    pub fn new(seed: u64) -> Self {
         Self {
-            spot: SpotChecks::new(),
+            spot: SpotChecks::new(seed),
             rechecks: Rechecks::new(),
             reconstructions: Reconstructions::new(),
         }
@@ -58,7 +58,7 @@ impl<C: Code> Checks<C> {
         now: Time,
     ) {
         self.reconstructions.job_ended(cx, flight, None, now);
-        self.spot.skip(flight.job);
+        self.spot.skip(flight.job, is_lost);
         self.rechecks.job_dropped(cx, flight.job, is_lost, now);
     }
 

@@ -12,7 +12,7 @@ use crate::frontend::api::{Action, Tenant};
 use crate::frontend::context::{CHECK_TIME, Context};
 use crate::frontend::servers::{Flight, Needs};
 use crate::point::ServerId;
-use crate::protocol::JobId;
+use crate::protocol::{JobId, Priority};
 use crate::{Code, Role, Time};
 
 /// A reconstruction that waits for a job to give the exact output.
@@ -52,7 +52,7 @@ impl<C: Code> Unchecked<C> {
             return None;
         };
         let input = (input.clone(), self.tenant);
-        Some(cx.launch_check(route.place.link, (bundle, Role::Model), input, now))
+        Some(cx.launch_check((route.place.link, Priority::LIVE), (bundle, Role::Model), input, now))
     }
 }
 

@@ -7,7 +7,7 @@ use crate::frontend::checks::Case;
 use crate::frontend::plan::Sample;
 use crate::frontend::quarantine::Report;
 use crate::frontend::servers::{Disconnect, FailedRecheck, Flight, Verdict};
-use crate::protocol::{DropReason, JobId, LinkId, ToFrontend, Update};
+use crate::protocol::{DropReason, JobId, LinkId, Priority, ToFrontend, Update};
 use crate::{Code, Digest, Fingerprint, Role, SizeId, Time};
 
 impl<C: Code, T> Tasks<C, T> {
@@ -97,6 +97,10 @@ impl<C: Code, T> Tasks<C, T> {
         let usual = version.latency.measured(flight.role);
         let is_prompt = usual.is_none_or(|it| sample.service() <= it.overdue + it.grace / 2);
         self.cx.servers.finished_job(link, is_prompt);
+        // A spot check runs only when its server has time to spare, so its time is not a query's.
+        if flight.extra && flight.priority == Priority::BACKGROUND {
+            return;
+        }
         if flight.role == Role::Model {
             version.latency.note(sample);
         }
@@ -155,17 +159,14 @@ impl<C: Code, T> Tasks<C, T> {
     fn spot_check(&mut self, id: JobId, link: LinkId, output: &C::Output, now: Time) {
         let (Task { code, role, input, .. }, cx) = (&self.table[&id], &mut self.cx);
         let Some(witness) = cx.servers.witness(link) else { return };
-        let other = self.checks.spot.second_server(cx, code, witness).or_else(|| {
-            let slow = cx.servers.due_a_probe(code.digest(), now);
-            let slow = slow.filter(|&it| it != link && *role == Role::Model)?;
-            cx.versions.get_or_add(code).budget.spend_probe().then(|| {
-                cx.servers.probed(slow, now);
-                slow
-            })
-        });
-        if let Some(other) = other {
-            let case = Case::new(code.clone(), *role, input.clone(), (witness, output.clone()));
-            self.checks.spot.ask(cx, case, other, now);
+        let case = || Case::new(code.clone(), *role, input.clone(), (witness, output.clone()));
+        self.checks.spot.count(cx, (code, witness), case, now);
+        let slow = cx.servers.due_a_probe(code.digest(), now);
+        if let Some(slow) = slow.filter(|&it| it != link && *role == Role::Model)
+            && cx.versions.get_or_add(code).budget.spend_probe()
+        {
+            cx.servers.probed(slow, now);
+            self.checks.spot.ask(cx, case(), (slow, Priority::LIVE), now);
         }
     }
 

@@ -74,7 +74,7 @@ impl<C: Code, T> Tasks<C, T> {
         let rules = config.policy.rules();
         Self {
             cx: Context::new(&config),
-            checks: Checks::new(),
+            checks: Checks::new(config.seed),
             quarantine: Quarantine::default(),
             stats: Stats::default(),
             rules,
@@ -287,6 +287,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.backlog.review();
         self.review_copies(now);
         self.quarantine.review(now);
+        self.checks.spot.review(&self.cx);
         self.checks.rechecks.review(&mut self.cx, now);
         self.cx.versions.review(missed, |bundle| self.cx.servers.usage(bundle, now));
     }

@@ -18,7 +18,7 @@ use super::sides::Sides;
 use crate::frontend::api::{Action, Tenant};
 use crate::frontend::context::Context;
 use crate::frontend::servers::{Culprit, FailedRecheck, Fences, Verdict};
-use crate::protocol::{Dispute, Evidence, JobId, LinkId, Recheck, RecheckId, ToServer};
+use crate::protocol::{Dispute, Evidence, JobId, LinkId, Priority, Recheck, RecheckId, ToServer};
 use crate::{Code, Digest, Role, Time};
 
 /// Of rechecks under way, and of those that have ended. Beyond this only the store has the oldest.
@@ -210,7 +210,7 @@ impl<C: Code> Rechecks<C> {
             let (link, class) = (state.0.link, state.0.numerics.class);
             let run = |cx: &mut Context<C, T>, link, input: &C::Input| {
                 cx.launch_check(
-                    link,
+                    (link, Priority::LIVE),
                     (bundle, Role::Model),
                     (input.clone(), Tenant::default()),
                     now,

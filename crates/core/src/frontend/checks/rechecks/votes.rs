@@ -12,7 +12,7 @@ use crate::frontend::checks::pending::Pending;
 use crate::frontend::context::Context;
 use crate::frontend::servers::{Culprit, Verdict, Witness};
 use crate::point::ServerId;
-use crate::protocol::{Dispute, JobId, LinkId, RecheckId, ToServer};
+use crate::protocol::{Dispute, JobId, LinkId, Priority, RecheckId, ToServer};
 use crate::{Code, Time};
 
 impl<C: Code> Rechecks<C> {
@@ -57,7 +57,7 @@ impl<C: Code> Rechecks<C> {
             return self.settle(cx, &case, agreed, now);
         }
         if let Some(next) = next.filter(|_| case.may_ask_another()) {
-            self.votes.insert(case.ask(cx, next, now), case);
+            self.votes.insert(case.ask(cx, (next, Priority::LIVE), now), case);
             return;
         }
         let differ = case.answers.iter().any(|it| case.giving(&it.1).count() < case.answers.len());
