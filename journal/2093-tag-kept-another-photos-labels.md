@@ -15,3 +15,13 @@ Lines of 0.4 say nothing of content. One holds unless its file has changed since
 **Tests.** `test_a_replaced_photo_gets_its_own_tags_and_the_old_ones_are_kept` and `test_the_lines_of_release_0_4_are_kept_unless_they_are_in_doubt`.
 
 **Cost.** 103 bytes a line, and 64 bytes of memory in place of 16.
+
+## What the first fix got wrong
+
+An independent test of it found three faults, each now with a test.
+
+- Moving lines makes a new file, whose age then vouched for lines of 0.4 that the run had not reached. They now take the old file's date along, as `tagged_after_ms`.
+- The stamp came from the walk, and the content from a later `open`. A folder that was swapped between them left one file's stamp beside another's tags. The stamp is now the open file's.
+- Passing over finished files, which now takes a `stat` each, counted towards `--give-up-s`. Only time with a photo under way does.
+
+An output that cannot be replaced, such as a file that is mounted by itself, keeps all its lines, and the run fails with a hint.

@@ -109,6 +109,7 @@ def test_the_lines_of_release_0_4_are_kept_unless_they_are_in_doubt(fleet, nodes
     subprocess.run([ROOT / ".venv/bin/tailcut-previous", *tag(fleet, folder)], check=True)
     before = lines_in(out)
     assert "error" in before["linked.png"]
+    wait_until(lambda: time.time() > out.stat().st_mtime + 0.02, "the clock to move on")
     for path in away, folder / "0.png":
         shutil.copy2(folder / "1.png", path)
 
@@ -118,3 +119,23 @@ def test_the_lines_of_release_0_4_are_kept_unless_they_are_in_doubt(fleet, nodes
         assert after.pop(path)["scores"] == before["1.png"]["scores"]
     assert len(after) == 5 and all(line == before[path] for path, line in after.items())
     assert "tagged 0 files" in nodes.run(*tag(fleet, folder)).stderr
+
+
+def test_a_run_that_misses_a_changed_photo_leaves_its_old_line_in_doubt(fleet, nodes, folder, out):
+    subprocess.run([ROOT / ".venv/bin/tailcut-previous", *tag(fleet, folder)], check=True)
+    wait_until(lambda: time.time() > out.stat().st_mtime + 0.02, "the clock to move on")
+    for name in "0.png", "2.png":
+        shutil.copy(folder / "1.png", folder / name)
+    away = (folder / "2.png").rename(folder.with_name("away.png"))
+    nodes.run(*tag(fleet, folder))
+    (folder / "2.png").symlink_to(away)
+    assert "tagged 1 files" in nodes.run(*tag(fleet, folder)).stderr
+    assert lines_in(out)["2.png"]["scores"] == lines_in(out)["1.png"]["scores"]
+
+
+def test_passing_over_finished_files_uses_up_no_patience(fleet, nodes, folder):
+    for number in range(6, 2000):
+        os.link(folder / "0.png", folder / f"{number}.png")
+    wait_until(lambda: time.time() > (folder / "0.png").stat().st_ctime + 2.1, "settled files")
+    nodes.run(*tag(fleet, folder))
+    assert "tagged 0 files" in nodes.run(*tag(fleet, folder, "--give-up-s=0")).stderr

@@ -99,7 +99,11 @@ async fn tag(args: &Args) -> Result<()> {
     let most_kib = (KIB_AT_ONCE * args.frontends.len()).min(MOST_KIB_AT_ONCE);
     let (memory, most_bytes) = (Semaphore::new(most_kib), u64::from(args.max_body_mb) << 20);
     let last_refusal = Cell::new(None);
-    let tag_one = async |file: File| {
+    let (under_way, busy_since) = (Cell::new(0), Cell::new(Instant::now()));
+    let tag_one = async |mut file: File| {
+        if under_way.replace(under_way.get() + 1) == 0 {
+            busy_since.set(Instant::now());
+        }
         let _room =
             memory.acquire_many(file.bytes.div_ceil(1 << 10).min(most_kib as u64) as u32).await?;
         let (read, file) = spawn_blocking(move || (file.read(most_bytes), file)).await?;
@@ -123,6 +127,10 @@ async fn tag(args: &Args) -> Result<()> {
     let record_all = async {
         loop {
             let Ok(next) = tokio::time::timeout(patience, outcomes.next()).await else {
+                // To pass over finished files may take any time.
+                if under_way.get() == 0 || busy_since.get().elapsed() < patience {
+                    continue;
+                }
                 bail!(
                     "no photo has been finished for {} s ({})\nhint: see `tailcut status`, and run \
                      this again to carry on",
@@ -133,6 +141,7 @@ async fn tag(args: &Args) -> Result<()> {
                 );
             };
             let Some((file, sha256, outcome)) = next.transpose()? else { break };
+            under_way.update(|it| it - 1);
             match &outcome {
                 Outcome::Tagged(_) => tagged += 1,
                 Outcome::Failed(_) => failed += 1,

@@ -15,8 +15,6 @@ const CLOCK_STEP: Duration = Duration::from_secs(2);
 /// Each path's latest line, as hashes: 64 MB for a million.
 pub struct Done {
     lines: Vec<Earlier>,
-    /// No line is older than this.
-    begun: SystemTime,
 }
 
 #[derive(Clone, Copy)]
@@ -34,7 +32,9 @@ enum Says {
         stamp: Option<Hash>,
     },
     /// As release 0.4 wrote them.
-    TagsOfUnknownContent,
+    TagsOfUnknownContent {
+        after_ms: u64,
+    },
     Error {
         text: Hash,
     },
@@ -61,11 +61,14 @@ pub fn stamp(file: &Metadata) -> Option<String> {
 }
 
 impl Earlier {
-    pub fn new(number: u64, line: &Line, text: &[u8]) -> Self {
+    /// The output was `begun_ms` after 1970.
+    pub fn new(number: u64, line: &Line, text: &[u8], begun_ms: u64) -> Self {
         let says = match &line.sha256 {
             _ if line.has_failed() => Says::Error { text: hash(text) },
             Some(it) => Says::Tags { sha256: hash(it), stamp: line.stamp.as_ref().map(hash) },
-            None => Says::TagsOfUnknownContent,
+            None => {
+                Says::TagsOfUnknownContent { after_ms: line.tagged_after_ms.unwrap_or(begun_ms) }
+            }
         };
         Self { path: hash(line.path().as_os_str().as_bytes()), number, says }
     }
@@ -81,14 +84,14 @@ impl Earlier {
 
 impl Done {
     /// Also gives the numbers of the lines whose paths have a later one.
-    pub fn new(mut lines: Vec<Earlier>, begun: SystemTime) -> (Self, Vec<u64>) {
+    pub fn new(mut lines: Vec<Earlier>) -> (Self, Vec<u64>) {
         let mut outdated = Vec::new();
         lines.sort_unstable_by_key(|it| (it.path, Reverse(it.number)));
         lines.dedup_by(|line, later| {
             outdated.extend((line.path == later.path).then_some(line.number));
             line.path == later.path
         });
-        (Self { lines, begun }, outdated)
+        (Self { lines }, outdated)
     }
 
     pub fn line_of(&self, path: &Path) -> Option<Earlier> {
@@ -100,7 +103,9 @@ impl Done {
     pub fn holds(&self, line: Earlier, file: &Metadata) -> bool {
         match line.says {
             Says::Tags { stamp: then, .. } => then.is_some() && then == stamp(file).map(hash),
-            Says::TagsOfUnknownContent => changed(file) <= self.begun,
+            Says::TagsOfUnknownContent { after_ms } => {
+                changed(file) <= UNIX_EPOCH + Duration::from_millis(after_ms)
+            }
             Says::Error { .. } => false,
         }
     }

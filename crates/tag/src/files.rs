@@ -27,7 +27,7 @@ pub struct File {
     /// Within the folder.
     pub path: PathBuf,
     pub bytes: u64,
-    /// From before it is read.
+    /// That of the very file that is opened, from before it is read.
     pub stamp: Option<String>,
     pub earlier: Option<Earlier>,
     /// Where to read it, or why that is no use.
@@ -62,30 +62,31 @@ impl ToDo {
             };
             let path = whole.strip_prefix(&self.folder).unwrap_or(whole).to_owned();
             let (whole, earlier) = (whole.to_owned(), self.done.line_of(&path));
-            let (bytes, stamp, source) = match entry.and_then(|entry| entry.metadata()) {
+            let (bytes, source) = match entry.and_then(|entry| entry.metadata()) {
                 Ok(it) if self.outputs.contains(&identity(&it)) => return None,
                 Ok(it) if earlier.is_some_and(|line| self.done.holds(line, &it)) => return None,
-                Ok(it) if it.is_file() => (it.len(), stamp(&it), Ok(whole)),
+                Ok(it) if it.is_file() => (it.len(), Ok(whole)),
                 // Opening a pipe might never end.
-                Ok(_) => (0, None, Err(no_file("a pipe, a socket or a device"))),
+                Ok(_) => (0, Err(no_file("a pipe, a socket or a device"))),
                 Err(error) => {
                     let circle = || no_file("a link to a folder that it is in");
-                    (0, None, Err(error.io_error().map_or_else(circle, unread)))
+                    (0, Err(error.io_error().map_or_else(circle, unread)))
                 }
             };
-            Some(File { path, bytes, stamp, earlier, source })
+            Some(File { path, bytes, stamp: None, earlier, source })
         })
     }
 }
 
 impl File {
-    pub fn read(&self, most_bytes: u64) -> Result<Photo, Outcome> {
-        let wanted = if self.bytes > most_bytes { START_BYTES } else { most_bytes + 1 };
-        let mut content = Vec::with_capacity(self.bytes.min(wanted) as usize);
-        fs::File::open(self.source.clone()?)
-            .and_then(|it| it.take(wanted).read_to_end(&mut content))
-            .map_err(|error| unread(&error))?;
-        let bytes = self.bytes.max(content.len() as u64);
+    pub fn read(&mut self, most_bytes: u64) -> Result<Photo, Outcome> {
+        let file = fs::File::open(self.source.clone()?).map_err(|error| unread(&error))?;
+        let opened = file.metadata().map_err(|error| unread(&error))?;
+        self.stamp = stamp(&opened);
+        let wanted = if opened.len() > most_bytes { START_BYTES } else { most_bytes + 1 };
+        let mut content = Vec::with_capacity(opened.len().min(wanted) as usize);
+        file.take(wanted).read_to_end(&mut content).map_err(|error| unread(&error))?;
+        let bytes = opened.len().max(content.len() as u64);
         if bytes <= most_bytes {
             return Ok(Photo::new(content.into()));
         }
@@ -95,5 +96,24 @@ impl File {
         } else {
             Outcome::failed(&Failure::new("too_large", &format!("{size}, and is no photo")))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_swapped_after_the_walk_does_not_lend_its_stamp() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("photo");
+        symlink(concat!(env!("CARGO_MANIFEST_DIR"), "/Cargo.toml"), &path).unwrap();
+        let walked = stamp(&fs::metadata(&path).unwrap());
+        let mut file =
+            ToDo::new(folder.path(), &[], Done::new(Vec::new()).0).walk().next().unwrap();
+        fs::remove_file(&path).and_then(|()| fs::write(&path, "another")).unwrap();
+        assert!(file.read(1 << 20).is_ok() && walked.is_some() && file.stamp != walked);
     }
 }

@@ -27,6 +27,9 @@ pub struct Line {
     /// While the file has this stamp, it need not be read to know its content.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stamp: Option<String>,
+    /// For a line with no `sha256`: milliseconds from 1970 to a time before it was written.
+    #[serde(skip_serializing)]
+    pub tagged_after_ms: Option<u64>,
     #[serde(skip_serializing)]
     kind: Option<IgnoredAny>,
     #[serde(skip_serializing)]
@@ -51,7 +54,7 @@ impl Line {
     }
 
     pub fn parse(json: &[u8]) -> Result<Self> {
-        let line: Self = serde_json::from_slice(json)?;
+        let line: Self = serde_json::from_slice(bare(json))?;
         let (answer, failure) = (line.kind.and(line.model_name), line.error.and(line.reason));
         ensure!(
             answer.or(failure).is_some() || !line.results.is_empty(),
@@ -78,6 +81,21 @@ impl Line {
         self.error.is_some()
             || self.results.keys().all(|it| models.contains(it))
                 && models.iter().all(|it| self.results.contains_key(it))
+    }
+}
+
+/// Without what an editor may have put around it.
+pub fn bare(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{FEFF}".as_bytes()).unwrap_or(text).trim_ascii()
+}
+
+/// A line of release 0.4 is dated by its file alone, so it must take that date along to a new one.
+pub fn dated(text: Vec<u8>, begun_ms: u64) -> Vec<u8> {
+    match (Line::parse(&text), text.trim_ascii_end().strip_suffix(b"}")) {
+        (Ok(Line { sha256: None, tagged_after_ms: None, error: None, .. }), Some(start)) => {
+            [start, format!(r#","tagged_after_ms":{begun_ms}}}"#).as_bytes()].concat()
+        }
+        _ => text,
     }
 }
 

@@ -4,18 +4,20 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::NamedTempFile;
 
 use crate::done::{Done, Earlier};
-use crate::line::{Line, is_cut_short};
+use crate::line::{Line, bare, dated, is_cut_short};
 
 const LONGEST_LINE: u64 = 64 << 20;
 
 pub struct Output {
     file: File,
     path: PathBuf,
+    begun_ms: u64,
     /// The numbers of the lines that no longer hold.
     outdated: Vec<u64>,
 }
@@ -36,6 +38,11 @@ impl Output {
             "another `tailcut tag` is writing `{shown}`, or it cannot be locked; let that one end"
         );
 
+        let modified = metadata.modified()?;
+        let begun = metadata.created().map_or(modified, |created| created.min(modified));
+        let begun = begun.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let begun_ms = begun.as_micros().div_ceil(1000) as u64;
+
         let (mut reader, mut text) = (BufReader::new(&file), Vec::new());
         let (mut lines, mut length, mut is_ended) = (Vec::new(), 0, true);
         for number in 1.. {
@@ -43,7 +50,7 @@ impl Output {
             if reader.by_ref().take(LONGEST_LINE).read_until(b'\n', &mut text)? == 0 {
                 break;
             }
-            let json = text.strip_prefix("\u{FEFF}".as_bytes()).unwrap_or(&text).trim_ascii();
+            let json = bare(&text);
             match Line::parse(json) {
                 Ok(line) => {
                     ensure!(
@@ -51,7 +58,7 @@ impl Output {
                         "line {number} of `{shown}` was made with other `--models`; pass the same, \
                          or another `--out`"
                     );
-                    lines.push(Earlier::new(number, &line, json));
+                    lines.push(Earlier::new(number, &line, json, begun_ms));
                 }
                 Err(_) if json.is_empty() => {}
                 Err(_)
@@ -70,10 +77,8 @@ impl Output {
         if !is_ended {
             file.write_all(b"\n")?;
         }
-        let modified = metadata.modified()?;
-        let begun = metadata.created().map_or(modified, |created| created.min(modified));
-        let (done, outdated) = Done::new(lines, begun);
-        Ok((Self { file, path: fs::canonicalize(path)?, outdated }, done))
+        let (done, outdated) = Done::new(lines);
+        Ok((Self { file, path: fs::canonicalize(path)?, begun_ms, outdated }, done))
     }
 
     /// Itself, and the file for the lines that no longer hold.
@@ -98,8 +103,9 @@ impl Output {
         }
         let [_, replaced] = self.paths();
         let moving = format!("{} outdated lines to `{}`", self.outdated.len(), replaced.display());
-        self.move_outdated(&replaced)
-            .with_context(|| format!("cannot move {moving}; mend that, and run this again"))?;
+        self.move_outdated(&replaced).with_context(|| {
+            format!("cannot move {moving}\nhint: put `--out` in a folder that you may write")
+        })?;
         eprintln!("moved {moving}");
         Ok(())
     }
@@ -109,6 +115,7 @@ impl Output {
         let (folder, old) = (self.path.parent().expect("it is a file's"), self.file.metadata()?);
         let replaced =
             OpenOptions::new().append(true).create(true).mode(old.mode()).open(replaced)?;
+        let replaced_before = replaced.metadata()?.len();
         let new = NamedTempFile::new_in(folder)?;
         // Only root may give a file away.
         _ = fchown(&new, Some(old.uid()), Some(old.gid()));
@@ -119,12 +126,13 @@ impl Output {
         let mut writers = [new.as_file(), &replaced].map(BufWriter::new);
         for (number, text) in (1..).zip(BufReader::new(&self.file).split(b'\n')) {
             let writer = &mut writers[usize::from(self.outdated.binary_search(&number).is_ok())];
-            writer.write_all(&[&text?[..], b"\n"].concat())?;
+            writer.write_all(&[&dated(text?, self.begun_ms)[..], b"\n"].concat())?;
         }
         for writer in writers {
             writer.into_inner().map_err(|it| it.into_error())?.sync_all()?;
         }
-        new.persist(&self.path)?;
+        // A file that is mounted by itself cannot be replaced, and keeps its lines.
+        new.persist(&self.path).inspect_err(|_| _ = replaced.set_len(replaced_before))?;
         Ok(File::open(folder)?.sync_all()?)
     }
 
