@@ -117,6 +117,7 @@ def test_the_lines_of_release_0_4_are_kept_unless_they_are_in_doubt(fleet, nodes
     after = lines_in(out)
     for path in "linked.png", "0.png":
         assert after.pop(path)["scores"] == before["1.png"]["scores"]
+    assert all(line.pop("tagged_after_ms") for line in after.values())
     assert len(after) == 5 and all(line == before[path] for path, line in after.items())
     assert "tagged 0 files" in nodes.run(*tag(fleet, folder)).stderr
 
