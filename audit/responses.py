@@ -140,11 +140,10 @@ class Checker:
             yield "clear errors", f"{reason} came with status {exchange.status}"
         if exchange.deserves:
             catching_up = reason == "unavailable" and bool(spans)
-            # A proxy refuses what it cannot get any frontend to look at.
-            catching_up |= exchange.door.startswith("proxy") and reason in (
-                "unavailable",
-                "deadline",
-            )
+            is_patient = exchange.id.startswith(OUTLASTS_A_FREEZE)
+            # A proxy refuses what it cannot get any frontend to look at in time.
+            is_unseen = reason == "unavailable" or (reason == "deadline" and not is_patient)
+            catching_up |= exchange.door.startswith("proxy") and is_unseen
             # Nobody looks at a request for a model that we have just undeployed.
             catching_up |= exchange.model == "fashion" and reason in self._its_own_reasons(exchange)
             # A request that waited unread counts from the start of the freeze.
@@ -153,7 +152,6 @@ class Checker:
                 and exchange.ended - min(exchange.sent, span.start) >= SOONEST_TIMEOUT_S
                 for span in spans
             )
-            is_patient = exchange.id.startswith(OUTLASTS_A_FREEZE)
             # A stranger is told nothing else, however late.
             may_time_out = not is_patient and exchange.deserves != "unauthenticated"
             timed_out = reason == "deadline" and had_no_time and may_time_out

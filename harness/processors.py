@@ -1,5 +1,6 @@
 """Libraries to preload, which make a process compute as another processor would."""
 
+import platform
 import subprocess
 from pathlib import Path
 
@@ -42,6 +43,7 @@ def preload(source: str, library: Path) -> dict[str, str] | None:
     """The environment for such a process, unless this machine cannot run one."""
     compiler = ["cc", "-shared", "-fPIC", "-o", str(library), "-xc", "-", "-lm"]
     environment = {"LD_PRELOAD": str(library)}
-    if subprocess.run(compiler, input=source, text=True).returncode:
+    built = subprocess.run(compiler, input=source, text=True, check=platform.machine() == "x86_64")
+    if built.returncode:
         return None
     return None if subprocess.run(["/bin/true"], env=environment).returncode else environment

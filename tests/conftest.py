@@ -8,6 +8,7 @@ import pytest
 from etcd import ALLOW_ETCD
 from fleets import DEMO_BUNDLE, Oracle, running_fleet, sample_images
 from nodes import Nodes
+from open_bugs import pytest_runtest_makereport  # noqa: F401
 from ordering import pytest_collection_modifyitems  # noqa: F401
 
 os.environ |= ALLOW_ETCD

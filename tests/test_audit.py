@@ -398,6 +398,11 @@ def a_damaged_photo_that_had_time_to_outlast_a_freeze(record):
     record.history.spans.append(Span(refusal.door, "frozen", refusal.sent, refusal.ended))
 
 
+@breaks("clear errors")
+def a_damaged_photo_that_a_proxy_gave_up_on_with_time_left(record):
+    _cut_photo_refused_for_its_deadline(record, "hostile: patient cut photo").door = "proxy-0"
+
+
 def _refused_after_a_freeze(record, name, frozen_s):
     refusal = _cut_photo_refused_for_its_deadline(record, f"hostile: {name}")
     refusal.ended = refusal.sent + frozen_s
