@@ -7,7 +7,7 @@
 - A server reported changes only to frontends whose own last job was slow. Those of a quick model never learnt where slow jobs ran. They also capped a stopped job's loss at the quick model's time, so they spared none.
 - A frontend made way only for queries that it saw itself.
 
-**The fix.** Every refusal counts, and after six a job that yields backs off. A slow job is reported to every frontend, and its whole age counts against stopping it, so queries keep stopping the youngest. A model on the same servers that only other frontends may be using is taken to have the default deadline. With those, the rule of 1831 is back with its two tests, and the simulator's tests end.
+**The fix.** Every refusal counts, and after six a job that yields backs off. A slow job is reported to every frontend, and its whole age counts against stopping it, so queries keep stopping the youngest. A backup, a parity query or a wish to spread a group stops no job that has run for 16 times its own length: with real servers, those still starved a slow batch. A model on the same servers that only other frontends may be using is taken to have the default deadline. With those, the rule of 1831 is back with its two tests, and the simulator's tests end.
 
 These are simulated, on three servers of one lane, with a 0.1 ms model beside a 100 ms one that has a second.
 

@@ -36,6 +36,7 @@ struct Fleet {
     /// Whether each model's clients have a frontend of their own.
     are_apart: bool,
     slow_priority: Priority,
+    deadlines: [Duration; 2],
     rng: Pcg32,
     now: Time,
 }
@@ -59,6 +60,7 @@ impl Fleet {
             to_servers: (0..servers).map(|it| (it, serving())).collect(),
             outcomes: Default::default(),
             are_apart: false,
+            deadlines: DEADLINES,
             slow_priority: Priority::LIVE,
             rng: Pcg32::seed_from_u64(seed),
             now: Time::ZERO,
@@ -91,7 +93,7 @@ impl Fleet {
             client: model,
             code: self.models[model].clone(),
             input: self.now.as_nanos() as i64,
-            deadline: self.now + DEADLINES[model],
+            deadline: self.now + self.deadlines[model],
             tenant: Default::default(),
             priority: [Priority::LIVE, self.slow_priority][model],
             exact_only: false,
@@ -209,6 +211,22 @@ fn a_trickle_of_quick_queries_does_not_keep_background_jobs_from_ending() {
         fleet.run([0.0, 0.5], 10);
         let [quick, slow] = fleet.run([0.01, 0.3], 30);
         assert!(quick < 0.001 && slow < 0.01, "{are_apart}: {quick} {slow}");
+    }
+}
+
+#[test]
+fn nor_do_their_copies_and_groups_hold_up_a_slow_batch() {
+    for slow_priority in [Priority::LIVE, Priority::BACKGROUND] {
+        let (takes_ms, deadlines) = ([0.1, 150.0], [DEADLINES[0], Duration::from_secs(5)]);
+        let fleet = &mut Fleet { takes_ms, deadlines, slow_priority, ..Fleet::new(3, 150.0, 1) };
+        fleet.models = [1, 2].map(|it| Arc::new(Multiply::new(it)));
+        fleet.run([0.0, 0.5], 20);
+        fleet.run([0.01, 0.0], 2);
+        for _ in 0..24 {
+            fleet.now = fleet.now + Duration::from_nanos(1);
+            fleet.ask(1);
+        }
+        assert_eq!(fleet.run([0.01, 0.0], 6), [0.0, 0.0], "{slow_priority:?}");
     }
 }
 

@@ -62,7 +62,9 @@ impl<C: Code, T> Tasks<C, T> {
         }
         let is_useless =
             why == Why::Precaution && attempt.role.is_parity() && self.is_past_rebuilding(id);
-        if attempt.wait > attempt.longest_wait || is_useless {
+        let is_spare = why == Why::Precaution || self.table[&id].role.is_parity();
+        let is_wasteful = is_spare && route.is_wasteful && self.rules.may_bind_late();
+        if attempt.wait > attempt.longest_wait || is_useless || is_wasteful {
             return Err(Refusal::Overloaded);
         }
         self.pay_for(id, why, attempt.role)?;
@@ -340,7 +342,9 @@ impl<C: Code, T> Tasks<C, T> {
         );
         // Sharing a server with the group beats a long queue, and in a small fleet not running at all.
         let is_good = |route: &Route| {
-            apart_from.is_empty() || route.wait <= anywhere.safe_wait || filling.is_none()
+            apart_from.is_empty()
+                || route.wait <= anywhere.safe_wait && !route.is_wasteful
+                || filling.is_none()
         };
         let route = apart
             .filter(is_good)
