@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use super::api::{Refusal, Tenant};
 use super::servers::Capacity;
 use crate::Time;
+use crate::protocol::Priority;
 
 /// A pause makes one round slow, and is over. Only a wait that this many in a row have is a queue.
 const ROUNDS: usize = 3;
@@ -66,12 +67,19 @@ const LENT_UP_TO: f32 = 0.5;
 /// `--tenant-share`: keeps one tenant's flood from getting the others' queries refused.
 ///
 /// Frontends agree on nothing. Each holds a tenant to that share of its own part of the fleet.
+/// Background work has what the tenant's live queries leave of it, and never counts against those.
 #[derive(Default)]
 pub struct Shares(FxHashMap<Tenant, Share>);
 
 #[derive(Default)]
 struct Share {
     share: f32,
+    live: Queries,
+    background: Queries,
+}
+
+#[derive(Default)]
+struct Queries {
     /// Its queries, and when each should be done. A client that hangs up leaves its job running, so
     /// a query counts until then, and for as long after as it is unanswered.
     running: Vec<(Admitted, Time)>,
@@ -101,15 +109,21 @@ impl Shares {
     /// this is. `outlook` gives the room that there is for the query, and when it should be done.
     pub fn admit(
         &mut self,
-        tenant: Tenant,
+        (tenant, priority): (Tenant, Priority),
         rows: Option<usize>,
         outlook: impl FnOnce() -> (Option<Capacity>, Time),
         now: Time,
     ) -> Result<Option<Admitted>, Refusal> {
-        let Some(Share { share, running, promised, is_alone }) = self.0.get_mut(&tenant) else {
+        let Some(Share { share, live, background }) = self.0.get_mut(&tenant) else {
             return Ok(None);
         };
-        running.retain(|(query, done_at)| now < *done_at || query.is_held());
+        for Queries { running, .. } in [&mut *live, &mut *background] {
+            running.retain(|(query, done_at)| now < *done_at || query.is_held());
+        }
+        let yielding = if priority.yields() { background.running.len() as f32 } else { 0.0 };
+        let used = live.running.len() as f32 + yielding;
+        let Queries { running, promised, is_alone } =
+            if priority.yields() { background } else { live };
         let (room, done_at) = outlook();
         if let Some(rows) = rows {
             *is_alone = rows > 1 && running.iter().all(|(query, _)| !query.is_held());
@@ -117,8 +131,10 @@ impl Shares {
             let fits = room.is_some_and(|it| rows as f32 <= it.reached * (1.0 - it.in_use));
             *promised = if running.is_empty() && fits { rows } else { 0 };
         }
-        let is_over =
-            |it: Capacity| running.len() as f32 >= *share * it.lanes && it.in_use >= LENT_UP_TO;
+        // Servers that can stop background jobs leave them out of their load.
+        let is_over = |it: Capacity| {
+            used >= *share * it.lanes && it.in_use + yielding / it.lanes >= LENT_UP_TO
+        };
         if *promised == 0 && room.is_some_and(is_over) {
             return Err(Refusal::Overloaded);
         }
@@ -130,8 +146,11 @@ impl Shares {
 
     /// Whether a row that has just been refused should wait for the rows before it to make room.
     /// Otherwise a batch that is larger than the share could never be answered.
-    pub fn may_wait(&self, tenant: Tenant) -> bool {
-        self.0.get(&tenant).is_some_and(|share| share.is_alone)
+    pub fn may_wait(&self, (tenant, priority): (Tenant, Priority)) -> bool {
+        let share = self.0.get(&tenant);
+        share.is_some_and(
+            |it| if priority.yields() { it.background.is_alone } else { it.live.is_alone },
+        )
     }
 }
 
@@ -140,6 +159,7 @@ mod tests {
     use super::*;
 
     const ANN: Tenant = Tenant(1);
+    const LIVE: (Tenant, Priority) = (ANN, Priority::LIVE);
 
     fn at(ms: u64) -> Time {
         Time::ZERO + Duration::from_millis(ms)
@@ -173,15 +193,29 @@ mod tests {
     fn a_tenant_that_hangs_up_is_held_to_its_share() {
         let mut shares = Shares::new(&[(ANN, 0.25)]);
         let outlook = || (room(8.0, 0.9), at(500));
-        let admitted = [0, 0, 0, 500].map(|now| shares.admit(ANN, None, outlook, at(now)).is_ok());
+        let admitted = [0, 0, 0, 500].map(|now| shares.admit(LIVE, None, outlook, at(now)).is_ok());
         assert_eq!(admitted, [true, true, false, true]);
+    }
+
+    #[test]
+    fn background_work_is_held_to_the_share_and_leaves_all_of_it_to_live_queries() {
+        for (in_use, rows) in [(0.0, 4), (0.9, 2)] {
+            let mut shares = Shares::new(&[(ANN, 0.25)]);
+            let admitted = [Priority::BACKGROUND, Priority::LIVE].map(|priority| {
+                let outlook = || (room(8.0, if priority.yields() { in_use } else { 0.9 }), at(500));
+                (0..20)
+                    .filter(|_| shares.admit((ANN, priority), None, outlook, at(0)).is_ok())
+                    .count()
+            });
+            assert_eq!(admitted, [rows, 2]);
+        }
     }
 
     #[test]
     fn a_quick_job_does_not_count_for_as_long_as_a_slow_one_before_it() {
         let mut shares = Shares::new(&[(ANN, 0.25)]);
         let mut admit = |now, done_at| {
-            shares.admit(ANN, None, || (room(8.0, 0.9), at(done_at)), at(now)).is_ok()
+            shares.admit(LIVE, None, || (room(8.0, 0.9), at(done_at)), at(now)).is_ok()
         };
         assert!(admit(0, 5000) && admit(0, 10) && admit(20, 30));
     }
@@ -194,7 +228,7 @@ mod tests {
                 requests.iter().flat_map(|&it| (0..it).map(move |row| (row == 0).then_some(it)))
             {
                 let outlook = || (room(40.0, jobs as f32 / 40.0), at(32));
-                jobs += usize::from(shares.admit(ANN, rows, outlook, at(0)).is_ok());
+                jobs += usize::from(shares.admit(LIVE, rows, outlook, at(0)).is_ok());
             }
             jobs
         };

@@ -33,6 +33,10 @@ const SHORTEST_HEARTBEAT: Duration = Duration::from_micros(500);
 /// all of them can hear of it, and need not send a row only to have it turned away.
 const INFERENCE_PER_REPORT: Duration = Duration::from_millis(1);
 
+/// Where one job would hold up every query, none that yields starts until there has been no query for
+/// this long, and for so many inferences more.
+const LULL: (Duration, u32) = (Duration::from_secs(2), 10);
+
 /// One model server. Call [`handle`](Self::handle) for every waiting event and then for
 /// [`Event::Tick`], drain [`poll_action`](Self::poll_action), and sleep until an event or
 /// [`next_tick`](Self::next_tick).
@@ -53,6 +57,8 @@ pub struct Server<I, O> {
     tenants: Tenants,
     /// A job has hung, and until then every job that overruns must yield.
     wary_until: Time,
+    /// The end of the [`LULL`] after its last query.
+    lull_at: Time,
     last_tick: Time,
     outbox: VecDeque<Action<I, O>>,
 }
@@ -131,6 +137,7 @@ impl<I, O: Clone> Server<I, O> {
             retained: Retained::new(),
             tenants: Tenants::default(),
             wary_until: Time::ZERO,
+            lull_at: Time::ZERO,
             last_tick: Time::ZERO,
             outbox: VecDeque::new(),
         }
@@ -310,6 +317,9 @@ impl<I, O: Clone> Server<I, O> {
         let keep = job.keep.map(|keep| Keep { until: on_our_clock(keep.until), ..keep });
         let last_start = on_our_clock(job.start_by);
         let usual = self.lanes.usual((job.bundle, job.role));
+        if !job.priority.yields() && !job.extra {
+            self.lull_at = now + LULL.0 + usual * LULL.1;
+        }
         // Its lane may have been granted a little before it comes free.
         let is_granted = self.reservations.end_grant(from, now);
         let least = if is_granted { usual / 4 } else { Duration::ZERO };
@@ -424,7 +434,8 @@ impl<I, O: Clone> Server<I, O> {
             let taken = self.rivals(claim).count() + self.reservations.grants(claim).count();
             let lanes = match self.lanes.count() {
                 // Some are left for queries, if such a job could not be stopped for them.
-                all if priority.yields() && !self.is_on_cores => all - all / 4,
+                _ if priority.yields() && self.needs_a_lull() && now < self.lull_at => 0,
+                all if priority.yields() && !self.is_on_cores => (all - (all / 4).max(1)).max(1),
                 all if priority.yields() => all,
                 all => {
                     all + self.lanes.ends(self.reservations.lead()).filter(|&at| at <= now).count()
@@ -439,9 +450,16 @@ impl<I, O: Clone> Server<I, O> {
         }
     }
 
-    /// When a job is next so near its end that its lane's next row should set out.
+    /// Whether any job, once it has started, keeps every query waiting until it ends.
+    fn needs_a_lull(&self) -> bool {
+        !self.is_on_cores && (self.lanes.batches || self.lanes.count() == 1)
+    }
+
+    /// When a lull comes, or a job is next so near its end that its lane's next row should set out.
     fn next_early_grant(&self) -> Option<Time> {
-        self.reservations.first()?;
+        if self.reservations.first()?.priority.yields() && self.needs_a_lull() {
+            return Some(self.lull_at).filter(|&at| at > self.last_tick);
+        }
         self.lanes.ends(self.reservations.lead()).filter(|&at| at > self.last_tick).min()
     }
 

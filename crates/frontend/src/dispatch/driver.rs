@@ -103,7 +103,7 @@ pub struct Driver {
     shift: Shift,
     pub shares: Shares,
     /// The most pressing first.
-    over_share: HashMap<Tenant, VecDeque<WaitingRow>>,
+    over_share: HashMap<(Tenant, bool), VecDeque<WaitingRow>>,
     /// Parity jobs that other threads are encoding, and whether each has been cancelled since. That would do
     /// nothing if it reached the server first.
     encoding: HashMap<(LinkId, JobId), bool>,
@@ -241,9 +241,9 @@ impl Driver {
             query.client.refuse(Refusal::Overloaded.because(Cause::Socket));
         } else if self.fits_share(&mut query, opens_batch, now) {
             self.begin(query, now);
-        } else if self.shares.may_wait(query.tenant) {
+        } else if self.shares.may_wait((query.tenant, query.priority)) {
             let until = query.deadline - (2 * self.service_time(&query)).max(left / 8);
-            let rows = self.over_share.entry(query.tenant).or_default();
+            let rows = self.over_share.entry((query.tenant, query.priority.yields())).or_default();
             rows.insert(rows.partition_point(|it| it.until <= until), WaitingRow { query, until });
         } else {
             query.client.refuse(OVER_SHARE);
@@ -251,7 +251,7 @@ impl Driver {
     }
 
     fn admit_waiting_rows(&mut self) {
-        for (tenant, mut rows) in std::mem::take(&mut self.over_share) {
+        for (key, mut rows) in std::mem::take(&mut self.over_share) {
             let now = now();
             while let Some(mut row) = rows.pop_front() {
                 if now >= row.until || row.query.client.reply.is_closed() {
@@ -260,7 +260,7 @@ impl Driver {
                     self.begin(row.query, now);
                 } else {
                     rows.push_front(row);
-                    self.over_share.insert(tenant, rows);
+                    self.over_share.insert(key, rows);
                     break;
                 }
             }
@@ -277,7 +277,7 @@ impl Driver {
         let bundle = query.code.digest();
         let done_at = || now + self.core.service_time(bundle).unwrap_or_default();
         let outlook = || (self.core.room(bundle, now), done_at());
-        let admitted = self.shares.admit(query.tenant, rows, outlook, now);
+        let admitted = self.shares.admit((query.tenant, query.priority), rows, outlook, now);
         admitted.map(|counted| query.client.counted = counted).is_ok()
     }
 

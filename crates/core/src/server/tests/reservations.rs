@@ -129,3 +129,26 @@ fn background_work_leaves_a_quarter_of_the_lanes_where_it_cannot_be_stopped() {
         assert_eq!(runs.count(), lanes);
     }
 }
+
+#[test]
+fn it_leaves_one_of_three_too() {
+    let server = &mut shared(3, false);
+    let runs = (0..4).take_while(|&id| {
+        server.handle(reserve(PEER, Priority::BACKGROUND, 0), at(0));
+        granted(server, 0) == [PEER] && send(server, id, Priority::BACKGROUND, 0).len() == 1
+    });
+    assert_eq!(runs.count(), 2);
+}
+
+#[test]
+fn where_it_can_leave_none_it_waits_for_a_lull() {
+    for mut server in [Server::new(1), Server::with_batches(8)].map(connected) {
+        let server = &mut server;
+        send(server, 1, Priority::LIVE, 0);
+        server.handle(finished(), at(20));
+        server.handle(reserve(PEER, Priority::BACKGROUND, 0), at(20));
+        assert_eq!(granted(server, 100), []);
+        assert_eq!(server.next_tick(), Some(at(2000)));
+        assert_eq!(granted(server, 2000), [PEER]);
+    }
+}
