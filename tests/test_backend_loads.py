@@ -131,3 +131,14 @@ def test_an_input_that_kills_the_worker_of_a_backend_is_quarantined(nodes, image
     fleet, query = nodes.frontend(deadline_ms=3000), json_request(images[:1])
     wait_until(lambda: request(fleet, INFER, query)[1].get("reason") == "quarantined", "that")
     assert backend.deaths <= 4
+
+
+def test_a_model_that_is_ready_and_fails_on_everything_is_uploaded_again(nodes, images):
+    class Dead:
+        def run(self, *_):
+            raise Status(500)
+
+    backend, server, fleet = uploading_server(nodes)
+    backend.sessions = dict.fromkeys(backend.sessions, Dead())
+    server.wait_for_log("serves again")
+    wait_until(lambda: scores_for(fleet, images[0]) is not None, "an answer")

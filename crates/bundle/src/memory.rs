@@ -3,7 +3,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex};
 
 const ROOT: &str = "/sys/fs/cgroup";
 /// This much is kept free, or this part of a smaller limit.
@@ -81,6 +81,13 @@ pub fn room_after(bytes: u64) -> Result<u64, NoMemory> {
         Some(room.ok_or(NoMemory { limit_mib: limit >> 20 }))
     });
     rooms.try_fold(u64::MAX, |least, room| Ok(least.min(room?)))
+}
+
+/// Under a limit, threads take turns to use much memory for a while, or all would count on the same room.
+pub fn in_turn<T>(work: impl FnOnce() -> T) -> T {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = (!LIMITED.is_empty()).then(|| TURN.lock());
+    work()
 }
 
 fn number(dir: &Path, file: &str) -> Option<u64> {

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
 use tailcut_bundle::answers::KnownAnswers;
+use tailcut_bundle::memory::NoMemory;
 use tailcut_fleet::{Announcement, Findings, GRACE, Host, Partners, Pushes};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout_at;
@@ -34,6 +35,7 @@ pub struct ModelManager {
     server: Handle,
     held: Arc<Mutex<Held>>,
     changed: Arc<Notify>,
+    short_of_memory: Arc<Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -70,7 +72,12 @@ impl Held {
 
 impl ModelManager {
     pub fn new(server: Handle) -> Self {
-        Self { server, held: Arc::default(), changed: Arc::default() }
+        Self {
+            server,
+            held: Arc::default(),
+            changed: Arc::default(),
+            short_of_memory: Arc::default(),
+        }
     }
 
     /// Runs until it is dropped.
@@ -86,8 +93,13 @@ impl ModelManager {
     /// An error stops the whole fleet's rollout, so this waits out the machine's own faults.
     fn load_afresh(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
         let is_wanted = || self.held.lock().unwrap().wanted.contains(bundle.digest_hex());
+        let mut turn = None;
         loop {
             match self.server.load_while(bundle, priority, &is_wanted) {
+                // Loads that began together may fit one at a time.
+                Err(error) if error.is::<NoMemory>() && turn.is_none() => {
+                    turn = Some(self.short_of_memory.lock().unwrap());
+                }
                 Err(error) if is_the_machines(&error) && is_wanted() => {
                     tracing::warn!("cannot load bundle {} yet: {error:#}", bundle.digest());
                     std::thread::sleep(RETRY_AFTER);

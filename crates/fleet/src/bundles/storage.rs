@@ -17,6 +17,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use sha2::{Digest as _, Sha256};
 use tailcut_bundle::answers::KnownAnswers;
+use tailcut_bundle::memory::in_turn;
 use tailcut_bundle::{Bundle, BundleError, MANIFEST_FILE, Manifest};
 use tailcut_core::Digest;
 use tokio::task::spawn_blocking;
@@ -169,7 +170,7 @@ impl BundleStore {
             self.copy(digest, file, sha256, dir).await?;
         }
         let dir = dir.to_owned();
-        match spawn_blocking(|| Bundle::open(dir)).await? {
+        match spawn_blocking(|| in_turn(|| Bundle::open(dir))).await? {
             Ok(bundle) if bundle.digest_hex() == digest => Ok(bundle),
             Ok(bundle) => Err(self.damaged(digest, format!("its digest is {}", bundle.digest()))),
             Err(BundleError::NoMemory(error)) => Err(BadBundle(error.to_string()).into()),
@@ -250,7 +251,7 @@ pub async fn open_cached(digest: &str, dir: &Path) -> Option<Bundle> {
         let manifest = fs::read(dir.join(MANIFEST_FILE)).ok()?;
         let files = serde_json::from_slice::<Manifest>(&manifest).ok()?.files;
         files.iter().try_for_each(|(file, sha256)| check_file(&dir.join(file), sha256))?;
-        Bundle::open(dir).ok().filter(|bundle| bundle.digest_hex() == digest)
+        in_turn(|| Bundle::open(dir)).ok().filter(|bundle| bundle.digest_hex() == digest)
     };
     // Hashing a large model takes long enough to make a lease's renewal late.
     spawn_blocking(open).await.ok()?

@@ -9,6 +9,7 @@ use anyhow::{Context, Error, Result, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde_json::{Value, json};
+use tailcut_bundle::memory;
 use tailcut_bundle::others::MAX_OUTPUT_BYTES;
 use tailcut_core::Output;
 use ureq::http::{Response, StatusCode, Uri};
@@ -22,6 +23,8 @@ use crate::probes::Wrong;
 const JSON_LENGTH: &str = "inference-header-content-length";
 /// Loading may compile a model for an accelerator.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(300);
+/// While it is encoded, an upload takes this many times its model's size.
+const UPLOAD_IN_COPIES: u64 = 3;
 /// Room for the largest outputs as JSON, where a byte may have a line to itself.
 const LONGEST_ANSWER: u64 = 32 * MAX_OUTPUT_BYTES as u64;
 
@@ -264,17 +267,21 @@ impl Client {
 
     /// Loads a model from these very bytes, by Triton's model repository extension.
     pub fn upload(&self, name: &str, config: &Value, onnx: &[u8]) -> Result<()> {
+        memory::room_after(UPLOAD_IN_COPIES * onnx.len() as u64)?;
         // If the configuration is the one that it has, Triton says yes and keeps its old weights.
         let (mut config, id) = (config.clone(), self.next_id.fetch_add(1, Relaxed));
         config["parameters"]["tailcut_upload"] = json!({ "string_value": format!("{id:016x}") });
         let (config, file) = (config.to_string(), BASE64.encode(onnx));
         let bytes = config.len() + file.len();
-        self.manage(name, "load", json!({ "config": config, "file:1/model.onnx": file })).map_err(
-            |error| match error.downcast_ref::<Unreachable>() {
-                Some(it) if it.was_sent() && !it.is_timeout() => error.context(DiedInUpload),
-                _ => explain_size_limit(error, bytes),
-            },
+        self.manage(
+            name,
+            "load",
+            Value::from_iter([("config", config), ("file:1/model.onnx", file)]),
         )
+        .map_err(|error| match error.downcast_ref::<Unreachable>() {
+            Some(it) if it.was_sent() && !it.is_timeout() => error.context(DiedInUpload),
+            _ => explain_size_limit(error, bytes),
+        })
     }
 
     pub fn unload(&self, name: &str) -> Result<()> {
@@ -291,7 +298,8 @@ impl Client {
             .timeout_send_body(Some(LOAD_TIMEOUT))
             .timeout_recv_response(Some(LOAD_TIMEOUT))
             .build();
-        self.read(request.send(json!({ "parameters": parameters }).to_string())).map(drop)
+        self.read(request.send(Value::from_iter([("parameters", parameters)]).to_string()))
+            .map(drop)
     }
 
     /// A successful response's JSON, and the bytes that follow it.

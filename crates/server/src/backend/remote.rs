@@ -29,6 +29,8 @@ const TRIES: usize = 5;
 const KNOCK_EVERY: Duration = Duration::from_millis(5);
 /// A backend that fails a request, and then answers none for this long, has gone down.
 const LONGEST_SILENCE: Duration = Duration::from_millis(500);
+/// For a model that keeps failing its probes: the first time, and then each later one.
+const UPLOAD_AGAIN_AFTER: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 const INTERNAL_ERROR: u16 = 500;
 const TOO_MANY_REQUESTS: u16 = 429;
 
@@ -46,6 +48,7 @@ pub struct Remote {
     fresh_starts: AtomicU64,
     /// When its latest output came, and how long that had taken.
     last_output: Mutex<(Instant, Duration)>,
+    upload_again_at: Mutex<Option<Instant>>,
 }
 
 struct Model {
@@ -99,6 +102,7 @@ impl Remote {
             is_known: false.into(),
             fresh_starts: 0.into(),
             last_output: (Instant::now(), Duration::ZERO).into(),
+            upload_again_at: Mutex::default(),
         }
     }
 
@@ -281,6 +285,42 @@ impl Remote {
         }
     }
 
+    /// Several at once, as under load, since only then can a backend mix requests up.
+    fn check_together(&self, probes: &[&Probe]) -> Result<()> {
+        let client = &self.backend.client;
+        if !self.is_known.swap(false, SeqCst) {
+            let extensions = self.with_tries(|| client.extensions());
+            let mut extensions = extensions.context("cannot read the backend's metadata")?;
+            self.upload(|name| !client.is_ready(name))?;
+            extensions.statistics = extensions.statistics && !self.hides_statistics();
+            if extensions.statistics {
+                self.models.iter().try_for_each(|it| client.refuse_cached_steps(&it.name))?;
+            }
+            *self.extensions.lock().unwrap() = extensions;
+        }
+        let check = |probe: &Probe| {
+            let (breaks, turn) = (self.breaks(), &mut self.turn(probe.role, true));
+            self.check_one(turn, probe).map(|()| turn.lane.note_proof(self.bundle.digest(), breaks))
+        };
+        for probes in probes.chunks(self.backend.settings.lanes().into()) {
+            thread::scope(|scope| {
+                let start =
+                    |probe| thread::Builder::new().spawn_scoped(scope, move || check(probe));
+                let checks = Vec::from_iter(probes.iter().map(|&it| (it, start(it))));
+                checks.into_iter().try_for_each(|(probe, started)| match started {
+                    Ok(thread) => thread.join().expect("a probe panicked"),
+                    Err(_) => check(probe),
+                })
+            })?;
+        }
+        // Or else the next query would have to wait for this.
+        for role in self.bundle.roles().filter(|&role| !self.has_passed_all(self.model(role))) {
+            self.prove(&mut self.turn(role, true), role)?;
+        }
+        self.is_known.store(true, SeqCst);
+        Ok(())
+    }
+
     /// Whether it soon answers a probe or any other request. Its status cannot tell us, since one
     /// whose worker has died says 500 as for a model's error, or 503 as when it is full.
     fn is_still_up(&self) -> bool {
@@ -331,40 +371,17 @@ impl Engine for Remote {
         &self.probes
     }
 
-    /// Several at once, as under load, since only then can a backend mix requests up.
+    /// A model whose process in the backend has died may fail on everything, and still say that it is ready.
     fn check(&self, probes: &[&Probe]) -> Result<()> {
-        let client = &self.backend.client;
-        if !self.is_known.swap(false, SeqCst) {
-            let extensions = self.with_tries(|| client.extensions());
-            let mut extensions = extensions.context("cannot read the backend's metadata")?;
-            self.upload(|name| !client.is_ready(name))?;
-            extensions.statistics = extensions.statistics && !self.hides_statistics();
-            if extensions.statistics {
-                self.models.iter().try_for_each(|it| client.refuse_cached_steps(&it.name))?;
-            }
-            *self.extensions.lock().unwrap() = extensions;
+        let (result, now) = (self.check_together(probes), Instant::now());
+        let is_failing = result.as_ref().is_err_and(|it| status_of(it) == Some(INTERNAL_ERROR));
+        let upload_at = &mut *self.upload_again_at.lock().unwrap();
+        *upload_at = is_failing.then(|| upload_at.unwrap_or(now + UPLOAD_AGAIN_AFTER[0]));
+        if upload_at.is_some_and(|at| at <= now) {
+            *upload_at = Some(now + UPLOAD_AGAIN_AFTER[1]);
+            self.upload(|_| true)?;
         }
-        let check = |probe: &Probe| {
-            let (breaks, turn) = (self.breaks(), &mut self.turn(probe.role, true));
-            self.check_one(turn, probe).map(|()| turn.lane.note_proof(self.bundle.digest(), breaks))
-        };
-        for probes in probes.chunks(self.backend.settings.lanes().into()) {
-            thread::scope(|scope| {
-                let start =
-                    |probe| thread::Builder::new().spawn_scoped(scope, move || check(probe));
-                let checks = Vec::from_iter(probes.iter().map(|&it| (it, start(it))));
-                checks.into_iter().try_for_each(|(probe, started)| match started {
-                    Ok(thread) => thread.join().expect("a probe panicked"),
-                    Err(_) => check(probe),
-                })
-            })?;
-        }
-        // Or else the next query would have to wait for this.
-        for role in self.bundle.roles().filter(|&role| !self.has_passed_all(self.model(role))) {
-            self.prove(&mut self.turn(role, true), role)?;
-        }
-        self.is_known.store(true, SeqCst);
-        Ok(())
+        result
     }
 
     /// Models that we did not upload are not ours to load again.

@@ -79,6 +79,7 @@ impl Failure {
         match self {
             Self::Endless(limit) => Endless(limit).into(),
             Self::Damaged(damaged, _) => damaged.into(),
+            Self::Greedy(full) | Self::NoMemory(full) => full.into(),
             Self::NoWorker(error) => error,
             other => other.into(),
         }

@@ -29,8 +29,17 @@ pub fn cpu_time(process: Pid) -> Duration {
 
 /// What it holds in memory, apart from files. It is zero if the process has gone.
 pub fn resident_bytes(process: Pid) -> u64 {
+    status_bytes(process, "RssAnon:")
+}
+
+/// About the most that it has held so.
+pub fn peak_bytes(process: Pid) -> u64 {
+    status_bytes(process, "VmHWM:").saturating_sub(status_bytes(process, "RssFile:"))
+}
+
+fn status_bytes(process: Pid, field: &str) -> u64 {
     let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
-    let line = status.lines().find_map(|it| it.strip_prefix("RssAnon:")?.strip_suffix("kB"));
+    let line = status.lines().find_map(|it| it.strip_prefix(field)?.strip_suffix("kB"));
     line.and_then(|it| it.trim().parse().ok()).unwrap_or(0_u64) << 10
 }
 

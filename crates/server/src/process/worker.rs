@@ -16,7 +16,7 @@ use super::channel::{Buffer, Channel};
 use super::failure::{Damaged, Failure, LoaderEnded};
 use super::loader::Loader;
 use super::messages::{Reply, Run, Started};
-use super::system::{enter_idle_class, resident_bytes, was_killed};
+use super::system::{enter_idle_class, peak_bytes, resident_bytes, was_killed};
 use super::timer::{Limits, Timer};
 use crate::priority::Priority;
 
@@ -82,6 +82,11 @@ impl Worker {
     /// Whether it can take another job.
     pub fn is_ready(&self) -> bool {
         self.timer.is_none() && !self.has_ended && !self.has_unexplained_changes
+    }
+
+    /// The most memory that its jobs have needed.
+    pub(super) fn working_bytes(&self) -> u64 {
+        peak_bytes(self.pid).saturating_sub(self.bytes_at_start)
     }
 
     /// Whether it must be probed.

@@ -1,0 +1,56 @@
+"""Under a real limit on memory, a server loads what fits, and refuses the rest."""
+
+import os
+import secrets
+import sys
+
+import numpy as np
+import pytest
+
+import containers
+from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
+from nodes import ANY_PORT
+from test_seals import LIGHT
+from test_workers import assert_refused
+from variants import constant, ending_in, node
+
+ADDING_ITS_MOST = [node("ReduceMax", ["wide"], ["most"], keepdims=0)]
+ADDING_ITS_MOST += [node("Add", ["raw", "most"], ["scores"])]
+
+
+@pytest.fixture(scope="module")
+def image():
+    containers.compose_command()
+    name = f"tailcut-test-{secrets.token_hex(4)}"
+    containers.run(ROOT / "deploy/image/build", name, TAILCUT, sys.executable)
+    yield name
+    containers.run("docker", "image", "rm", name)
+
+
+def server_in_500_mib(nodes, image: str):
+    name, folder = f"tailcut-test-{secrets.token_hex(4)}", nodes.folder
+    flags = [f"--name={name}", "--memory=500m", "--memory-swap=500m", "--network=host"]
+    flags += [f"--user={os.getuid()}", f"--volume={folder}:{folder}", image, "server", "--lanes=2"]
+    flags += [f"--listen={ANY_PORT}", f"--store={folder}/store", f"--cache={folder}/cache"]
+    server = nodes.start("run", *flags, program="docker")
+    nodes.callback(containers.run, "docker", "rm", "--force", name)
+    return server
+
+
+def test_a_model_whose_jobs_fit_only_one_at_a_time_is_refused(nodes, images, image):
+    nodes.run("deploy", DEMO_BUNDLE)
+    server_in_500_mib(nodes, image).ready()
+    steps = [*LIGHT, constant("size", [240 << 18]), node("Expand", ["light", "size"], ["wide"])]
+    nodes.run("deploy", ending_in(nodes.folder / "wide.onnx", steps + ADDING_ITS_MOST, ["scores"]))
+    assert_refused(nodes, nodes.frontend(), images, "limit of 500 MiB")
+
+
+def test_models_that_fit_together_are_loaded_though_their_loads_do_not(nodes, image):
+    for seed in range(4):
+        weights = np.random.default_rng(seed).random((10, 1 << 20), np.float32)
+        steps = [constant("weights", weights), node("MatMul", ["raw", "weights"], ["wide"])]
+        model = ending_in(nodes.folder / f"m{seed}.onnx", steps + ADDING_ITS_MOST, ["scores"])
+        nodes.run("deploy", model)
+    log = server_in_500_mib(nodes, image).log.read_text
+    wait_until(lambda: log().count("loaded version") == 4 or "cannot load" in log(), "the loads")
+    assert "cannot load" not in log()
