@@ -44,3 +44,15 @@ def test_the_deploy_that_compose_repeats_brings_back_no_model(nodes):
     nodes.run("undeploy", "fashion", "--force")
     nodes.run(*command)
     assert "no model is deployed" in nodes.run("status").stdout
+
+
+def test_a_serving_version_cannot_be_held_and_its_rollback_stands(nodes):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    nodes.run(*ORDER)
+    held = ["rollout", "start", "2", "--manual", "--canary=0"]
+    assert "cannot be held" in nodes.run(*held, check=False).stderr
+    nodes.run("rollout", "rollback", "--detach")
+    assert "cannot be held" in nodes.run(*held, check=False).stderr
+    assert "rolled back 2 -> 1" in nodes.run("rollout", "promote").stdout

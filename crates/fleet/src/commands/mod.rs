@@ -8,5 +8,6 @@ mod lost;
 mod once;
 mod revival;
 pub mod rollout;
+mod standby;
 pub mod undeploy;
 pub mod unfence;

@@ -1,11 +1,11 @@
 use anyhow::{Result, ensure};
 
 use super::common::{
-    AbsentArgs, FROM_WITHDRAWN, PATIENCE, began, block_on, follow_rollout, servers_for_rollout,
-    share, wait_for_nodes,
+    AbsentArgs, FROM_WITHDRAWN, PATIENCE, began, follow_rollout, servers_for_rollout, share,
+    wait_for_nodes,
 };
 use super::interface::Interfaces;
-use super::{lost, once, revival};
+use super::{lost, once, revival, standby};
 use crate::records::{Counts, Model, Outcome, Plan, Report, Rollout, Transaction};
 use crate::rollout::lacks_counts;
 use crate::status::ModelStatus;
@@ -153,8 +153,9 @@ struct Target {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let store = args.order.target().store.address().open_existing()?;
-    block_on(args.apply(&*store))
+    let target = args.order.target();
+    let store = target.store.address().open_existing()?;
+    standby::behind(&*store, target.detach, args.apply(&*store))
 }
 
 impl Order {
@@ -188,6 +189,11 @@ impl Order {
                 if !start.new_tensors {
                     known.check(&model, &start.version, OTHER_TENSORS)?;
                 }
+                let was_promoted = model.rollout.is_none()
+                    && matches!(&model.outcome, Some(Outcome::Finished { to, .. }) if *to == start.version);
+                // A tool that replaces orders gives the same flags whichever version it names.
+                let is_too_late = was_promoted && start.plan().hold_s.is_none() && !start.replace;
+                ensure!(!is_too_late, model.too_late_to_hold());
                 model.start(&start.version, start.plan(), servers)
             }
             Self::Canary { share, .. } => model.canary(share),
@@ -314,10 +320,10 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let mut status = ModelStatus::new(model.clone(), &fleet);
     if !target.detach {
         status = follow_rollout(store, status).await?;
-    } else if target.store.credentials.admin_token.is_some() {
+    } else if store.admin_token().is_some() {
         eprintln!(
-            "note: only frontends that hold the admin token can carry this out; if none does, \
-             run the command again without `--detach`"
+            "note: a process on this machine carries this out; if that is stopped, and no frontend \
+             holds the admin token, run the command again"
         );
     }
     let line = status.rollout_line().unwrap_or_else(|| format!("version {goal} is serving"));

@@ -3,9 +3,10 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 
 use super::common::{
-    AbsentArgs, FROM_WITHDRAWN, block_on, follow_rollout, servers_for_rollout, wait_for_nodes,
+    AbsentArgs, FROM_WITHDRAWN, follow_rollout, servers_for_rollout, wait_for_nodes,
 };
 use super::interface::Interfaces;
+use super::standby;
 use crate::records::{Defaults, Model, Report, Settings, Transaction};
 use crate::status::{ModelStatus, warnings};
 use crate::store::{Store, StoreArgs};
@@ -35,7 +36,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let store = args.store.address().open_existing()?;
-    block_on(async {
+    standby::behind(&*store, false, async {
         args.apply(&*store).await?;
         let (model, ended) = match args.target.split_once('/') {
             Some((model, version)) => (model, Ended::Version(version)),

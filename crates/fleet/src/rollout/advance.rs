@@ -106,7 +106,15 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
         && at_worst.is_mostly_missed();
     let is_old_in_use =
         fleet.iter().any(|node| node.finishing.contains(&model.name)) && !all_have_expired;
-    let switched = frontends.all() || impatient || are_rest_lost;
+    // Those that missed the order itself have been waited for once.
+    let is_on_its_way = |node: &Report| {
+        node.has_seen(&model.name, rollout.began) && !node.has_seen(&model.name, model.epoch)
+    };
+    let were_rest_lost = rollout.reverts
+        && rollout.phase == Phase::Promoting
+        && heard.frontends.all()
+        && !fleet.iter().any(|node| !node.is_server() && is_on_its_way(node));
+    let switched = frontends.all() || impatient || are_rest_lost || were_rest_lost;
     let held_for = rollout.plan.hold_s.map_or(Duration::MAX, Duration::from_secs);
     let due = if rollout.phase == Phase::Canary { held_for } else { Duration::ZERO };
     let timed_out = waited.saturating_sub(due) > Duration::from_secs(rollout.plan.load_timeout_s);

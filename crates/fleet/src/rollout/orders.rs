@@ -37,6 +37,11 @@ impl Model {
     /// `servers` is the size of the fleet now.
     pub fn start(mut self, to: &str, plan: Plan, servers: usize) -> Result<Self> {
         self.version(to)?;
+        let is_being_left = self.rollout.as_ref().is_some_and(|it| it.reverts || it.vacates);
+        ensure!(
+            !(is_being_left && self.current == to && plan.hold_s.is_none()),
+            self.too_late_to_hold()
+        );
         // A way back that has moved no traffic yet stands in the way of no other.
         self.rollout.take_if(|it| it.reverts && it.phase == Phase::Loading && it.to != to);
         // To ask for the version that served before the rollout is to abandon that.
@@ -220,6 +225,14 @@ impl Model {
         let (phase, began, witnesses) = (Phase::Loading, self.epoch + 1, [].into());
         self.rollout =
             Some(Rollout { to, phase, plan, began, servers, reverts, vacates: false, witnesses });
+    }
+
+    pub(crate) fn too_late_to_hold(&self) -> String {
+        format!(
+            "version `{}` is the serving one, so it cannot be held as a canary\n\
+             hint: run `tailcut rollout rollback`, and start it once that has ended",
+            self.current
+        )
     }
 
     fn rolling_back(&self) -> String {

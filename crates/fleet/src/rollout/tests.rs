@@ -437,3 +437,11 @@ fn a_withdrawal_waits_for_no_lease_to_end() {
 fn a_canary_is_promoted_though_the_fleet_has_shrunk() {
     assert_eq!(phase_after(&closing(), &fleet(&closing())[7..], NOW), Some(Phase::Promoting));
 }
+
+#[test]
+fn going_back_waits_for_a_lost_frontend_only_once() {
+    let (before, loading) = (run_to_end(started()), going_back());
+    let promoting = stored(advance(&loading, &fleet(&loading), NOW).unwrap());
+    assert_eq!(advance(&promoting, &fleet(&loading), NOW), None);
+    assert_eq!(advance(&promoting, &fleet(&before), NOW).unwrap().current, "1");
+}
