@@ -138,7 +138,7 @@ impl Servers {
     }
 
     /// How many more servers of the class serve the bundle, and one of them that is not silent. It is
-    /// drawn at random, whatever its load, so that each is checked as often as another.
+    /// drawn from our zone if it can be, whatever its load, so that each is checked as often as another.
     pub fn peers(
         &self,
         bundle: Digest,
@@ -154,8 +154,11 @@ impl Servers {
         let has_a_vote =
             |it: &&Link| (it.serves(bundle) || is_avoided(it)) && !but.contains(&it.server_id);
         let peers = || self.of_class(class).filter(has_a_vote);
-        let healthy = peers().filter(|it| !it.is_suspect()).choose(rng);
-        let one = healthy.or_else(|| peers().find(|it| it.state != State::Silent));
+        let healthy = || peers().filter(|it| !it.is_suspect());
+        let near = healthy().filter(|it| it.remote.is_none()).choose(rng);
+        let one = near
+            .or_else(|| healthy().choose(rng))
+            .or_else(|| peers().find(|it| it.state != State::Silent));
         (peers().count(), one.map(|link| link.id))
     }
 }
