@@ -74,7 +74,9 @@ def has_left(server) -> bool:
 
 def test_a_dispute_costs_no_server_of_an_earlier_release(nodes, earlier):
     nodes.run("deploy", DEMO_BUNDLE)
-    wrong, old = start(nodes, "bad", Meddler(by=99)), start_sound(nodes, 4, program=earlier)
+    # Servers of 0.4 are a numeric class of their own, and dispute only with each other.
+    wrong = start(nodes, "bad", Meddler(by=99), program=earlier if earlier == PREVIOUS else TAILCUT)
+    old = start_sound(nodes, 4, program=earlier)
     frontend = nodes.frontend()
     ask_until(lambda: fences(nodes) == {"bad": "fenced"} and has_left(wrong), "a fence", frontend)
     assert all(set(ask_until_it_serves(server, frontend)) == {"right"} for server in old)
