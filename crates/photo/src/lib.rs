@@ -164,7 +164,7 @@ impl<'a> Photo<'a> {
             Encoding::Gif => [8.0, 0.0, 4.0],
             Encoding::WebP => [60.0, 0.0, 8.0],
             Encoding::LosslessWebP => [10.0, 0.0, 5.0],
-            Encoding::Heic => [150.0, 0.0, 26.0],
+            Encoding::Heic => [220.0, 0.0, 34.0],
             Encoding::Avif => [150.0, 0.0, 24.0],
         };
         let pixel = coded + decoded / f64::from(self.reduction().pow(2));

@@ -1,6 +1,6 @@
 //! The parts of a HEIC or AVIF file, found without decoding any of them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::iter;
 
 use bytes::Buf;
@@ -48,15 +48,93 @@ pub fn header(file: &[u8]) -> Result<Header, PhotoError> {
     let sizes = of(b"ispe").map(|content| (side(content, 4), side(content, 8)));
     let (width, height) =
         sizes.max_by_key(|it| u64::from(it.0) * u64::from(it.1)).unwrap_or_default();
-    // A count of channels, and then the bits of each.
-    let is_deep = of(b"pixi").any(|content| content.iter().skip(5).any(|&bits| bits > 8));
     let has_alpha = of(b"auxC").any(|it| it.ends_with(b":alpha\0") || it.ends_with(b"auxid:1\0"));
-    let (encoding, planes) = match of(b"av1C").next() {
-        Some(_) => (Encoding::Avif, 7.0),
-        None => (Encoding::Heic, 4.0),
+    let encoding = if of(b"av1C").next().is_some() { Encoding::Avif } else { Encoding::Heic };
+    // The most that libheif 1.15 or 1.23 was seen to hold (journal 2134).
+    let main = MainImage::of(file).unwrap_or_default();
+    let planes = match (main.is_deep, main.has_quartered_colour) {
+        (false, true) => 4,
+        (false, false) => 6,
+        (true, true) => 9,
+        (true, false) => 13,
     };
-    let scratch = (planes + f32::from(u8::from(has_alpha)) * 4.0) * if is_deep { 2.5 } else { 1.0 };
-    Ok(Header::new(encoding, (width, height), 3, scratch))
+    let codec = if encoding == Encoding::Avif { 5 << u8::from(main.is_deep) } else { 0 };
+    let scratch = planes + codec + 3 * u8::from(!main.has_tiles) + 4 * u8::from(has_alpha);
+    Ok(Header::new(encoding, (width, height), 3, scratch.into()))
+}
+
+/// How the photo itself is coded, or its first tile.
+#[derive(Default)]
+pub struct MainImage<'a> {
+    pub coded_id: u64,
+    pub is_grey: bool,
+    /// The bytes whose first bit says that it uses the full range of values: its own, then its tile's.
+    pub range_flags: Vec<&'a u8>,
+    is_deep: bool,
+    has_quartered_colour: bool,
+    has_tiles: bool,
+}
+
+impl<'a> MainImage<'a> {
+    pub fn of(file: &'a [u8]) -> Option<Self> {
+        let (version, mut primary) = content_of(meta(file)?, b"pitm")?.split_at_checked(4)?;
+        let id = number(&mut primary, id_bytes(version[0]))?;
+        let tile = references(file).find(|it| it.name == b"dimg" && it.from == id).map(|it| it.to);
+        let coded_id = tile.unwrap_or(id);
+        let properties = [properties_of(file, id)?, properties_of(file, coded_id)?].concat();
+        let (is_grey, has_quartered_colour, is_deep) =
+            properties.iter().find_map(|&(name, content)| match name {
+                b"hvcC" => bytes_at(content, 16)
+                    .map(|[colour, bits]| (colour & 3 == 0, colour & 3 <= 1, bits & 7 > 0)),
+                b"av1C" => content.get(2).map(|it| (it & 16 != 0, it & 4 != 0, it & 64 != 0)),
+                _ => None,
+            })?;
+        let colours = properties.iter().filter(|it| it.0 == b"colr" && it.1.starts_with(b"nclx"));
+        let range_flags = colours.filter_map(|it| it.1.get(10)).collect();
+        let has_tiles = tile.is_some();
+        Some(Self { coded_id, is_grey, range_flags, is_deep, has_quartered_colour, has_tiles })
+    }
+}
+
+/// From one item to `count` others, of which `to` is the first.
+pub struct Reference<'a> {
+    pub name: &'a [u8],
+    pub count: u64,
+    from: u64,
+    to: u64,
+}
+
+pub fn references(file: &[u8]) -> impl Iterator<Item = Reference<'_>> {
+    let list = meta(file).and_then(|it| content_of(it, b"iref")?.split_at_checked(4));
+    let (version, list) = list.unwrap_or_default();
+    boxes(list).filter_map(move |(name, content)| {
+        let (rest, id) = (&mut content?, id_bytes(version[0]));
+        let (from, count) = (number(rest, id)?, number(rest, 2)?);
+        Some(Reference { name, from, count, to: number(rest, id)? })
+    })
+}
+
+/// The name and content of each.
+fn properties_of(file: &[u8], item: u64) -> Option<Vec<(&[u8], &[u8])>> {
+    let parts = content_of(meta(file)?, b"iprp")?;
+    let all = Vec::from_iter(boxes(content_of(parts, b"ipco")?));
+    let rest = &mut content_of(parts, b"ipma")?;
+    let [version, _, _, flags] = *rest.split_off(..4)?.first_chunk()?;
+    let (index_bytes, mask) = if flags & 1 == 0 { (1, 0x7f) } else { (2, 0x7fff) };
+    for _ in 0..number(rest, 4)?.min(MOST_PARTS as u64) {
+        let (id, count) = (number(rest, id_bytes(version))?, number(rest, 1)? as usize);
+        let mut indices = rest.split_off(..count * usize::from(index_bytes))?;
+        if id == item {
+            let indices = iter::from_fn(|| number(&mut indices, index_bytes));
+            let own = indices.filter_map(|index| all.get((index as usize & mask).checked_sub(1)?));
+            return own.map(|&(name, content)| Some((name, content?))).collect();
+        }
+    }
+    None
+}
+
+fn id_bytes(version: u8) -> u8 {
+    if version == 0 { 2 } else { 4 }
 }
 
 /// How much of it is coded images. A motion photo has its video in another box.
@@ -71,13 +149,32 @@ pub fn has_hole(file: &[u8]) -> bool {
     streams.any(|(_, stream)| memchr::memmem::find(stream, &[0; 128]).is_some())
 }
 
-/// Each image that is coded in HEVC, as its parameter sets and then its own units.
-pub fn hevc_images(file: &[u8]) -> Vec<Vec<&[u8]>> {
-    let (streams, configurations) =
-        streams(file).zip(hevc_configurations(file)).unwrap_or_default();
+/// Each image that is coded in HEVC: its id, and its parameter sets and then its own units.
+pub fn hevc_images(file: &[u8]) -> Vec<(u64, Vec<&[u8]>)> {
+    let streams = streams(file).unwrap_or_default();
+    let image = |&(id, stream)| {
+        let (_, configuration) = properties_of(file, id)?.into_iter().find(|it| it.0 == b"hvcC")?;
+        Some((id, units(configuration, stream)?))
+    };
     // An image in several pieces may have a unit across two of them.
     let whole = streams.chunk_by(|a, b| a.0 == b.0).filter(|pieces| pieces.len() == 1).flatten();
-    whole.filter_map(|(id, stream)| units(configurations.get(id)?, stream)).collect()
+    whole.filter_map(image).collect()
+}
+
+/// Whether a grey AV1 image uses the full range of values. Its sequence header ends with that
+/// flag, one more, a one, and zeros.
+pub fn grey_av1_has_full_range(file: &[u8], id: u64) -> Option<bool> {
+    const SEQUENCE_HEADER: u8 = 1;
+
+    let (_, mut rest) = streams(file)?.into_iter().find(|it| it.0 == id)?;
+    loop {
+        let [kind, length @ ..128] = *rest.split_off(..2)? else { return None };
+        let content = rest.split_off(..length.into())?;
+        if kind >> 3 == SEQUENCE_HEADER {
+            let end = u16::from_be_bytes(*content.last_chunk()?);
+            return Some(end.checked_shr(end.trailing_zeros() + 2)? & 1 == 1);
+        }
+    }
 }
 
 fn units<'a>(mut configuration: &'a [u8], mut stream: &'a [u8]) -> Option<Vec<&'a [u8]>> {
@@ -94,25 +191,6 @@ fn units<'a>(mut configuration: &'a [u8], mut stream: &'a [u8]) -> Option<Vec<&'
     }
     units.extend(iter::from_fn(|| counted(&mut stream, length_bytes)).take(MOST_PARTS));
     Some(units)
-}
-
-/// By the id of the image that each is for.
-fn hevc_configurations(file: &[u8]) -> Option<HashMap<u64, &[u8]>> {
-    let parts = content_of(meta(file)?, b"iprp")?;
-    let properties = Vec::from_iter(boxes(content_of(parts, b"ipco")?));
-    let (rest, mut found) = (&mut content_of(parts, b"ipma")?, HashMap::new());
-    let [version, _, _, flags] = *rest.split_off(..4)?.first_chunk()?;
-    let (index_bytes, mask) = if flags & 1 == 0 { (1, 0x7f) } else { (2, 0x7fff) };
-    for _ in 0..number(rest, 4)? {
-        let id = number(rest, if version == 0 { 2 } else { 4 })?;
-        for _ in 0..number(rest, 1)? {
-            let index = (number(rest, index_bytes)? as usize & mask).checked_sub(1);
-            if let Some(&(b"hvcC", Some(content))) = index.and_then(|it| properties.get(it)) {
-                found.insert(id, content);
-            }
-        }
-    }
-    Some(found)
 }
 
 fn number(rest: &mut &[u8], bytes: u8) -> Option<u64> {

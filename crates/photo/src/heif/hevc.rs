@@ -1,10 +1,12 @@
 //! Checks that each HEVC stream ends where its last block does.
 //!
 //! libde265 paints over a stream that does not, with a warning that libheif throws away. So we have it
-//! read each stream once more, for the warning alone.
+//! read each stream once more, for the warning, and again with another end, which must show.
 #![expect(unsafe_code, reason = "it calls a C library")]
 
+use std::collections::HashMap;
 use std::ffi::{c_int, c_void};
+use std::hash::{DefaultHasher, Hasher};
 use std::ptr::null_mut;
 use std::thread;
 
@@ -14,8 +16,23 @@ const DISABLE_DEBLOCKING: c_int = 7;
 const DISABLE_SAO: c_int = 8;
 /// As many as libheif gives to a grid's tiles.
 const THREADS: usize = 4;
+/// More bytes than an encoder writes to close a stream.
+const END_BYTES: usize = 32;
+const UNSPECIFIED: c_int = 2;
 
 type Decoder = *mut c_void;
+type Picture = *const c_void;
+
+/// What libde265 makes of one image.
+#[derive(Default, PartialEq)]
+pub struct Reading {
+    pub is_damaged: bool,
+    /// Unless it describes its colours, this may be only the standard's default.
+    pub has_limited_range: bool,
+    pub describes_colours: bool,
+    /// Of its pixels.
+    hash: u64,
+}
 
 pub struct Checker {
     new: unsafe extern "C" fn() -> Decoder,
@@ -23,7 +40,12 @@ pub struct Checker {
     push: unsafe extern "C" fn(Decoder, *const u8, c_int, i64, *mut c_void) -> c_int,
     flush: unsafe extern "C" fn(Decoder) -> c_int,
     decode: unsafe extern "C" fn(Decoder, *mut c_int) -> c_int,
-    take_picture: unsafe extern "C" fn(Decoder) -> *const c_void,
+    release: unsafe extern "C" fn(Decoder),
+    peek: unsafe extern "C" fn(Decoder) -> Picture,
+    plane: unsafe extern "C" fn(Picture, c_int, *mut c_int) -> *const u8,
+    sides: [unsafe extern "C" fn(Picture, c_int) -> c_int; 2],
+    /// The flag for the full range, and the matrix. Old releases have neither.
+    colours: [Option<unsafe extern "C" fn(Picture) -> c_int>; 2],
     warning: unsafe extern "C" fn(Decoder) -> c_int,
     free: unsafe extern "C" fn(Decoder) -> c_int,
 }
@@ -41,27 +63,52 @@ impl Checker {
                 push: *library.get("de265_push_NAL")?,
                 flush: *library.get("de265_flush_data")?,
                 decode: *library.get("de265_decode")?,
-                take_picture: *library.get("de265_get_next_picture")?,
+                release: *library.get("de265_release_next_picture")?,
+                peek: *library.get("de265_peek_next_picture")?,
+                plane: *library.get("de265_get_image_plane")?,
+                sides: [
+                    *library.get("de265_get_image_width")?,
+                    *library.get("de265_get_image_height")?,
+                ],
+                colours: ["de265_get_image_full_range_flag", "de265_get_image_matrix_coefficients"]
+                    .map(|name| library.get(name).ok().map(|it| *it)),
                 warning: *library.get("de265_get_warning")?,
                 free: *library.get("de265_free_decoder")?,
             })
         }
     }
 
-    pub fn finds_damage(&self, images: &[Vec<&[u8]>]) -> bool {
+    pub fn check_all(&self, images: &[(u64, Vec<&[u8]>)]) -> HashMap<u64, Reading> {
+        let check = |(id, units): &(u64, Vec<_>)| (*id, self.check(units));
         thread::scope(|scope| {
             let shares = images.chunks(images.len().div_ceil(THREADS).max(1));
-            let checks = Vec::from_iter(
-                shares.map(|share| scope.spawn(|| share.iter().any(|it| self.overruns(it)))),
-            );
-            checks.into_iter().any(|check| check.join().unwrap_or(true))
+            let checks = shares.map(|it| scope.spawn(move || Vec::from_iter(it.iter().map(check))));
+            let checks = Vec::from_iter(checks).into_iter();
+            checks.flat_map(|check| check.join().expect("it had memory")).collect()
         })
     }
 
-    fn overruns(&self, units: &[&[u8]]) -> bool {
-        // SAFETY: the decoder is this thread's alone, and copies each unit.
+    fn check(&self, units: &[&[u8]]) -> Reading {
+        let mut reading = self.read(units);
+        // The units of the first 32 types are slices, and one may be padded with zeros and threes.
+        let last = units.iter().rposition(|unit| unit.first().is_some_and(|it| it >> 1 < 32));
+        if let Some(last) = last.filter(|_| !reading.is_damaged)
+            && let Some(end) = units[last].iter().rposition(|byte| ![0, 3].contains(byte))
+            && end > 4 * END_BYTES
+        {
+            let (mut slice, mut altered) = (units[last].to_vec(), units.to_vec());
+            slice[end - END_BYTES..end].iter_mut().for_each(|byte| *byte = !*byte | 4);
+            altered[last] = &slice;
+            reading.is_damaged = self.read(&altered) == reading;
+        }
+        reading
+    }
+
+    fn read(&self, units: &[&[u8]]) -> Reading {
+        // SAFETY: the decoder is this thread's alone, and copies each unit. A picture lasts until it is
+        // released, and its rows are `stride` bytes apart, with a byte or two for a pixel.
         unsafe {
-            let (decoder, mut has_more, mut overruns) = ((self.new)(), 1, false);
+            let (decoder, mut has_more, mut reading) = ((self.new)(), 1, Reading::default());
             assert!(!decoder.is_null(), "there is no memory for a decoder");
             for filter in [DISABLE_DEBLOCKING, DISABLE_SAO] {
                 (self.set)(decoder, filter, 1);
@@ -72,13 +119,27 @@ impl Checker {
             (self.flush)(decoder);
             // Any error is libheif's to find.
             while has_more != 0 && (self.decode)(decoder, &mut has_more) == 0 {
-                (self.take_picture)(decoder);
+                let (picture, mut stride) = ((self.peek)(decoder), 0);
+                if !picture.is_null() {
+                    let [is_full, matrix] = self.colours.map(|get| get.map(|get| get(picture)));
+                    reading.has_limited_range = is_full == Some(0);
+                    reading.describes_colours = matrix.is_some_and(|it| it != UNSPECIFIED);
+                    let [width, height] = self.sides.map(|side| side(picture, 0) as usize);
+                    let (plane, mut hasher) =
+                        ((self.plane)(picture, 0, &mut stride), DefaultHasher::new());
+                    for row in (0..height).map(|row| plane.add(row * stride as usize)) {
+                        hasher.write(std::slice::from_raw_parts(row, width));
+                    }
+                    reading.hash = hasher.finish();
+                    (self.release)(decoder);
+                }
                 while let warning @ 1.. = (self.warning)(decoder) {
-                    overruns |= matches!(warning, CTB_OUTSIDE_IMAGE_AREA | EOSS_BIT_NOT_SET);
+                    reading.is_damaged |=
+                        matches!(warning, CTB_OUTSIDE_IMAGE_AREA | EOSS_BIT_NOT_SET);
                 }
             }
             (self.free)(decoder);
-            overruns
+            reading
         }
     }
 }

@@ -11,15 +11,18 @@ use bytes::Bytes;
 use image::metadata::Orientation;
 use tailcut_bundle::manifest::InputSpec;
 
+use self::boxes::MainImage;
 pub use self::boxes::{coded_length, header};
 use self::library::Library;
 use super::file::Encoding;
 use super::{Fit, PhotoError, damaged};
 
+const FULL_RANGE: u8 = 0x80;
+
 pub struct Decoder<'a> {
     file: &'a [u8],
     library: Library,
-    hevc: Vec<Vec<&'a [u8]>>,
+    hevc: Vec<(u64, Vec<&'a [u8]>)>,
     checker: Option<hevc::Checker>,
 }
 
@@ -37,13 +40,45 @@ impl<'a> Decoder<'a> {
         if boxes::has_hole(file) {
             return Err(damaged("zeros stand in for a part of it"));
         }
-        if checker.is_some_and(|it| it.finds_damage(&hevc)) {
+        let readings = checker.map(|it| it.check_all(&hevc)).unwrap_or_default();
+        if readings.values().any(|it| it.is_damaged) {
             return Err(damaged("its data does not end where its picture does"));
         }
-        let image = library.decode(file, header(file)?.encoding == Encoding::Avif)?;
+        let main = MainImage::of(file).unwrap_or_default();
+        let boxed = main.range_flags.first().map(|&flags| flags & FULL_RANGE != 0);
+        let has_full_range = match readings.get(&main.coded_id) {
+            // Sony's cameras say so in the stream, and wrongly the opposite in the box.
+            Some(stream) if stream.has_limited_range && stream.describes_colours => false,
+            Some(stream) => boxed.unwrap_or(!stream.has_limited_range),
+            None if main.is_grey => {
+                boxed.or_else(|| boxes::grey_av1_has_full_range(file, main.coded_id)) != Some(false)
+            }
+            None => boxed != Some(false),
+        };
+        // libheif leaves greys in a limited range as they are, so we stretch those.
+        let mended = mended(file, &main, has_full_range || main.is_grey);
+        let mut image = library.decode(&mended, header(file)?.encoding == Encoding::Avif)?;
+        if main.is_grey && !has_full_range {
+            let stretched = |grey: u8| (u16::from(grey.clamp(16, 235) - 16) * 255 + 109) / 219;
+            image.iter_mut().for_each(|grey| *grey = stretched(*grey) as u8);
+        }
         // The library has turned it upright.
         let size = [image.width(), image.height()];
         let fits = specs.iter().map(|spec| Fit::new(size, 1, Orientation::NoTransforms, spec));
         Ok(Fit::apply_all(&Vec::from_iter(fits), image.into()))
     }
+}
+
+/// The file as libheif is to read it.
+fn mended(file: &[u8], main: &MainImage, has_full_range: bool) -> Vec<u8> {
+    let mut copy = file.to_vec();
+    let place = |byte: &u8| std::ptr::from_ref(byte).addr() - file.as_ptr().addr();
+    for flags in &main.range_flags {
+        copy[place(flags)] = if has_full_range { FULL_RANGE } else { 0 };
+    }
+    // Old releases refuse a gain map or EXIF that is for two images, as from iOS 18 on. We need neither.
+    for reference in boxes::references(file).filter(|it| it.count > 1 && it.name != b"dimg") {
+        copy[place(&reference.name[0])..][..4].copy_from_slice(b"free");
+    }
+    copy
 }

@@ -1,0 +1,118 @@
+"""HEICs and AVIFs as phones and cameras lay them out get their own pixels."""
+
+import struct
+
+import numpy as np
+import pytest
+from PIL import Image, ImageOps
+
+from clients import request
+from fleets import DEMO_BUNDLE
+from test_heif import SIDE, heic, heif_enc, prepared  # noqa: F401
+from test_pixels import picture, saved
+
+SCENE = ImageOps.autocontrast(picture((4, 3))).resize((320, 256))
+
+
+def box(name: bytes, content: bytes, is_versioned=True) -> bytes:
+    content = bytes(4 * is_versioned) + content
+    return (len(content) + 8).to_bytes(4) + name + content
+
+
+def coded(file: bytes, *more: bytes) -> tuple:
+    """The only image of a file, as an item with `more` properties."""
+    starts = [file.index(name) - 4 for name in (b"hvcC", b"ispe", b"mdat")]
+    *properties, data = (file[at:][: int.from_bytes(file[at : at + 4])] for at in starts)
+    return b"hvc1", [*properties, *more], data[8:]
+
+
+def container(items: list[tuple], references=()) -> bytes:
+    """Each item is a type, properties and data. Their ids count from 1, which is the photo."""
+    start = box(b"ftyp", b"heic\0\0\0\0mif1heic", False)
+    count, properties, names, owners = len(items).to_bytes(2), [], b"", b""
+    for id, (kind, own, _) in enumerate(items, 1):
+        properties += [it for it in own if it not in properties]
+        names += box(b"infe", struct.pack(">B3xH2x4sx", 2, id, kind), False)
+        owners += struct.pack(">HB", id, len(own)) + bytes(properties.index(it) + 1 for it in own)
+    links = b"".join(
+        box(name, struct.pack(f">{2 + len(to)}H", source, len(to), *to), False)
+        for name, source, to in references
+    )
+
+    def meta(offset: int) -> bytes:
+        places = b""
+        for id, (*_, data) in enumerate(items, 1):
+            places += struct.pack(">H2xHII", id, 1, offset, len(data))
+            offset += len(data)
+        lists = box(b"ipco", b"".join(properties), False) + box(b"ipma", bytes(2) + count + owners)
+        parts = [box(b"hdlr", struct.pack("4x4s13x", b"pict")), box(b"pitm", b"\0\1")]
+        parts += [box(b"iinf", count + names), box(b"iref", links), box(b"iprp", lists, False)]
+        return box(b"meta", b"".join([*parts, box(b"iloc", b"\x44\0" + count + places)]))
+
+    data = box(b"mdat", b"".join(item[2] for item in items), False)
+    return start + meta(len(start + meta(0)) + 8) + data
+
+
+def distance(tmp_path, file: bytes, image: Image.Image) -> float:
+    [row] = prepared(tmp_path, [file])
+    expected = image.convert("RGB").resize((SIDE, SIDE), Image.Resampling.BILINEAR)
+    return np.abs(row.transpose(1, 2, 0) - np.array(expected, int)).mean()
+
+
+def test_a_gain_map_may_be_for_two_images(heic, tmp_path):  # noqa: F811
+    kind = box(b"auxC", b"urn:com:apple:photo:2020:aux:hdrgainmap\0")
+    photo, gains = coded(heic(SCENE)), coded(heic(SCENE.rotate(90)), kind)
+    items = [photo, gains, (b"tmap", photo[1][1:], bytes(62)), (b"Exif", [], bytes(20))]
+    links = [(b"auxl", 2, [1, 3]), (b"dimg", 3, [1, 2]), (b"cdsc", 4, [1, 3])]
+    assert distance(tmp_path, container(items, links), SCENE) < 2
+
+
+def test_a_deep_thumbnail_does_not_make_a_photo_too_large(heic, nodes):  # noqa: F811
+    size = 8192, 6144
+    grid = (
+        b"grid",
+        [box(b"ispe", struct.pack(">II", *size))],
+        struct.pack(">2x2B2H", 5, 7, *size),
+    )
+    tiles = [coded(heic(SCENE.resize((1024, 1024))))] * 48
+    thumbnail = coded(heic(SCENE), box(b"pixi", bytes([3, 10, 10, 10])))
+    file = container([grid, *tiles, thumbnail], [(b"dimg", 1, range(2, 50)), (b"thmb", 50, [1])])
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    status, body = request(nodes.frontend(), "/classify?timeout=60000000", file)
+    assert status == 200, body
+
+
+def test_a_large_avif_with_all_of_its_colour_has_the_memory_that_it_needs(tmp_path):
+    file = saved("AVIF", SCENE.resize((8000, 5500)), speed=10, subsampling="4:4:4")
+    assert distance(tmp_path, file, SCENE) < 2
+
+
+@pytest.mark.parametrize("range", ["limited", "full"])
+@pytest.mark.parametrize("description", [b"colrnclx", b"colrprof"])
+def test_a_grey_avif_is_not_washed_out(tmp_path, range, description):
+    file = saved("AVIF", grey := SCENE.convert("L"), range=range, subsampling="4:0:0", quality=95)
+    assert distance(tmp_path, file.replace(b"colrnclx", description), grey) < 1
+
+
+@pytest.mark.parametrize("mode", ["L", "RGB"])
+@pytest.mark.parametrize("flag", [None, 0, 0x80])
+def test_nor_is_a_heic_whose_stream_says_that_its_range_is_limited(
+    heic,  # noqa: F811
+    tmp_path,
+    mode,
+    flag,
+):
+    limited = SCENE.convert(mode).point(lambda value: round(16 + value * 219 / 255))
+    file = heic(limited, "-p", "x265:range=limited", "-p", "x265:colormatrix=6")
+    colours = box(b"colr", struct.pack(">4s3HB", b"nclx", 1, 13, 6, flag or 0), False)
+    item = coded(file) if flag is None else coded(file, colours)
+    assert distance(tmp_path, container([item]), SCENE.convert(mode)) < 1
+
+
+def test_a_heic_whose_picture_ends_before_its_data_is_refused(heic, tmp_path):  # noqa: F811
+    kind, properties, data = coded(heic(SCENE))
+    assert int.from_bytes(data[:4]) == len(data) - 4
+    longer = data[4:] + b"what the picture lacks" * 9
+    files = [container([(kind, properties, len(it).to_bytes(4) + it)]) for it in (data[4:], longer)]
+    assert [row is None for row in prepared(tmp_path, files)] == [False, True]
