@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::{fs, io};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use bytes::Bytes;
 use prost::Message;
@@ -23,6 +24,8 @@ use crate::{Graph, onnx, weights};
 const TRAINED_FOR: &str = "tailcut.trained_for";
 /// A smaller one is read however short memory is.
 const LARGE_FILE: u64 = 32 << 20;
+
+static READING_LARGE_FILE: Mutex<()> = Mutex::new(());
 
 /// Files by name. One that is open outlives its deletion.
 type Held = BTreeMap<String, Arc<File>>;
@@ -102,8 +105,10 @@ impl Bundle {
         };
         for file in bundle.manifest.files.clone().keys() {
             let bytes = bundle.dir.join(file).metadata().map_or(0, |it| it.len());
+            // Or several that are opened at once would all count on the same free memory.
+            let _turn = (bytes > LARGE_FILE).then(|| READING_LARGE_FILE.lock());
             if bytes > LARGE_FILE {
-                memory::room_after(bytes)?;
+                wait_for_room(bytes)?;
             }
             let content = Bytes::from(bundle.read_verified(file)?);
             if [MODEL_FILE, PARITY_FILE].contains(&file.as_str()) {
@@ -239,6 +244,14 @@ impl Bundle {
         }
         Ok(())
     }
+}
+
+/// The allocator may take a moment to give back the memory of the file before.
+fn wait_for_room(bytes: u64) -> Result<u64, NoMemory> {
+    for _ in (0..20).take_while(|_| memory::room_after(bytes).is_err()) {
+        thread::sleep(Duration::from_millis(25));
+    }
+    memory::room_after(bytes)
 }
 
 fn read(path: &Path, held: Option<&Arc<File>>) -> Result<Vec<u8>, BundleError> {
