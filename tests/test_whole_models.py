@@ -89,8 +89,8 @@ def test_weights_come_only_from_whole_files_in_the_models_folder(nodes, tmp_path
 
 def test_a_link_may_stay_within_the_models_folder(nodes, tmp_path):
     model = export(tmp_path / "theirs", "initializer")
-    model.with_name("blob").write_bytes(BIAS.tobytes())
-    model.with_name("weights.bin").symlink_to("blob")
+    model.with_name("model.data").write_bytes(BIAS.tobytes())
+    model.with_name("weights.bin").symlink_to("model.data")
     (tmp_path / "latest").symlink_to("theirs")
     linked = tmp_path / "latest/model.onnx"
     assert "weights.bin" in nodes.run("deploy", linked, "--form=logits").stderr
@@ -161,7 +161,18 @@ def test_a_bundle_that_refers_to_another_file_is_refused(nodes, tmp_path, place)
     assert 'weights are in another file, "tls.key"' in said
 
 
-@pytest.mark.parametrize("name", ["key.der", "client.P12", ".gnupg/private", ".random"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "key.der",
+        "client.P12",
+        ".gnupg/private",
+        ".random",
+        "secret.bin",
+        "wallet.data",
+        "model.key",
+    ],
+)
 @pytest.mark.parametrize("is_linked", [False, True])
 def test_a_binary_secret_beside_the_model_does_not_pass_for_weights(
     nodes, tmp_path, name, is_linked
@@ -175,8 +186,9 @@ def test_a_binary_secret_beside_the_model_does_not_pass_for_weights(
         Model(model, form="logits")
 
 
-@pytest.mark.xfail(strict=True, reason="such a file is just what a model's own weights may be")
-def test_a_binary_secret_with_a_plain_name_does_not_pass_for_weights(nodes, tmp_path):
-    model = export(tmp_path / "home", "initializer", "secret.bin")
-    model.with_name("secret.bin").write_bytes(bytes(range(48)))
-    assert nodes.run("deploy", model, "--form=logits", check=False).returncode != 0
+def test_a_model_keeps_its_weights_when_renamed_but_gets_no_other_models(nodes, tmp_path):
+    model = export(tmp_path / "home", "initializer", "other.onnx.data")
+    model.with_name("other.onnx.data").write_bytes(BIAS.tobytes())
+    nodes.run("deploy", model, "--form=logits")
+    model.with_name("other.onnx").symlink_to(DEMO_BUNDLE / "model.onnx")
+    assert "may be a secret" in nodes.run("deploy", model, "--form=logits", check=False).stderr

@@ -1,9 +1,9 @@
 //! An ONNX file may keep any of its tensors in another file, as PyTorch's do by default. A bundle
 //! needs them all inside, or its digest would not cover what runs, and a model could read any file
-//! of a server's. `python/tailcut/train/weights.py` is the twin that trains.
+//! of a server's.
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
 use std::path::{Component, Path};
 
@@ -21,10 +21,6 @@ const MOST_BYTES: u64 = i32::MAX as u64;
 const MOST_SNIFFED: u64 = 16 << 10;
 const FEWEST_LETTERS: usize = 9;
 const ODD_ONE_IN: usize = 12;
-
-/// How the names of binary keys and stores of secrets end.
-const SECRETS: [&str; 12] =
-    ["der", "key", "p8", "p12", "pfx", "pk8", "jks", "keystore", "keytab", "gpg", "kdbx", "db"];
 
 const OPERATOR: u32 = 4;
 const RAW_DATA: u32 = 9;
@@ -144,11 +140,6 @@ impl Place {
     fn read(&self, model: &Path, room: u64) -> Result<Vec<u8>> {
         let name = self.file()?;
         let mut file = open_beside(model, Path::new(name))?;
-        ensure!(
-            !is_text(&file)?,
-            "it takes {name:?} for weights, but that file is text, and may be a secret of yours\n\
-             hint: if it is Git LFS's pointer, run `git lfs pull`. Otherwise distrust the model"
-        );
         let number = |key| self.entry(key).map(str::parse::<u64>).transpose();
         let offset = number("offset")?.unwrap_or(0);
         let rest = file.metadata()?.len().saturating_sub(offset);
@@ -178,19 +169,39 @@ fn open_beside(model: &Path, name: &Path) -> Result<File> {
         "its weights are outside its folder, since {name:?} leads to {path:?}\n\
          hint: if those are its weights, copy them in place of the link, as `cp -rL` does"
     );
-    ensure!(
-        !is_named_as_secret(path.strip_prefix(&folder).unwrap_or(Path::new(""))),
-        "it takes {path:?} for weights, but that is hidden or named as a key, and may be a secret\n\
-         hint: distrust the model. If those are its weights, save it as one file with `onnx.save`"
-    );
     ensure!(path.is_file(), "its weights in {name:?} are not a plain file");
-    File::open(path).with_context(unreadable)
+    let file = File::open(&path).with_context(unreadable)?;
+    ensure!(
+        !is_text(&file)?,
+        "it takes {name:?} for weights, but that file is text, and may be a secret of yours\n\
+         hint: if it is Git LFS's pointer, run `git lfs pull`. Otherwise distrust the model"
+    );
+    ensure!(
+        path.parent() == blobs || is_named_as_weights(&path, &model),
+        "it takes {path:?} for weights, but that is not named as its weights are, and may be a \
+         secret\nhint: distrust the model. If those are its weights, save it as one file with \
+         `onnx.save(onnx.load(FILE), FILE)`"
+    );
+    Ok(file)
 }
 
-fn is_named_as_secret(path: &Path) -> bool {
-    let ending = path.extension().unwrap_or_default();
-    SECRETS.iter().any(|secret| ending.eq_ignore_ascii_case(secret))
-        || path.iter().any(|part| part.as_encoded_bytes().starts_with(b"."))
+/// Whether it has a name that exporters give to weights. Any bytes can pass for those, so only the
+/// name can show that a file came with the model.
+fn is_named_as_weights(path: &Path, model: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    if let Some((stem, _)) = name.split_once(".onnx") {
+        // It may keep the name that the model had, but not be another's.
+        let owner = path.with_file_name(format!("{stem}.onnx"));
+        let length = |path: &Path| path.metadata().ok().map(|it| it.len());
+        let is_copy =
+            || length(&owner) == length(model) && fs::read(&owner).ok() == fs::read(model).ok();
+        return !owner.exists() || is_copy();
+    }
+    let (stem, ending) = name.split_once('.').unwrap_or((&name, "data"));
+    // The onnx package makes up a UUID.
+    let is_uuid = stem.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
+    (is_uuid || ["model", "weights"].contains(&stem))
+        && ["bin", "data", "pb", "weights"].contains(&ending)
 }
 
 /// A download often lands beside tokens and keys. Most are text, which no run of weights is.

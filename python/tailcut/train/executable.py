@@ -23,11 +23,11 @@ def find_model(model: str | Path) -> tuple[Path, str | None]:
     return (Path(found["file"]), found["name"]) if found else (Path(model), None)
 
 
-def adapt_ports(model: bytes, output: str | None, form: str | None) -> tuple[bytes, list[str]]:
-    """The model with an input and class scores that a bundle can have, and notes for the user."""
-    adapted = _run("adapt-ports", *_words({"output": output, "form": form}), input=model)
-    notes, _, content = adapted.partition(b"\n")
-    return (content, json.loads(notes)) if adapted else (model, [])
+def read_model(path: Path, output: str | None, form: str | None) -> tuple[bytes, list[str]]:
+    """The model as one file, with ports that a bundle can have, and notes for the user."""
+    said = _run("read-model", *_words({"output": output, "form": form}), path.absolute())
+    notes, _, content = said.partition(b"\n")
+    return content, json.loads(notes)
 
 
 def read_input(model: Path, port: Fields, flags: Fields) -> tuple[Fields, int, list[str]]:

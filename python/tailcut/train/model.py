@@ -10,7 +10,6 @@ import onnxruntime as ort
 from . import executable, outputs
 from .errors import Unusable
 from .forms import Form
-from .weights import as_one_file
 
 Feed = dict[str, np.ndarray]
 """A model's inputs, by name."""
@@ -46,7 +45,7 @@ class Model:
         """The keywords are the flags of `tailcut train` for what the file does not say."""
         self.path, self._input_flags = path, input_flags
         try:
-            self.bytes, port_notes = executable.adapt_ports(as_one_file(path), output, form)
+            self.bytes, port_notes = executable.read_model(path, output, form)
             self.session = open_session(self.bytes, gpu=True)
         except Exception as error:
             raise Unusable(

@@ -125,15 +125,9 @@ fn write(
     out: &Path,
 ) -> Result<(Bundle, Vec<String>)> {
     let write = || {
-        let (model, files) = weights::as_one_file(fs::read(path)?, path).context(NOT_ONNX)?;
-        let mut notes = Vec::new();
-        let adapted =
-            ports::adapt(&model, args.outputs.output.as_deref(), args.outputs.form, &mut notes);
-        let model = adapted.context(NOT_ONNX)?.unwrap_or(model);
+        let (model, mut notes) =
+            read_model(path, args.outputs.output.as_deref(), args.outputs.form)?;
         let manifest = describe(path, name, &model, args, &mut notes)?;
-        if !files.is_empty() {
-            notes.push(format!("took in the weights in {:?}", Vec::from_iter(files)));
-        }
         manifest.check().map_err(|problem| anyhow!(problem))?;
         fs::write(out.join(MODEL_FILE), model)?;
         fs::write(out.join(MANIFEST_FILE), serde_json::to_vec_pretty(&manifest)?)?;
@@ -145,6 +139,21 @@ fn write(
 }
 
 const NOT_ONNX: &str = "it is not a whole ONNX model that ONNX Runtime can run";
+
+/// The model as a bundle would hold it, and notes for the user.
+fn read_model(
+    path: &Path,
+    output: Option<&str>,
+    form: Option<FormFlag>,
+) -> Result<(Vec<u8>, Vec<String>)> {
+    let (model, files) = weights::as_one_file(fs::read(path)?, path).context(NOT_ONNX)?;
+    let mut notes = Vec::new();
+    if !files.is_empty() {
+        notes.push(format!("took in the weights in {:?}", Vec::from_iter(files)));
+    }
+    let adapted = ports::adapt(&model, output, form, &mut notes).context(NOT_ONNX)?;
+    Ok((adapted.unwrap_or(model), notes))
+}
 
 fn load(model: &[u8]) -> Result<(ort::session::Session, onnx::Graph)> {
     let session = Device::ONE_CORE.open(library::environment()?, model).context(NOT_ONNX)?;

@@ -12,16 +12,17 @@ use tailcut_bundle::manifest::InputSpec;
 use tailcut_photo::Photo;
 
 use super::input::{self, Port};
-use super::{FormFlag, labels, outputs, ports, source};
+use super::{FormFlag, labels, outputs, source};
 
 #[derive(clap::Subcommand)]
 pub enum Step {
     /// Prints the ONNX file and the name of a model on the hub or in a folder, and otherwise null.
     #[command(hide = true)]
     FindModel { model: PathBuf },
-    /// Reads a model. If it needs other ports, writes a line of notes and then the model with those.
+    /// Writes a line of notes, and then the model as a bundle would hold it.
     #[command(hide = true)]
-    AdaptPorts {
+    ReadModel {
+        model: PathBuf,
         #[arg(long)]
         output: Option<String>,
         #[arg(long, value_parser = FormFlag::parse)]
@@ -76,13 +77,10 @@ impl Step {
         let mut out = io::stdout().lock();
         match self {
             Self::FindModel { model } => serde_json::to_writer(&mut out, &source::find(&model)?)?,
-            Self::AdaptPorts { output, form } => {
-                let (mut model, mut notes) = (Vec::new(), Vec::new());
-                io::stdin().read_to_end(&mut model)?;
-                if let Some(model) = ports::adapt(&model, output.as_deref(), form, &mut notes)? {
-                    writeln!(out, "{}", json!(notes))?;
-                    out.write_all(&model)?;
-                }
+            Self::ReadModel { model, output, form } => {
+                let (model, notes) = super::read_model(&model, output.as_deref(), form)?;
+                writeln!(out, "{}", json!(notes))?;
+                out.write_all(&model)?;
             }
             Self::ReadInput { model, port, flags } => {
                 let mut notes = Vec::new();
