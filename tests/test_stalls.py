@@ -214,9 +214,19 @@ def test_a_new_fleet_queues_a_patient_batch_that_outnumbers_its_lanes(start_flee
 
 def test_no_thread_is_so_starved_that_a_killed_frontend_keeps_its_clients_waiting(fleet):
     pid = fleet.pids("frontends")[0]
-    for thread in map(int, os.listdir(f"/proc/{pid}/task")):
-        assert os.sched_getscheduler(thread) == os.sched_getscheduler(pid)
-        assert os.getpriority(os.PRIO_PROCESS, thread) <= os.getpriority(os.PRIO_PROCESS, pid) + 5
+    policy, niceness = os.sched_getscheduler(pid), os.getpriority(os.PRIO_PROCESS, pid)
+
+    def is_starved(thread: int) -> bool:
+        try:
+            assert os.sched_getscheduler(thread) == policy
+            return os.getpriority(os.PRIO_PROCESS, thread) > niceness + 5
+        except ProcessLookupError:
+            return False
+
+    wait_until(
+        lambda: not any(is_starved(int(it)) for it in os.listdir(f"/proc/{pid}/task")),
+        "the threads of earlier tests' large requests to end",
+    )
 
 
 @pytest.mark.parametrize("is_new", [True, False], ids=["new connection", "open connection"])

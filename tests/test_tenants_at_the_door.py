@@ -1,12 +1,14 @@
 """What strangers hear, what one token may hold, and what revoking it does."""
 
+import os
+import signal
 from contextlib import ExitStack
 
 import pytest
 
 from clients import connect, read_response, request
-from fleets import DEMO_BUNDLE, wait_until
-from proxies import Relay
+from fleets import DEMO_BUNDLE, free_ports, wait_until
+from proxies import Relay, counter, running_proxy
 from test_true_refusals import PHOTO
 
 ANN, BO = "a" * 32, "b" * 32
@@ -59,3 +61,22 @@ def test_a_revoked_token_loses_its_upload_and_stops_no_frontend_from_starting(no
         connection.sendall(PHOTO[-1:])
         assert read_response(connection)[0] == 401
     assert status(nodes.frontend(flags=flags), ANN) == 200
+
+
+def test_a_proxy_that_carries_only_large_photos_hears_of_a_new_deadline(nodes, tokens):
+    address, flags = f"127.0.0.1:{free_ports(1)[0]}", [f"--tokens={tokens}"]
+    [pid] = nodes.frontend(address, deadline_ms=1, flags=flags).pids("frontends")
+    large, as_ann = PHOTO + b"video" * 300_000, {"authorization": f"Bearer {ANN}"}
+
+    def is_answered(path: str) -> bool:
+        return request(proxy, path, large, as_ann)[0] == 200
+
+    with running_proxy([address]) as proxy:
+        wait_until(lambda: is_answered("/classify?timeout=1500000"), "the frontend")
+        os.kill(pid, signal.SIGKILL)
+        os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+        nodes.frontend(address, deadline_ms=1, flags=flags)
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready"), "the link")
+        wait_until(lambda: is_answered("/classify?timeout=30000000"), "the new frontend")
+        nodes.run("configure", "fashion", "--deadline-ms=20000")
+        wait_until(lambda: is_answered("/classify"), "the new deadline")

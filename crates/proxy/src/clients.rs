@@ -32,7 +32,12 @@ impl Clients {
 
     fn in_use(&self) -> impl Iterator<Item = &Arc<Driver>> {
         let bulk = self.bulk.iter().filter_map(|(it, is_wanted)| is_wanted.get().and(Some(it)));
-        bulk.chain([&self.live])
+        [&self.live].into_iter().chain(bulk)
+    }
+
+    /// One that knows the models. A frontend tells only the links that have carried a token.
+    pub fn informed(&self) -> &Driver {
+        self.in_use().find(|it| it.hears_of_models()).unwrap_or(&self.live)
     }
 
     pub fn set_frontends(&self, found: Found) {

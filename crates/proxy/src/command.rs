@@ -73,6 +73,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     tailcut_wire::raise_open_file_limit();
     args.limits.reserve_descriptors();
+    crate::peek::start_threads();
     let runtime = runtime::build()?;
     let served = runtime.block_on(serve(args));
     // A read of stdin or a name's look-up may never end.

@@ -24,6 +24,10 @@ pub struct KnownDeadlines {
 type Name = (String, String);
 
 impl KnownDeadlines {
+    pub fn is_current(&self) -> bool {
+        !self.said.is_empty()
+    }
+
     pub fn of(&self, model: &str) -> Option<Duration> {
         self.agreed.get(model).copied()
     }

@@ -131,6 +131,10 @@ impl Driver {
         outcome
     }
 
+    pub fn hears_of_models(&self) -> bool {
+        self.state.lock().unwrap().deadlines.is_current()
+    }
+
     /// What a request to this model is allowed if it does not say, as a frontend last told us.
     pub fn deadline_of(&self, model: &str) -> Option<Duration> {
         self.state.lock().unwrap().deadlines.of(model)

@@ -27,6 +27,11 @@ const THREADS: usize = 2;
 static SMALL: LazyLock<Lane> = LazyLock::new(|| Lane::new("small bodies"));
 static LARGE: LazyLock<Lane> = LazyLock::new(|| Lane::new("large bodies"));
 
+/// Call it before listening, so that no request waits for them.
+pub fn start_threads() {
+    _ = [&SMALL, &LARGE].map(LazyLock::force);
+}
+
 /// A few threads for work that is too slow for the one that serves queries.
 struct Lane {
     threads: Runtime,
@@ -77,7 +82,7 @@ impl Proxy {
         let method = head.uri.path().trim_end_matches('/').rsplit('/').next();
         let usual = || match method? {
             "infer" | "classify" | "embed" | "ModelInfer" | grpc::stream::METHOD => {
-                longest_timeout(&peeked.model, |model| self.client.deadline_of(model))
+                longest_timeout(&peeked.model, |model| self.clients.informed().deadline_of(model))
             }
             _ => Some(self.client.time_to_inform()),
         };
@@ -87,8 +92,8 @@ impl Proxy {
             // If a frontend says that one of a list is unknown, this is the likeliest.
             let listed = models_in(&peeked.model).map(|it| (it.model, it.version.unwrap_or("")));
             let (model, version) = listed.min_by_key(|(model, version)| {
-                let is_held = self.client.holder_of(model, version).is_some();
-                (is_held, self.client.deadline_of(model).is_some())
+                let is_held = self.clients.informed().holder_of(model, version).is_some();
+                (is_held, self.clients.informed().deadline_of(model).is_some())
             })?;
             (peeked.model, peeked.version) = (model.into(), version.into());
         }

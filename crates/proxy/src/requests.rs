@@ -121,7 +121,7 @@ impl Service for Proxy {
     }
 
     fn usual_timeout(&self, model: &str) -> Option<Duration> {
-        self.client.deadline_of(model)
+        self.clients.informed().deadline_of(model)
     }
 
     fn turned_away(&self, error: &Error) {
@@ -228,7 +228,8 @@ impl Proxy {
         if self.client.has_met_release_0_3() {
             Box::pin(self.check_digest(head, &body)).await?;
         }
-        let usual = self.client.deadline_of(&model).unwrap_or_else(|| self.gate.deadline());
+        let usual =
+            self.clients.informed().deadline_of(&model).unwrap_or_else(|| self.gate.deadline());
         let client = self.clients.choose(body.len(), timeout.unwrap_or(usual), usual).await;
         let request = (RequestHead::new(protocol, head), body);
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();
@@ -248,7 +249,7 @@ impl Proxy {
         if let Some((_, version)) =
             unknown.iter().find(|(why, _)| reason.is_some_and(|it| it == why.word()))
             && !model.is_empty()
-            && let Some(holder) = self.client.holder_of(&model, version)
+            && let Some(holder) = self.clients.informed().holder_of(&model, version)
         {
             let name = if version.is_empty() { model } else { format!("{model}/{version}") };
             let advice = format!("frontend {holder} has `{name}`, but has not answered; retry");

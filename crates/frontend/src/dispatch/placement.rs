@@ -30,6 +30,8 @@ const CAN_WAIT: Duration = Duration::from_millis(25);
 static APART: LazyLock<Runtime> = LazyLock::new(|| on_one_thread("dispatch"));
 
 pub async fn run(mut driver: Driver) -> io::Result<()> {
+    // Once it is needed, there is no time to start it, and the machine may have no thread to give.
+    LazyLock::force(&APART);
     loop {
         let is_busy = when(|it| it.ran > BUSY && it.has_cores(0.25));
         in_turn(pin!(driver.run_until(is_busy)), |_, _| CAN_WAIT).await?;

@@ -14,6 +14,8 @@ pub struct Footprint<'a> {
     /// Of all rows, as the model takes them.
     input_bytes: usize,
     is_background: bool,
+    /// So much for the outputs needs no further check, or finished work would be lost for a few bytes.
+    allowed: usize,
     /// For the outputs, and then for the response.
     pub lease: Lease,
 }
@@ -26,7 +28,7 @@ impl<'a> Footprint<'a> {
             false => request.bytes(),
         };
         let is_background = request.options.priority == Priority::BACKGROUND;
-        Self { memory, rows, input_bytes, is_background, lease: memory.lease() }
+        Self { memory, rows, input_bytes, is_background, allowed: 0, lease: memory.lease() }
     }
 
     /// For a request that holds `file_bytes` of photos, of which it has `decoded` so many.
@@ -37,11 +39,11 @@ impl<'a> Footprint<'a> {
 
     /// Sets aside this much in all for the outputs.
     pub fn reserve(&mut self, bytes: usize) -> Result<(), Error> {
-        if bytes > self.lease.bytes() {
+        if bytes > self.allowed {
             self.check(self.input_bytes + self.lease.bytes(), self.input_bytes + bytes, bytes)?;
-            self.lease.grow_to(bytes)?;
+            self.allowed = bytes + SMALL_BYTES;
         }
-        Ok(())
+        self.lease.grow_to(bytes)
     }
 
     /// The same for the outputs of the first few `rows`. A refusal goes by what all would take.
