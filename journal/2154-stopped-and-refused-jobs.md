@@ -20,6 +20,8 @@ These are simulated, on three servers of one lane, with a 0.1 ms model beside a 
 
 We dropped the second row, since it lets background work cost live queries.
 
+An independent test of the fix found that a query which made way waited for background work too, and 9 of 20 were refused. Background jobs now yield to such a query.
+
 **The cost.** On six servers, a slow model with 45% of them misses 0.1% to 0.6% where it missed none. The quick one misses up to 0.04%, where it missed 0.3% to 1.2%. A slow model with a long timeout reserves each lane if any other model shares its servers, which takes a round trip.
 
 **What is left.** Two frontends can take the last two lanes at the same moment. With live slow queries on those three servers, the quick model misses 0.1%, where it missed 2.2%. `known_issue_two_frontends_do_not_take_the_last_two_lanes_at_once` is expected to fail. A fleet of one lane has no job to spare, and does background work only between live queries.

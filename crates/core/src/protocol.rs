@@ -175,6 +175,10 @@ impl Priority {
     pub fn yields(self) -> bool {
         self >= Self::PATIENT
     }
+
+    pub fn yields_to(self, other: Self) -> bool {
+        self.yields() && other < self
+    }
 }
 
 /// Asks for the next lane that comes free. It stands until it is [granted](Update::Granted) or replaced.

@@ -136,17 +136,17 @@ impl Lanes {
         }
     }
 
-    /// The yielding job that has done least, with its lane.
-    fn youngest_yielding(&self) -> Option<(usize, &Running)> {
+    /// The yielding job of the lowest priority that has done least, with its lane.
+    fn youngest_yielding(&self, to: Priority) -> Option<(usize, &Running)> {
         let running = self.slots.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref()?)));
-        let yielding = running.filter(|(_, it)| it.job.yields() && !it.is_preempted);
-        yielding.max_by_key(|(_, it)| it.started)
+        let yielding = running.filter(|(_, it)| it.job.priority.yields_to(to) && !it.is_preempted);
+        yielding.max_by_key(|(_, it)| (it.job.priority, it.started))
     }
 
     /// Chooses a job to stop, if there is no other lane for one of so many queries.
-    pub fn preempt(&mut self, queries: usize) -> Option<usize> {
+    pub fn preempt(&mut self, queries: usize, claim: Priority) -> Option<usize> {
         let opening = self.slots.iter().filter(|it| it.as_ref().is_none_or(|it| it.is_preempted));
-        let (lane, _) = self.youngest_yielding().filter(|_| queries > opening.count())?;
+        let (lane, _) = self.youngest_yielding(claim).filter(|_| queries > opening.count())?;
         self.slots[lane].as_mut()?.is_preempted = true;
         Some(lane)
     }
@@ -159,7 +159,7 @@ impl Lanes {
         now: Time,
     ) -> Option<Duration> {
         let is_full = self.in_use + queued.len() >= self.count();
-        let running = self.youngest_yielding().map(|(_, it)| now - it.started);
+        let running = self.youngest_yielding(Priority::LIVE).map(|(_, it)| now - it.started);
         let starting = queued.filter(|it| it.yields()).map(|_| Duration::ZERO).take(1);
         is_full.then(|| starting.chain(running).min())?
     }
@@ -237,23 +237,23 @@ impl Lanes {
     }
 
     /// When a job can expect a lane, behind those that are queued. With no `kind` it is taken to be
-    /// a query like the last. If it `stops` jobs that yield, their lanes are as good as free.
+    /// a query like the last. The lanes of jobs that yield to its `claim` are as good as free.
     pub fn opening(
         &self,
         kind: Option<Kind>,
         queue: impl Iterator<Item = Kind> + Clone,
-        stops: bool,
+        claim: Priority,
         now: Time,
     ) -> Opening {
         if self.batches {
             return self.next_batch(kind, queue, now);
         }
-        let in_use = if stops { self.busy.lanes } else { self.in_use };
+        let in_use = self.jobs().filter(|job| !job.priority.yields_to(claim)).count();
         let room = self.count().saturating_sub(in_use + queue.clone().count()) as u16;
         if room > 0 {
             return Opening { wait: Duration::ZERO, room, is_batch: false };
         }
-        let mut lanes: BinaryHeap<_> = self.free_times(stops, now).map(Reverse).collect();
+        let mut lanes: BinaryHeap<_> = self.free_times(claim, now).map(Reverse).collect();
         for ahead in queue {
             let mut first = lanes.peek_mut().expect("there is a lane");
             first.0 = first.0 + self.times.usual(ahead);
@@ -284,16 +284,16 @@ impl Lanes {
         let (ahead, own) = batches.split_at(place_for(&batches, kind).unwrap_or(batches.len()));
         let ahead: Duration =
             ahead.iter().map(|&(kind, rows)| self.times.expected(kind, rows)).sum();
-        let running = self.free_times(false, now).max().unwrap_or(now) - now;
+        let running = self.free_times(Priority::BACKGROUND, now).max().unwrap_or(now) - now;
         let room = self.count() - own.first().map_or(0, |&(_, rows)| rows);
         Opening { wait: running + ahead, room: room as u16, is_batch: true }
     }
 
-    fn free_times(&self, stops: bool, now: Time) -> impl Iterator<Item = Time> {
+    fn free_times(&self, claim: Priority, now: Time) -> impl Iterator<Item = Time> {
         // One that has taken twice its time is not about to end, and must not look as if it were.
         let free_at = move |running: &Running| {
             let expected = running.expected_end - running.started;
-            if stops && running.job.yields() {
+            if running.job.priority.yields_to(claim) {
                 now
             } else if now > running.expected_end + expected {
                 now + expected
@@ -309,7 +309,7 @@ impl Lanes {
         &self,
         others: usize,
         queue: impl Iterator<Item = Kind> + Clone,
-        stops: bool,
+        claim: Priority,
         now: Time,
     ) -> Load {
         let percent =
@@ -319,7 +319,7 @@ impl Lanes {
             busy_percent: percent(&self.busy),
             extra_percent: percent(&self.extra),
             crowding_percent: (100.0 * self.times.crowding()).round() as i8,
-            opening: Some(self.opening(None, queue, stops, now)),
+            opening: Some(self.opening(None, queue, claim, now)),
             takes_reservations: true,
             ..Load::default()
         }

@@ -309,7 +309,7 @@ impl<I, O: Clone> Server<I, O> {
         if standing != Standing::Good {
             job.priority = job.priority.max(Priority::PATIENT);
         }
-        let stops = self.stops_for(job.priority);
+        let claim = self.claim_of(job.priority);
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
         peer.bundle = Some(job.bundle);
         let arrival = peer.clock.prompt_arrival(job.sent_at, now);
@@ -345,7 +345,7 @@ impl<I, O: Clone> Server<I, O> {
         let kind = (job.bundle, job.role);
         let ahead = self.queue.iter().take(place).map(Queued::kind);
         let granted = self.reservations.grants(job.priority).map(|_| (job.bundle, Role::Model));
-        let wait = self.lanes.opening(Some(kind), ahead.chain(granted), stops, now).wait;
+        let wait = self.lanes.opening(Some(kind), ahead.chain(granted), claim, now).wait;
         let (room, bytes_of) = self.room;
         let waiting = self.queue.iter().skip(self.lanes.count() - self.lanes.in_use());
         let queued_bytes: usize = waiting.map(|queued| bytes_of(&queued.input)).sum();
@@ -371,15 +371,17 @@ impl<I, O: Clone> Server<I, O> {
         self.promise_news_of(bundle);
         // Its own frontend too must learn that a query would now stop a job.
         self.note_change((!priority.yields()).then_some(from));
-        if stops {
+        if claim < Priority::BACKGROUND {
             self.stop_for_queries();
         }
     }
 
     fn stop_for_queries(&mut self) {
-        let waiting = self.queue.iter().filter(|it| !it.job.yields()).count();
-        while let Some(lane) = self.lanes.preempt(waiting) {
-            self.outbox.push_back(Action::Stop { lane });
+        for claim in [Priority::LIVE, Priority::PATIENT] {
+            let waiting = self.queue.iter().filter(|it| !it.job.priority.yields_to(claim)).count();
+            while let Some(lane) = self.lanes.preempt(waiting, claim) {
+                self.outbox.push_back(Action::Stop { lane });
+            }
         }
     }
 
@@ -415,16 +417,16 @@ impl<I, O: Clone> Server<I, O> {
         }
     }
 
-    /// Whether jobs that yield are stopped for a job of this priority.
-    fn stops_for(&self, priority: Priority) -> bool {
-        self.is_on_cores && !priority.yields()
+    /// What a job's priority is worth against those that run, which only cores can stop.
+    fn claim_of(&self, priority: Priority) -> Priority {
+        if self.is_on_cores { priority } else { Priority::BACKGROUND }
     }
 
     /// The jobs that one of this priority cannot displace.
     fn rivals(&self, priority: Priority) -> impl Iterator<Item = &Held> {
         let held = self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
-        let stops = self.stops_for(priority);
-        held.filter(move |job| !(stops && job.yields()))
+        let claim = self.claim_of(priority);
+        held.filter(move |job| !job.priority.yields_to(claim))
     }
 
     /// Gives each lane that nobody has a claim on to the most urgent reservation.
@@ -597,7 +599,7 @@ impl<I, O: Clone> Server<I, O> {
         let rivals = self.rivals(Priority::LIVE).map(|job| job.peer);
         let others = rivals.chain(self.reservations.grants(Priority::LIVE)).filter(|&it| it != to);
         let queue = self.queue.iter().map(Queued::kind);
-        let load = self.lanes.load(others.count(), queue, self.is_on_cores, now);
+        let load = self.lanes.load(others.count(), queue, self.claim_of(Priority::LIVE), now);
         let would_stop = self.lanes.would_stop(self.queue.iter().map(|queued| &queued.job), now);
         let cores = Cores { reports_changes, would_stop };
         let holds_ours = held().any(|job| job.peer == to);

@@ -57,7 +57,7 @@ impl Reservations {
     /// Whom lanes are kept for, against a job of this priority. None is kept from a query for
     /// a job that yields.
     pub fn grants(&self, against: Priority) -> impl Iterator<Item = PeerId> + Clone {
-        let holds = move |it: &&Grant| !it.priority.yields() || against.yields();
+        let holds = move |it: &&Grant| !it.priority.yields_to(against);
         self.grants.iter().filter(holds).map(|it| it.peer)
     }
 

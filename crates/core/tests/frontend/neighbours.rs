@@ -231,6 +231,15 @@ fn nor_do_their_copies_and_groups_hold_up_a_slow_batch() {
 }
 
 #[test]
+fn a_query_that_makes_way_still_stops_background_work() {
+    let (takes_ms, slow_priority) = ([75.0, 2000.0], Priority::BACKGROUND);
+    let deadlines = [600, 60_000].map(Duration::from_millis);
+    let fleet = &mut Fleet { takes_ms, deadlines, slow_priority, ..Fleet::new(2, 2000.0, 1) };
+    fleet.run([0.1, 0.0], 60);
+    assert_eq!(fleet.run([0.03, 2.0], 60)[0], 0.0);
+}
+
+#[test]
 #[should_panic(expected = "every lane was held")]
 fn known_issue_two_frontends_do_not_take_the_last_two_lanes_at_once() {
     let fleet = &mut Fleet { takes_ms: [0.1, 100.0], ..Fleet::new(3, 100.0, 1) };

@@ -115,6 +115,13 @@ impl Servers {
         self.link(id).is_some_and(|link| link.state == State::Silent)
     }
 
+    /// The same, or it holds jobs of ours and has said nothing for so `long`. No alarm watches jobs
+    /// that are overdue already.
+    pub fn has_stalled(&self, id: LinkId, long: Duration, now: Time) -> bool {
+        self.is_silent(id)
+            || self.link(id).is_some_and(|it| !it.flights().is_empty() && it.quiet_for(now) > long)
+    }
+
     /// The chance that a job's server stalls under it, until it is too late.
     pub fn stall_risk(&self) -> f32 {
         self.stall_risk.max(LEAST_STALL_RISK)

@@ -96,7 +96,6 @@ pub struct Route {
     /// Whether that is for the next batch, and so no sign that the server is full.
     pub is_batch: bool,
     pub is_suspect: bool,
-    pub has_free_lane: bool,
     /// Whether it would stop a job that has run for many times as long as itself.
     pub is_wasteful: bool,
     /// How much longer than usual the job will take there.
@@ -165,7 +164,6 @@ pub fn route(
                 wait: wait.unwrap_or_default(),
                 wait_if_first: wait.unwrap_or_default().min(turn / link.lanes.into()),
                 is_suspect: link.is_suspect(),
-                has_free_lane: fullness < 1.0,
                 is_wasteful: link.would_stop().is_some() && toll > turn,
                 lag,
                 is_batch: link.runs_batches(),

@@ -13,8 +13,8 @@ use super::task::{Setback, Task, Ticket, Why};
 use super::timers::Timer;
 use crate::backoff::retry_after;
 use crate::frontend::api::{Action, Refusal};
-use crate::frontend::plan::{Schedule, Timing};
-use crate::frontend::servers::{Flight, LaneNeeds, Needs, Route};
+use crate::frontend::plan::Schedule;
+use crate::frontend::servers::{Flight, LaneNeeds, Needs};
 use crate::protocol::{
     DropReason, JobId, LinkId, Priority, QUEUED_PER_LANE, Reservation, ToServer,
 };
@@ -25,9 +25,6 @@ use crate::{Code, Role, Time};
 const MOST_COLLISIONS: usize = 6;
 /// A query yields on any lane only while it has time for this many of its jobs.
 const JOBS_TO_SPARE: u32 = 3;
-/// A query with this much time to spare joins no queue at a server that is longer than the next.
-const AMPLE_TIME: Duration = Duration::from_millis(250);
-const SHORT_QUEUE: Duration = Duration::from_millis(5);
 
 impl<C: Code, T> Tasks<C, T> {
     /// Work that yields does so on any hardware, since it must never stand in a server's queue.
@@ -41,21 +38,6 @@ impl<C: Code, T> Tasks<C, T> {
             && servers.take_reservations(code.digest());
         (version.binds_late(self.rules) || may_be_slow) && *collisions < MOST_COLLISIONS
             || priority.yields() && servers.take_reservations(code.digest())
-    }
-
-    /// Servers' queues take no notice of deadlines, so patient queries there would shut hasty ones out.
-    pub(super) fn would_crowd_a_queue(&self, id: JobId, route: &Route, now: Time) -> bool {
-        let Task { code, role, collisions, schedule, .. } = &self.table[&id];
-        let is_long = match schedule.timing {
-            Timing { measured: false, .. } => !route.has_free_lane,
-            Timing { turn, .. } => route.wait > SHORT_QUEUE + turn * route.is_batch.into(),
-        };
-        is_long
-            && schedule.safe_start - now > AMPLE_TIME
-            && *role == Role::Model
-            && *collisions < MOST_COLLISIONS
-            && self.rules.may_bind_late()
-            && self.cx.servers.take_reservations(code.digest())
     }
 
     /// Has a new query yield, if its job would hold a lane for longer than another model's can wait.
@@ -160,8 +142,11 @@ impl<C: Code, T> Tasks<C, T> {
     /// A query waits for a lane in its own zone for as long as that costs it nothing.
     pub(super) fn lane_needs(&self, id: JobId, now: Time) -> LaneNeeds {
         let task @ Task { priority, schedule, .. } = &self.table[&id];
+        // Queries that make way would only stop each other, so they claim no more than background work's.
+        let is_modest =
+            task.makes_way && !task.had_trouble() && self.cx.servers.have_jobs_to_stop();
         LaneNeeds {
-            priority: *priority,
+            priority: if is_modest { Priority::PATIENT } else { *priority },
             may_stop: self.may_stop_others(id, now),
             can_ask_first: self.flights_of(id).next().is_none(),
             most_lag: ((schedule.expires - schedule.timing.median) - now) / 2,
@@ -170,10 +155,9 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// Queries that make way would only stop each other.
     fn may_stop_others(&self, id: JobId, now: Time) -> bool {
         let task = &self.table[&id];
-        now >= task.schedule.stops_others_at() && !task.makes_way
+        now >= task.schedule.stops_others_at()
             || task.priority.yields()
             || task.had_trouble()
             || !self.cx.servers.have_jobs_to_stop()

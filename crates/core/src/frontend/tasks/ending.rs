@@ -208,7 +208,7 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn refuse(&mut self, id: JobId, refusal: Refusal, now: Time) {
         let is_stalled = self.flights_of(id).any(|(_, flight)| flight.stalled);
         let Some(task) = self.table.get_mut(&id) else { return };
-        if is_stalled {
+        if is_stalled || self.cx.servers.silent_share(task.code.digest()) == 1.0 {
             task.suffer(Setback::Stalled);
         }
         let servers = self.cx.servers.holding(task.code.digest());

@@ -4,6 +4,7 @@ use super::Tasks;
 use super::task::{Cover, Setback, Task, Why};
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::checks::Case;
+use crate::frontend::context::SLOWEST_HEARTBEAT;
 use crate::frontend::plan::Sample;
 use crate::frontend::quarantine::Report;
 use crate::frontend::servers::{Disconnect, FailedRecheck, Flight, Verdict};
@@ -281,7 +282,8 @@ impl<C: Code, T> Tasks<C, T> {
     /// If the server `might_have_woken`, its queries are lost by our doing. So it does not count among
     /// their servers, and every policy asks again for as long as they have time.
     fn lose_jobs(&mut self, link: LinkId, might_have_woken: bool, now: Time) {
-        if might_have_woken {
+        // The kernel too gives up on a server that is paused, once its socket is full.
+        if might_have_woken || self.cx.servers.has_stalled(link, 2 * SLOWEST_HEARTBEAT, now) {
             for (&id, task) in self.table.iter_mut().filter(|it| it.1.role == Role::Model) {
                 task.is_owed_a_job |=
                     task.awaits_a_lane.is_some() || self.cx.servers.flight(link, id).is_some();

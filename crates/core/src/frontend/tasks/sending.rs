@@ -94,8 +94,12 @@ impl<C: Code, T> Tasks<C, T> {
             return Ok(Some((route, self.on_a_lane(id, route.lag, now).0)));
         }
         let route = self.route(id, why, false, now)?;
-        // Only healthy servers get reservations, and suspects are better than none.
-        if (binds_late || self.would_crowd_a_queue(id, &route, now)) && !route.is_suspect {
+        // Only healthy servers get reservations, and suspects are better than none. But one that is
+        // silent will speak as it wakes, which a query with time to spare can wait for.
+        let schedule = &self.table[&id].schedule;
+        let may_wake = self.cx.servers.has_stalled(route.place.link, schedule.timing.median, now)
+            && now < schedule.began + schedule.safe_wait();
+        if binds_late && (!route.is_suspect || may_wake) {
             return self.join_backlog(id, why, now).map(|()| None);
         }
         Ok(Some((route, self.most_faithful(id, &route, now))))
