@@ -26,6 +26,8 @@ from wrong_servers import (
     wait_for_links,
 )
 
+LEASED = shutil.ignore_patterns("members", "reports", "suspects")
+
 
 @pytest.fixture(autouse=True)
 def deployed(nodes):
@@ -133,3 +135,24 @@ def test_a_fence_outlasts_the_restore_of_an_older_store(nodes):
     start(nodes, "bad", Meddler(by=99))
     wait_for_links(second, 5)
     assert set(ask(second, nodes.frontend(), times=5)) == {"right"}
+
+
+@pytest.mark.parametrize("moved", ["sound to bad", "bad to sound"])
+def test_an_address_that_moves_has_its_new_machines_fences(nodes, moved):
+    relays = {"bad": Meddler(by=99), "sound": Meddler(by=0)}
+    servers = {machine: start(nodes, machine, relay) for machine, relay in relays.items()}
+    _, frontend = start_sound(nodes, 3), nodes.frontend(policy="resend")
+    ask_until(lambda: fences(nodes), "a fence", frontend)
+
+    old, new = moved.split(" to ")
+    servers[old].process.kill()
+    servers[old].process.wait()
+    relay, linked = relays[old], Event()
+    relay.by = 99 * (new == "bad")
+    relay.to_frontend = lambda frame: linked.set() or Meddler.to_frontend(relay, frame)
+    # Its own copy of the store stands for the time before its record is written.
+    copy = shutil.copytree(nodes.folder / "store", nodes.folder / "copy", ignore=LEASED)
+    server = start(nodes, new, None, f"--advertise={relay.address}", f"--store={copy}")
+    relay.server = server.ready()["address"]
+    assert set(ask_until(linked.is_set, "a link", frontend) + ask(frontend, times=9)) == {"right"}
+    assert runs(server) == 0 and "out of service" not in server.log.read_text()

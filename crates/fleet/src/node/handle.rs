@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use tailcut_core::frontend::ServerId;
 use tailcut_secure::Dialer;
 use tailcut_wire::vital;
 use tokio::runtime::{Builder, Runtime};
@@ -85,7 +86,8 @@ impl Node {
         let (handles, held) = Liveness::take(&args.cache(), &ProcessRecord::key_of(&me));
         let registration =
             Registration::new(session.clone()).of_process(handles.clone(), needs_store);
-        let announced = Announcement { process, needs_store, ..Announcement::default() };
+        let machine = me.machine.clone().map(|it| (ServerId::of(&me.address), it));
+        let announced = Announcement { process, machine, needs_store, ..Announcement::default() };
         host.announce(announced.clone());
         let dialer = Dialer::new(args.store.credentials.cluster_tls.as_deref())?;
         let context = Context::new(session.clone(), host, dialer, registration.registered());

@@ -39,6 +39,8 @@ pub fn build(servers: &[Member], frontends: &[Member], placements: &Placements) 
     let ring = Ring::new(servers.iter().map(server_info).collect(), names.collect());
     let zoned = frontends.iter().filter(|frontend| !frontend.zone.is_empty());
     let ring = ring.with_zones(zoned.map(|it| ((*it.name).into(), (*it.zone).into())).collect());
+    let machine = |it: &Member| Some((ServerId::of(&it.address), it.machine.clone()?));
+    let ring = ring.with_machines(servers.iter().filter_map(machine).collect());
     let ids = |list: Vec<&Member>| list.iter().map(|it| ServerId::of(&it.address)).collect();
     let unlike = placements.unlike(servers).map(|(bundle, list)| (bundle, ids(list)));
     let ring =

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tailcut_core::Digest;
+use tailcut_core::frontend::ServerId;
 
 use super::lease::LeaseEnd;
 use super::model::{Model, Phase};
@@ -115,6 +116,9 @@ pub(crate) struct Confirmed {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Announcement {
     pub(crate) process: String,
+    /// A server's address and machine, as its member record has them or soon will.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub machine: Option<(ServerId, String)>,
     pub(crate) epoch: Epoch,
     pub(crate) has_lease: bool,
     #[serde(skip)]

@@ -11,7 +11,7 @@ use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Time;
 use tailcut_core::frontend::{
     Action, Admitted, Answer, Cause, Config, Event, FailedRecheck, Frontend, LinkId, LoopLag, Miss,
-    Query, Refusal, ServerId, Shares, Suspect, Tenant,
+    Query, Refusal, Ring, ServerId, Shares, Suspect, Tenant,
 };
 use tailcut_core::protocol::{Job, JobId, ToServer};
 use tailcut_fleet::{Announcement, Notice};
@@ -225,6 +225,12 @@ impl Driver {
             self.links.send(link.0, &Notice::Lease(ours.lease()).message());
         }
         self.offers.announce(ours);
+        self.review_offers();
+    }
+
+    pub fn set_fleet(&mut self, ring: Arc<Ring>) {
+        self.handle(Event::Fleet(ring.clone()), now());
+        self.offers.follow(ring);
         self.review_offers();
     }
 

@@ -259,7 +259,7 @@ impl Dispatcher {
 
     /// Replaces the fleet's membership.
     pub fn set_fleet(&self, ring: Arc<Ring>) {
-        self.tell(|it| it.handle(Event::Fleet(ring), tailcut_wire::now()));
+        self.tell(|it| it.set_fleet(ring));
     }
 
     fn tell(&self, work: impl FnOnce(&mut Driver) + Send + 'static) {

@@ -1,8 +1,10 @@
 //! Keeps from the core what a server offers and this frontend [may not use](Announcement::may_use).
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Instant;
 
+use tailcut_core::frontend::Ring;
 use tailcut_core::protocol::{LinkId, Load, ToFrontend, Update};
 use tailcut_core::{Digest, Output};
 use tailcut_fleet::{Announcement, HeardTerms, Partners};
@@ -13,6 +15,7 @@ type Message = ToFrontend<Output>;
 pub struct Offers {
     ours: Announcement,
     heard: HeardTerms,
+    ring: Arc<Ring>,
     /// Any link's offer may have changed.
     needs_review: bool,
     links: HashMap<LinkId, Offer>,
@@ -37,7 +40,7 @@ impl Offers {
             Update::Serving { lanes, bundles } => {
                 let offer = self.links.entry(link).or_default();
                 (offer.load, offer.lanes, offer.bundles) = (message.load, lanes, bundles);
-                offer.review(&self.ours, &self.heard);
+                offer.review(&self.ours, &self.heard, &self.ring);
                 Some(offer.message())
             }
             Update::Epochs(bytes) => {
@@ -49,10 +52,14 @@ impl Offers {
                     self.needs_review |= self.heard.note(&self.ours, &theirs, Instant::now());
                 }
                 offer.announcement = Some((theirs, same.map_or_else(Instant::now, |it| it.1)));
-                offer.review(&self.ours, &self.heard).then(|| offer.message())
+                offer.review(&self.ours, &self.heard, &self.ring).then(|| offer.message())
             }
             _ => Some(message),
         }
+    }
+
+    pub fn follow(&mut self, ring: Arc<Ring>) {
+        (self.ring, self.needs_review) = (ring, true);
     }
 
     pub fn announce(&mut self, ours: Announcement) {
@@ -70,10 +77,10 @@ impl Offers {
         if !std::mem::take(&mut self.needs_review) {
             return Vec::new();
         }
-        let Self { ours, heard, links, .. } = self;
+        let Self { ours, heard, ring, links, .. } = self;
         let offers = links.iter_mut();
         offers
-            .filter_map(|(link, it)| it.review(ours, heard).then(|| (*link, it.message())))
+            .filter_map(|(link, it)| it.review(ours, heard, ring).then(|| (*link, it.message())))
             .collect()
     }
 
@@ -98,10 +105,13 @@ impl Offers {
 
 impl Offer {
     /// Says whether the usable bundles have changed.
-    fn review(&mut self, ours: &Announcement, heard: &HeardTerms) -> bool {
+    fn review(&mut self, ours: &Announcement, heard: &HeardTerms, ring: &Ring) -> bool {
         let mut usable = self.bundles.clone();
         usable.retain(|&bundle| heard.allow(ours, bundle));
         if let Some((theirs, since)) = &self.announcement {
+            if theirs.machine.as_ref().is_some_and(|it| ring.has_moved(it)) {
+                usable.clear();
+            }
             usable.retain(|&bundle| ours.may_use(theirs, *since, bundle));
         }
         std::mem::replace(&mut self.usable, usable) != self.usable

@@ -58,6 +58,7 @@ pub struct Ring {
     pub(super) fences: Fences,
     unlike: BTreeMap<Digest, Vec<ServerId>>,
     unlike_otherwise: Vec<ServerId>,
+    machines: Vec<(ServerId, String)>,
 }
 
 impl Ring {
@@ -116,6 +117,16 @@ impl Ring {
 
     pub(super) fn is_unlike(&self, Culprit { server, bundle }: Culprit) -> bool {
         self.unlike.get(&bundle).unwrap_or(&self.unlike_otherwise).contains(&server)
+    }
+
+    pub fn with_machines(self, machines: Vec<(ServerId, String)>) -> Self {
+        Self { machines, ..self }
+    }
+
+    /// Whether the address is listed for other machines only, so that the fences on it are not this one's.
+    pub fn has_moved(&self, (server, machine): &(ServerId, String)) -> bool {
+        let mut listed = self.machines.iter().filter(|it| it.0 == *server).peekable();
+        listed.peek().is_some() && listed.all(|it| it.1 != *machine)
     }
 
     pub(crate) fn frontends(&self) -> usize {
