@@ -7,6 +7,7 @@ use anyhow::ensure;
 use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId};
 
 use crate::code::{self, confidence};
+use crate::manifest::CodeName;
 use crate::others::{self, MAX_OUTPUT_BYTES, Tensor, TensorSpec};
 use crate::{Bundle, Datatype, Input, InputError, Output, likeness};
 
@@ -181,6 +182,10 @@ impl Code for Bundle {
 
     fn is_random(&self, role: Role) -> bool {
         self.graph(role).is_random
+    }
+
+    fn can_be_steered(&self) -> bool {
+        matches!(self.manifest().code.name, CodeName::Sum | CodeName::Tile)
     }
 
     fn distance(&self, a: &Output, b: &Output) -> f32 {

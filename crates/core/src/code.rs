@@ -54,6 +54,11 @@ pub trait Code {
     /// Whether the model in `role` draws random numbers, so that its outputs cannot be compared.
     fn is_random(&self, role: Role) -> bool;
 
+    /// Whether one member can give the others' reconstructions any answer, and a high confidence too.
+    fn can_be_steered(&self) -> bool {
+        false
+    }
+
     /// The largest difference between two outputs, as a share of the largest value in them.
     fn distance(&self, a: &Self::Output, b: &Self::Output) -> f32;
 

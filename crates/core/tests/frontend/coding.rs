@@ -306,3 +306,18 @@ fn every_row_of_any_batch_has_one_response_and_a_frozen_server_costs_none_that_p
         }
     }
 }
+
+#[test]
+fn no_min_confidence_is_met_by_a_code_that_a_neighbour_can_steer() {
+    for (can_be_steered, least, is_rebuilt) in
+        [(false, 0.5, true), (true, 0.0, true), (true, 0.5, false)]
+    {
+        let h = &mut Harness::new(Policy::Coded, 5, 5);
+        h.versions[0] = Multiply { can_be_steered, ..Multiply::new(1) }.into();
+        h.query_with(1, |query| query.min_confidence = least);
+        [10, 100, 1000].into_iter().for_each(|input| h.query(input));
+        h.sent.clone().iter().filter(|it| it.job.input != 1).for_each(|it| h.complete(it));
+        h.run_until(100, &[]);
+        assert_eq!(h.outcome(1) == Some(&Outcome::Rebuilt(1)), is_rebuilt);
+    }
+}

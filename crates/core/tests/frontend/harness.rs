@@ -24,6 +24,7 @@ pub struct Multiply {
     pub agreement: f32,
     pub sizes: Vec<ParitySize>,
     pub is_random: bool,
+    pub can_be_steered: bool,
 }
 
 /// One size for each number of members, which takes this long.
@@ -33,7 +34,13 @@ pub fn sizes(time: impl Fn(usize) -> f32) -> Vec<ParitySize> {
 
 impl Multiply {
     pub fn new(version: u8) -> Self {
-        Self { version, agreement: 0.9, is_random: false, sizes: sizes(|_| 1.0) }
+        Self {
+            version,
+            agreement: 0.9,
+            is_random: false,
+            can_be_steered: false,
+            sizes: sizes(|_| 1.0),
+        }
     }
 }
 
@@ -76,6 +83,10 @@ impl Code for Multiply {
 
     fn is_random(&self, _: Role) -> bool {
         self.is_random
+    }
+
+    fn can_be_steered(&self) -> bool {
+        self.can_be_steered
     }
 
     fn distance(&self, a: &i64, b: &i64) -> f32 {

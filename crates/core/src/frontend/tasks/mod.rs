@@ -105,6 +105,7 @@ impl<C: Code, T> Tasks<C, T> {
         let schedule = Schedule::new(timing, now, expires);
         let rules = version.rules(self.config.policy);
         let exact_only = query.exact_only
+            || min_confidence > 0.0 && code.can_be_steered()
             || rules.parity == Use::Never
             || !version.allows_parity(tenant, now)
             || limit > Limit::None;
