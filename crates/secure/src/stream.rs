@@ -6,6 +6,10 @@ use std::net::TcpStream;
 use std::os::fd::{AsRawFd, RawFd};
 
 use rustls::Connection;
+use rustls::client::verify_server_name;
+use rustls::server::ParsedCertificate;
+
+const FRONTEND_NAME: &str = "frontend.tailcut";
 
 /// Behaves like a non-blocking socket, with one more rule: after a write that would block, the next
 /// must start with the same bytes.
@@ -28,6 +32,15 @@ impl Stream {
 
     pub fn socket(&self) -> &TcpStream {
         &self.socket
+    }
+
+    /// Whether the other end has a frontend's certificate. Without TLS, any may be one.
+    pub fn may_be_a_frontend(&self) -> bool {
+        let Some(tls) = &self.tls else { return true };
+        let name = FRONTEND_NAME.try_into().expect("it is a name");
+        let theirs = tls.session.peer_certificates().and_then(<[_]>::first);
+        let theirs = theirs.and_then(|it| ParsedCertificate::try_from(it).ok());
+        theirs.is_some_and(|it| verify_server_name(&it, &name).is_ok())
     }
 }
 

@@ -58,6 +58,8 @@ pub struct Driver {
     peers_seen: u64,
     /// Those that have greeted us, and are still connected.
     frontends: BTreeSet<PeerId>,
+    /// The links whose certificates are not a frontend's, such as a command's.
+    guests: BTreeSet<u64>,
     pub findings: watch::Sender<Findings>,
     pub pushes: Pushes,
     pub partners: Partners,
@@ -97,6 +99,7 @@ impl Driver {
             counts: ServerSnapshot { lanes, ..ServerSnapshot::default() },
             peers_seen: 0,
             frontends: BTreeSet::new(),
+            guests: BTreeSet::new(),
             findings: watch::Sender::new(Findings {
                 awaits_greeting: true,
                 has_no_frontend: true,
@@ -158,6 +161,20 @@ impl Driver {
                     }
                     self.announce_to(peer);
                     Event::Connected(PeerId(peer))
+                }
+                Heard::Message(
+                    peer,
+                    ToServer::Disputed(_)
+                    | ToServer::Recheck(_)
+                    | ToServer::Summons(_)
+                    | ToServer::Acquitted(..)
+                    | ToServer::Fence(..)
+                    | ToServer::Lift(_),
+                ) if self.guests.contains(&peer) => {
+                    tracing::warn!(
+                        "ignored a verdict, as its certificate lacks `frontend.tailcut`"
+                    );
+                    continue;
                 }
                 Heard::Message(_, ToServer::Disputed(dispute)) => {
                     let is_heeded = self.model(dispute.bundle).is_some_and(|it| it.heeds(&dispute));
@@ -221,6 +238,7 @@ impl Driver {
                         self.findings.send_modify(|it| it.has_no_frontend = true);
                     }
                     self.addresses.remove(&peer);
+                    self.guests.remove(&peer);
                     if let Some(process) = self.processes.remove(&peer).flatten()
                         && matches!(why, LinkError::Closed)
                     {
@@ -237,6 +255,7 @@ impl Driver {
         match command {
             Command::Connected(socket) => {
                 self.peers_seen += 1;
+                self.guests.extend((!socket.may_be_a_frontend()).then_some(self.peers_seen));
                 self.addresses.extend(socket.socket().peer_addr().map(|it| (self.peers_seen, it)));
                 self.links.insert(self.peers_seen, Link::accepted(socket));
             }

@@ -3,8 +3,8 @@
 use anyhow::{Result, ensure};
 
 use super::common::block_on;
-use crate::records::FenceList;
-use crate::store::StoreArgs;
+use crate::records::{FenceList, Lifts};
+use crate::store::{Section, StoreArgs};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -17,11 +17,15 @@ pub struct Args {
 
 pub fn run(Args { target, store }: Args) -> Result<()> {
     let store = store.address().open_existing()?;
-    let lifted = block_on(FenceList::update(&*store, |list| list.lift(&target)))?;
-    ensure!(
-        lifted > 0,
-        "no machine or server called `{target}` is fenced\nhint: `tailcut status` lists the fences"
-    );
+    block_on(async {
+        let rechecks = FenceList::parse(&store.list(Section::Suspects).await?)?.against(&target);
+        ensure!(
+            !rechecks.is_empty(),
+            "no machine or server called `{target}` is fenced\nhint: `tailcut status` lists the fences"
+        );
+        Lifts::add(&*store, &rechecks).await?;
+        FenceList::update(&*store, |_| ()).await
+    })?;
     println!("lifted the fence on {target}");
     Ok(())
 }

@@ -8,7 +8,7 @@ use tokio::sync::watch;
 
 use super::cleanup::Peers;
 use super::context::{Context, publish};
-use crate::records::FenceList;
+use crate::records::{FenceList, Lifts};
 use crate::store::Section;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -24,8 +24,10 @@ pub struct Known {
 pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) {
     let (store, own_key) = (&context.session.store, context.session.me.key());
     let (mut changes, mut was_damaged) = (store.watch(Section::Suspects, ""), false);
-    while changes.changed().await.is_ok() {
-        let view = changes.borrow_and_update();
+    let mut lifts = store.watch(Section::Metadata, Lifts::KEY);
+    let mut news = tokio::try_join!(changes.changed(), lifts.changed()).map(drop);
+    while news.is_ok() {
+        let view = changes.borrow_and_update().clone();
         let others = view.iter().filter(|(key, _)| **key != own_key);
         let lists = others.flat_map(|(_, json)| serde_json::from_str::<Vec<Suspect>>(json));
         context.host.set_suspects(lists.flatten().collect());
@@ -37,9 +39,11 @@ pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) 
         }
         if let Ok(stored) = stored {
             let mut whole = stored.clone();
+            whole.lift(&Lifts::parse(lifts.borrow_and_update().get(Lifts::KEY)));
             last.iter().for_each(|it| whole.restore(&it.whole));
             publish(&known, Some(Known { stored, whole }));
         }
+        news = tokio::select! { it = changes.changed() => it, it = lifts.changed() => it };
     }
 }
 
@@ -59,7 +63,7 @@ pub async fn record_failures(
                 list.restore(&whole);
                 failures.iter().for_each(|it| list.record(it, &routed, servers.len()))
             };
-            let mut wanted = stored.clone();
+            let mut wanted = whole.clone();
             record(&mut wanted);
             is_lacking = wanted != stored;
             if is_lacking

@@ -4,10 +4,12 @@
 //! fence more than a fifth of the fleet between them. It holds no input and no output.
 
 mod accusations;
+mod lifts;
 
 pub use accusations::Accusation;
 use accusations::Accusations;
 use anyhow::{Context, Result};
+pub use lifts::Lifts;
 use serde::{Deserialize, Serialize};
 use tailcut_core::Digest;
 use tailcut_core::frontend::{FailedRecheck, FencedServer, Fences, ServerId, Verdict};
@@ -26,7 +28,7 @@ const MOST_REMEMBERED: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FenceList {
     pub fences: Vec<Fence>,
-    /// Frontends and servers remember a failure until they see it here.
+    /// A copy of the [`Lifts`], which release 0.4 goes by.
     lifted: Vec<RecheckId>,
     #[serde(default, skip_serializing_if = "Accusations::is_empty")]
     pub accusations: Accusations,
@@ -121,6 +123,8 @@ impl FenceList {
             let entries = store.list_some(Section::Suspects, KEY, 1).await?;
             let old = Self::parse(&entries)?;
             let mut new = old.clone();
+            // They are written first, so these are no older than the list.
+            new.lift(&Lifts::read(store).await?);
             let result = change(&mut new);
             let (read, json) = (entries.get(KEY).map(String::as_str), Checksum::FIELD.write(&new)?);
             if new == old || store.swap(Section::Suspects, KEY, read, &json).await? {
@@ -169,7 +173,6 @@ impl FenceList {
 
     /// A server's failure takes the place of all that it was accused of on that bundle.
     fn close_accusations(&mut self) {
-        self.accusations.open.retain(|it| !self.lifted.contains(&it.id));
         for Accusation { id, bundle, server, .. } in self.accusations.open.clone() {
             let own = self.fences.iter().filter(|it| it.server == server);
             if own.flat_map(|it| &it.failures).any(|it| it.bundle == bundle)
@@ -198,11 +201,8 @@ impl FenceList {
                 None => {}
             }
         }
-        for fence in &mut self.fences {
-            fence.failures.retain(|it| !self.lifted.contains(&it.id));
-        }
-        self.fences.retain(|it| !it.failures.is_empty());
         earlier.accusations.open.iter().for_each(|it| self.accusations.add(it.clone()));
+        self.drop_lifted();
         self.close_accusations();
     }
 
@@ -250,17 +250,28 @@ impl FenceList {
         }
     }
 
-    /// Removes the fences and accusations of the server or machine with this name, and counts them.
-    pub fn lift(&mut self, name: &str) -> usize {
+    /// The rechecks that keep out the server or machine with this name.
+    pub fn against(&self, name: &str) -> Vec<RecheckId> {
         let is_named = |server: &str, machine: &Option<String>| {
             server == name || machine.as_deref() == Some(name)
         };
-        let fences = self.fences.extract_if(.., |it| is_named(&it.server, &it.machine));
-        let open = self.accusations.open.extract_if(.., |it| is_named(&it.server, &it.machine));
-        let ids = fences.flat_map(|it| it.failures).map(|it| it.id).chain(open.map(|it| it.id));
-        let ids = Vec::from_iter(ids);
-        self.note_lifted(ids.iter().copied());
-        ids.len()
+        let fences = self.fences.iter().filter(|it| is_named(&it.server, &it.machine));
+        let open = self.accusations.open.iter().filter(|it| is_named(&it.server, &it.machine));
+        fences.flat_map(|it| &it.failures).map(|it| it.id).chain(open.map(|it| it.id)).collect()
+    }
+
+    /// Takes these for all that was ever lifted, whatever the list itself says.
+    pub fn lift(&mut self, lifts: &Lifts) {
+        self.lifted.clone_from(&lifts.rechecks);
+        self.drop_lifted();
+    }
+
+    fn drop_lifted(&mut self) {
+        for fence in &mut self.fences {
+            fence.failures.retain(|it| !self.lifted.contains(&it.id));
+        }
+        self.fences.retain(|it| !it.failures.is_empty());
+        self.accusations.open.retain(|it| !self.lifted.contains(&it.id));
     }
 
     fn note_lifted(&mut self, ids: impl IntoIterator<Item = RecheckId>) {

@@ -21,7 +21,7 @@ mod trial;
 pub(crate) use contents::Contents;
 pub use epoch::{Announcement, Bundles, GRACE, LeaseState};
 pub(crate) use epoch::{Confirmed, Epoch, Number, Terms, VOTE_TERM, Vouched};
-pub use fences::FenceList;
+pub use fences::{FenceList, Lifts};
 pub use heard::HeardTerms;
 pub(crate) use layout::{CELL_KEYS, FleetSize};
 pub use layout::{Layout, SHORTEST_LEASE};

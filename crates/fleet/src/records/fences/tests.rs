@@ -114,7 +114,7 @@ fn a_lifted_failure_is_not_recorded_again_and_leaves_room() {
     let (fleet, mut list) = (fleet(5, 1), FenceList::default());
     let first = failure(&fleet[0]);
     list.record(&first, &fleet, 5);
-    assert_eq!(list.lift("m0"), 1);
+    list.lift(&Lifts { rechecks: list.against("m0") });
     list.record(&first, &fleet, 5);
     assert_eq!(list.fences, []);
     list.record(&failure(&fleet[1]), &fleet, 5);
@@ -161,7 +161,7 @@ fn an_older_list_neither_lifts_a_fence_nor_brings_one_back() {
     let fleet = fleet(10, 1);
     let mut older = after_failures(&fleet, &[0]);
     let mut known = older.clone();
-    known.lift("m0");
+    known.lift(&Lifts { rechecks: known.against("m0") });
     known.record(&failure(&fleet[1]), &fleet, 10);
     known.record(&FailedRecheck { verdict: Verdict::Outvoted, ..failure(&fleet[2]) }, &fleet, 10);
     older.restore(&known);
