@@ -19,6 +19,7 @@ from wrong_servers import (
     expected,
     fences,
     kill,
+    runs,
     start,
     start_sound,
     status,

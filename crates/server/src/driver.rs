@@ -125,7 +125,7 @@ impl Driver {
                 self.hear();
             }
             if let Some(announcement) = self.announcement.as_ref().and_then(|it| it.corrected()) {
-                self.execute(Command::Announce(announcement));
+                self.execute(Command::Announce(announcement.into()));
             }
             self.act()?;
         }
@@ -262,7 +262,7 @@ impl Driver {
             Command::Serve(_) if self.stopping => {}
             Command::Serve(models) => self.serve(models),
             Command::Announce(announcement) => {
-                self.announcement = Some(announcement);
+                self.announcement = Some(*announcement);
                 self.frontends.clone().into_iter().for_each(|peer| self.announce_to(peer.0));
             }
             Command::Examined(News::Changed) => self.serve(self.models.clone()),

@@ -133,7 +133,7 @@ impl Handle {
     }
 
     pub(crate) fn announce(&self, announcement: Announcement) {
-        self.mailbox.post(Command::Announce(announcement));
+        self.mailbox.post(Command::Announce(announcement.into()));
     }
 
     /// Takes frontends' connections until it is dropped.

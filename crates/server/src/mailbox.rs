@@ -15,7 +15,7 @@ use crate::model::{Model, Outcome};
 pub enum Command {
     Connected(Stream),
     Serve(Vec<Arc<Model>>),
-    Announce(Announcement),
+    Announce(Box<Announcement>),
     Examined(News),
     Ran(Outcome),
     Snapshot(oneshot::Sender<ServerSnapshot>),
