@@ -10,4 +10,4 @@ Stored known answers hold the old bits. One option was to treat them as another 
 
 **Tests.** The two on a model that sums its input, in `tests/test_kept_answers.py`. One replaces servers in turn, in both directions.
 
-**Cost.** One copy of the input for each job, which has not been timed. A model that can tell runs its probes twice as it loads.
+**Cost.** One copy of the input for each job, which is timed in entry 2034. A model that can tell runs its probes twice as it loads.

@@ -52,6 +52,8 @@ struct Held {
     standby: Vec<(Arc<Model>, Instant)>,
     /// The share of the cores that queries had, before the last load that was not urgent.
     busy: f64,
+    /// Of the last load that asked whether it gives way.
+    is_urgent: bool,
 }
 
 impl Held {
@@ -167,6 +169,7 @@ impl Host for ModelManager {
     }
 
     fn gives_way(&self, is_urgent: bool) -> bool {
+        self.held.lock().unwrap().is_urgent = is_urgent;
         if self.held.lock().unwrap().models.is_empty() {
             return false;
         } else if is_urgent {
@@ -183,8 +186,9 @@ impl Host for ModelManager {
         let lacks =
             |held: &Held| held.models.iter().all(|model| model.bundle.digest() != bundle.digest());
         if lacks(&self.held.lock().unwrap()) {
-            let busy = self.held.lock().unwrap().busy;
-            let priority = if gives_way { Priority::low_beside(busy) } else { Priority::normal() };
+            let Held { busy, is_urgent, .. } = *self.held.lock().unwrap();
+            let priority =
+                if gives_way { Priority::low_beside(busy, is_urgent) } else { Priority::normal() };
             let standby = self.held.lock().unwrap().take_standby(bundle);
             let model = standby.map_or_else(|| self.load_afresh(bundle, priority), Ok)?;
             let mut held = self.held.lock().unwrap();

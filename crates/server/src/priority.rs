@@ -11,6 +11,8 @@ use rustix::time::{ClockId, clock_gettime};
 /// A server that is never idle must still be able to change its version. Each gives up at its own
 /// time within these, or all would slow down together.
 const PATIENCE: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
+/// For a load that queries are waiting for, such as a rollback's.
+const URGENT_PATIENCE: Duration = Duration::from_secs(1);
 /// The least share of a core that work stays in idle time for.
 const LEAST_SHARE: f64 = 0.1;
 
@@ -28,14 +30,15 @@ impl Priority {
 
     /// For as long as it gets anywhere.
     pub fn low() -> Self {
-        Self::low_beside(1.0)
+        Self::low_beside(1.0, false)
     }
 
     /// For as long as it gets half of what queries leave, which keep that share of the cores `busy`.
     /// With less, it would be giving way to other programs.
-    pub(crate) fn low_beside(busy: f64) -> Self {
+    pub(crate) fn low_beside(busy: f64, is_urgent: bool) -> Self {
         let patience_per_cpu = ((1.0 - busy) / 2.0).max(LEAST_SHARE).recip();
-        Self { patience_per_cpu, ..Self::low_for(rand::random_range(PATIENCE)) }
+        let patience = if is_urgent { URGENT_PATIENCE } else { rand::random_range(PATIENCE) };
+        Self { patience_per_cpu, ..Self::low_for(patience) }
     }
 
     /// It waits for a core for this long in all.
@@ -76,9 +79,19 @@ mod tests {
     }
 
     #[test]
+    fn an_urgent_load_that_gets_no_idle_time_soon_stops_waiting_for_it() {
+        let until = [true, false].map(|is_urgent| Priority::low_beside(1.0, is_urgent).low_until);
+        assert_eq!(
+            until.map(|it| it < Some(Instant::now() + Duration::from_secs(2))),
+            [true, false]
+        );
+    }
+
+    #[test]
     fn a_fifth_of_a_core_will_do_only_if_queries_have_the_rest() {
         let lasts = |busy| {
-            let (mut priority, minute) = (Priority::low_beside(busy), Duration::from_secs(60));
+            let (mut priority, minute) =
+                (Priority::low_beside(busy, false), Duration::from_secs(60));
             priority.count(minute);
             priority.low_until > Some(Instant::now() + 5 * minute)
         };

@@ -16,6 +16,7 @@ use tailcut_core::Role;
 use tailcut_wire::Vital;
 
 pub use self::probing::Prober;
+use self::probing::Request;
 use super::failure::Failure;
 use super::runner::Runner;
 use super::source::Source;
@@ -39,7 +40,7 @@ pub struct Pool {
     cannot_replace: AtomicBool,
     wake: Wake,
     prober: Prober,
-    to_probe: Sender<Worker>,
+    to_probe: Sender<Request>,
     /// How one of its workers has failed a probe.
     fault: OnceLock<Wrong>,
 }
@@ -113,9 +114,10 @@ impl Pool {
         while let worker @ Some(_) = take() {
             let mut lease = Lease { pool: self.clone(), worker, is_replaced: false };
             lease.keep_to(core);
-            lease
-                .term_ends
-                .get_or_insert_with(|| Instant::now() + rand::random_range(probing::TERM));
+            if lease.term_ends.is_none() {
+                let end = Instant::now() + rand::random_range(probing::TERM);
+                _ = self.to_probe.send(Request::LookAt(*lease.term_ends.insert(end)));
+            }
             match lease.start(role, input, self.limits()) {
                 Err(Failure::NoWorker(_)) => {}
                 started => return started.map(|()| Some(lease)),
@@ -144,7 +146,7 @@ fn replace(pool: &Weak<Pool>, lost: &Receiver<()>) {
         let added = pool.source.worker().map(|worker| match pool.source.forks() {
             true => pool.idle.lock().unwrap().push_front(worker),
             // A seal cannot show that a copy was damaged while it loaded.
-            false => _ = pool.to_probe.send(worker),
+            false => _ = pool.to_probe.send(Request::Probe(worker.into())),
         });
         let had_failed = pool.cannot_replace.swap(added.is_err(), Relaxed);
         (pool.wake)();
@@ -191,10 +193,15 @@ impl DerefMut for Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        match self.worker.take().filter(|it| it.is_ready() && !self.is_replaced) {
-            Some(worker) if worker.is_due() => _ = self.pool.to_probe.send(worker),
-            Some(worker) => self.pool.idle.lock().unwrap().push_back(worker),
-            None => self.replace(),
+        let Some(worker) = self.worker.take().filter(|it| it.is_ready() && !self.is_replaced)
+        else {
+            return self.replace();
+        };
+        // Under the lock, or the look at the end of its term could miss it.
+        let idle = &mut *self.pool.idle.lock().unwrap();
+        match worker.is_due() {
+            true => _ = self.pool.to_probe.send(Request::Probe(worker.into())),
+            false => idle.push_back(worker),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tailcut_wire::Vital;
@@ -16,19 +16,32 @@ use crate::probes::Wrong;
 
 /// Each is drawn from this, so that a server's workers are not all probed at once.
 pub const TERM: Range<Duration> = Duration::from_millis(2500)..Duration::from_millis(3300);
-const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// Puts a probe to the runner's worker.
 pub type Prober = Arc<dyn Fn(&mut Runner) -> Result<()> + Send + Sync>;
 
+pub enum Request {
+    Probe(Box<Worker>),
+    /// A term has begun, and ends then.
+    LookAt(Instant),
+}
+
 /// Probes the workers that it is sent, and those whose term ends while they are idle.
-pub fn run(pool: &Weak<Pool>, sent: &Receiver<Worker>) {
+pub fn run(pool: &Weak<Pool>, requests: &Receiver<Request>) {
     let _vital = Vital::default();
+    let mut looks = Vec::<Instant>::new();
     loop {
-        let sent = match sent.recv_timeout(LOOK_EVERY) {
+        let wait = looks.iter().min().map_or(Duration::MAX, |&at| at - Instant::now());
+        let sent = match requests.recv_timeout(wait) {
+            Ok(Request::Probe(worker)) => Some(*worker),
+            Ok(Request::LookAt(at)) => {
+                looks.push(at);
+                continue;
+            }
+            Err(RecvTimeoutError::Timeout) => None,
             Err(RecvTimeoutError::Disconnected) => return,
-            sent => sent.ok(),
         };
+        looks.retain(|&at| at > Instant::now());
         let Some(pool) = pool.upgrade() else { return };
         for worker in sent.into_iter().chain(pool.take_due()) {
             let ours = pool.clone();
