@@ -44,7 +44,7 @@ Entries from 1800 go here, in order.
 - [1820](1820-five-tests-that-failed-at-times.md) Five tests that failed at times
 - [1821](1821-jobs-under-way-count-like-reports.md) Jobs under way count like reports
 - [1830](1830-copies-cover-each-other.md) Copies cover each other
-- [1831](1831-the-last-lane-stays-open.md) The last lane stays open *(taken back)*
+- [1831](1831-the-last-lane-stays-open.md) The last lane stays open *(taken back, and restored by 2154)*
 - [1840](1840-a-cancelled-read-crashed-etcd.md) A cancelled read crashed etcd
 - [1841](1841-why-traffic-left-its-zone.md) Why traffic left its zone
 - [1842](1842-kestrel-with-six-cores-a-rack.md) Kestrel at full size, with six cores a rack
@@ -59,6 +59,103 @@ Entries from 1800 go here, in order.
 - [1920](1920-what-a-frontend-spends.md) What a frontend spends
 - [1921](1921-a-large-upload-by-grpc.md) A large upload by gRPC
 - [1922](1922-circles-copies-and-names.md) Circles, copies and names
+- [2000](2000-version-forgotten-under-its-queries.md) A version was forgotten while its queries waited
+- [2001](2001-servers-that-differed-served-on.md) Servers that were known to differ served on
+- [2002](2002-evidence-died-with-its-frontend.md) Evidence against a server died with its frontend
+- [2003](2003-spot-checks-were-too-few.md) Spot checks were too few, and fell in step with the traffic
+- [2004](2004-two-kinds-of-processor-both-said-exact.md) Two kinds of processor both said `exact`
+- [2005](2005-a-proxy-took-a-harmful-request-to-the-last-backend.md) A proxy took a harmful request to the last backend
+- [2006](2006-a-confined-tenant-was-left-no-server.md) A confined tenant was left no server
+- [2007](2007-an-address-kept-its-old-machines-fences.md) An address kept its old machine's fences
+- [2008](2008-any-node-could-fence-or-lift.md) Any node could fence a server, and any frontend could lift that
+- [2009](2009-confidence-vouched-for-steered-answers.md) `min_confidence` vouched for steered answers
+- [2031](2031-inputs-were-misaligned.md) Inputs were misaligned
+- [2032](2032-workers-repeated-their-draws.md) Workers repeated each other's draws
+- [2033](2033-backend-answers-left-uncompared.md) A backend's answers left uncompared
+- [2034](2034-serving-workers-were-never-probed.md) Workers that serve were never probed
+- [2035](2035-a-second-deploy-dropped-known-answers.md) A second deploy dropped the known answers
+- [2037](2037-a-machines-fault-blamed-an-input.md) A machine's fault was blamed on an input
+- [2038](2038-zombies.md) Crashes left zombies
+- [2039](2039-an-upgraded-runtime-stranded-servers.md) An upgraded runtime stranded its servers
+- [2040](2040-a-limit-on-processes.md) A limit on processes aborted a server
+- [2041](2041-loads-into-a-backend.md) Three faults in loading into a backend
+- [2042](2042-a-backends-status-misled.md) A backend's status did not say whether it had died
+- [2043](2043-hanging-inputs-of-one-tenant.md) Hanging inputs held every lane, and their debt had no end
+- [2044](2044-a-query-waited-behind-background-jobs.md) A query waited behind background jobs
+- [2045](2045-an-idle-server-reported-old-load.md) An idle server reported its old load
+- [2046](2046-shares-and-background-work.md) A tenant's share and its background work
+- [2047](2047-background-work-took-a-backends-last-lane.md) Background work took a backend's last lane
+- [2048](2048-models-under-a-memory-limit.md) Models under a memory limit
+- [2049](2049-a-dead-model-in-a-living-triton.md) A dead model in a living Triton
+- [2050](2050-starving-loads.md) A rollback's load starved
+- [2051](2051-servers-that-ended.md) Frozen servers that ended
+- [2060](2060-a-flipped-bit-in-the-store-was-believed.md) A flipped bit in the store was believed
+- [2061](2061-a-second-start-lost-its-plan.md) A second start lost its plan
+- [2062](2062-going-back-waited-for-lost-nodes.md) Going back waited for lost nodes
+- [2063](2063-a-frontend-served-what-it-knew-was-withdrawn.md) A frontend served what it knew was withdrawn
+- [2064](2064-a-restore-left-classify-with-a-later-model.md) A restore left `/classify` with a later model
+- [2065](2065-short-and-replaced-admin-tokens.md) Short and replaced admin tokens
+- [2066](2066-idle-servers-woke-their-frontends.md) Idle servers woke their frontends
+- [2067](2067-a-quorum-stands-in-for-the-store.md) A quorum stands in for the store
+- [2068](2068-an-expired-certificate-replaced-a-good-one.md) An expired certificate replaced a good one
+- [2069](2069-moves-left-a-model-with-no-server.md) Moves left a model with no server
+- [2070](2070-undeploy-refused-queries-under-way.md) `undeploy` refused queries under way
+- [2071](2071-s3s-errors-filled-etcd.md) S3's errors filled etcd
+- [2072](2072-returning-servers-evicted-the-rest.md) Returning servers evicted the rest
+- [2073](2073-a-restored-folder-named-dead-servers.md) A restored folder named dead servers
+- [2074](2074-one-name-meant-two-bundles.md) One name meant two bundles
+- [2075](2075-status-passed-a-fleet-that-refused.md) `status --check` passed a fleet that refused every query
+- [2076](2076-nothing-noticed-an-etcd-with-no-roles.md) Nothing noticed an etcd with no roles
+- [2077](2077-a-store-that-went-back-unasked.md) A store that went back unasked
+- [2078](2078-compose-brought-back-an-undeployed-model.md) Compose brought back an undeployed model
+- [2079](2079-outages-raised-no-alert.md) Outages raised no alert
+- [2080](2080-the-charts-limit-probe-and-test.md) The chart's limit, probe and test
+- [2081](2081-a-wipe-emptied-the-cells.md) A wipe emptied the cells
+- [2082](2082-a-secured-rollout-stopped-with-its-command.md) A secured rollout stopped with its command
+- [2083](2083-a-node-can-report-another-as-ended.md) A node can report another as ended
+- [2090](2090-a-decoders-death-was-blamed-on-the-photo.md) A decoder's death was blamed on the photo
+- [2091](2091-tag-emptied-a-users-file.md) `tag` emptied a user's file
+- [2092](2092-tag-recorded-passing-faults-for-good.md) `tag` recorded passing faults for good
+- [2093](2093-tag-kept-another-photos-labels.md) `tag` kept another photo's labels
+- [2094](2094-the-audit-log-lost-tore-and-doubled-lines.md) The audit log lost, tore and doubled lines
+- [2095](2095-a-forms-models-was-ignored.md) A form's `models` was ignored
+- [2096](2096-digests-that-went-unchecked.md) Digests that went unchecked
+- [2097](2097-memory-was-counted-by-a-guess.md) Memory was counted by a guess
+- [2098](2098-background-photos-waited-behind-another-tenants.md) Background photos waited behind another tenant's
+- [2099](2099-one-models-refusal-refused-the-others.md) One model's refusal refused the others
+- [2100](2100-refused-rows-were-counted-as-answered.md) Refused rows were counted as answered
+- [2101](2101-a-proxy-said-to-retry-an-unknown-name.md) A proxy said to retry an unknown name
+- [2102](2102-the-tap-hid-a-dead-server.md) The tap hid a dead server
+- [2103](2103-queries-waited-behind-an-upload.md) Queries waited behind an upload
+- [2104](2104-health-calls-had-a-querys-deadline.md) Calls for health had a query's deadline
+- [2105](2105-compressed-requests-were-refused-early.md) Compressed requests were refused with seconds left
+- [2106](2106-grpc-targets-with-escapes-were-reset.md) gRPC targets with escapes were reset
+- [2107](2107-strangers-heard-names-and-a-tenant-took-every-connection.md) Strangers heard names, and a tenant took every connection
+- [2108](2108-revoking-a-token.md) Revoking a token stopped frontends, and spared an upload
+- [2109](2109-a-door-listened-while-cold.md) A door listened while it was cold
+- [2120](2120-what-an-output-means.md) An output's meaning was guessed
+- [2121](2121-misread-recipes.md) Recipes were misread or guessed
+- [2122](2122-labels-that-are-numbers.md) Labels that are numbers were read backwards
+- [2123](2123-several-softmaxes.md) int8 halved the scores of two softmaxes
+- [2124](2124-whole-jpegs-by-default.md) New bundles decode JPEGs whole
+- [2125](2125-confidence-for-uneven-classes.md) Confidence was off for uneven classes
+- [2126](2126-another-runs-checkpoint.md) Training deleted another run's checkpoint
+- [2127](2127-parts-of-a-data-set.md) `eval` read the training images too
+- [2128](2128-encoders-that-would-not-export.md) CLIP's encoder could not be exported
+- [2129](2129-what-the-python-client-sends.md) The Python client changed, limited and did not protect what it sent
+- [2130](2130-a-jpeg-ends-with-its-picture.md) A JPEG's data must end where its picture does
+- [2131](2131-a-killed-worker-cost-the-checkpoints.md) A killed worker cost all that `train` had learned
+- [2132](2132-int8-lost-an-activation-and-overflowed.md) int8 lost a last activation, and overflowed on AVX2
+- [2133](2133-a-rare-class-among-many.md) Common classes hid an erased rare one
+- [2134](2134-heics-as-cameras-write-them.md) HEICs and AVIFs as cameras write them
+- [2135](2135-a-secret-as-weights.md) A model could take in a binary secret
+- [2150](2150-a-reservation-is-watched.md) A reservation is watched, as a job is
+- [2151](2151-patient-queries-wait-at-the-frontend.md) Patient queries wait at the frontend
+- [2152](2152-failing-rows-held-a-queue.md) Failing rows held a whole queue
+- [2153](2153-a-patient-query-outlasts-a-pause.md) A patient query outlasts a pause of all its servers
+- [2154](2154-stopped-and-refused-jobs.md) Jobs that were stopped or refused without end
+- [2155](2155-rebuilt-with-seconds-to-spare.md) A query was rebuilt with seconds to spare
+- [2156](2156-expected-failures-fail-for-their-own-reason.md) An expected failure fails for its own reason
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
