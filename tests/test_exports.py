@@ -58,7 +58,9 @@ def test_such_a_model_is_trained_too(nodes, tmp_path, green):
     for number, colour in enumerate(np.random.default_rng(0).integers(0, 256, (120, 3))):
         Image.new("RGB", (8, 8), tuple(colour)).save(data / f"{number}.png")
     model = colours(tmp_path / "m.onnx", HALF, (1, 1))
-    report = train(model, data, tmp_path / "out", mean=0, std=255, k=2, steps=0, threads=2)
+    report = train(
+        model, data, tmp_path / "out", form="logits", mean=0, std=255, k=2, steps=0, threads=2
+    )
     nodes.run("deploy", report.bundle)
     nodes.server().ready()
     assert request(nodes.frontend(), "/classify", green)[1]["classes"] == [1, 2, 0]

@@ -122,6 +122,8 @@ class Attention(nn.Module):
 def export(folder: Path, network: nn.Module, dtype=np.float32) -> Path:
     path = folder / "model.onnx"
     path.write_bytes(to_onnx(network, {"x": np.zeros((1, 3, SIDE, SIDE), dtype)}, "logits"))
+    if onnx.load(path).graph.node[-1].op_type != "Sigmoid":
+        (folder / "config.json").write_text('{"problem_type": "single_label_classification"}')
     return path
 
 
@@ -259,7 +261,7 @@ def test_a_model_served_in_int8_takes_the_place_of_the_original(photos, tmp_path
     assert np.allclose(found, expected, atol=0.03)
     assert "takes 0.50 of the original's time" in str(report) and "badly" not in str(report)
     with pytest.raises(Unusable, match="quantised already"):
-        build(report.bundle / "model.onnx", photos, serve="int8")
+        build(report.bundle / "model.onnx", photos, serve="int8", weights="none")
 
 
 def test_a_model_is_quantised_without_a_search_for_parity(photos, tmp_path):

@@ -57,3 +57,15 @@ def test_a_killed_worker_ends_the_run_and_the_next_one_carries_on(
         build(model, photos, steps=6)
     build(model, photos, steps=6)
     assert "resuming from step" in capfd.readouterr().err
+
+
+def test_logits_that_may_be_a_taggers_get_no_parity_model_by_guess(photos, tmp_path):  # noqa: F811
+    model = export(tmp_path, Mobile())
+    model.with_name("config.json").unlink()
+    (unsorted := tmp_path / "unsorted").mkdir()
+    for number, path in enumerate(photos.rglob("*.*")):
+        (unsorted / f"{number}{path.suffix}").symlink_to(path)
+    with pytest.raises(Unusable, match="--form tag-logits"):
+        build(model, unsorted)
+    assert not (tmp_path / "bundle").exists()
+    assert build(model, unsorted, form="tag-logits").bundle.exists()

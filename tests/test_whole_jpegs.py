@@ -8,6 +8,7 @@ import pytest
 from PIL import Image
 
 from clients import request
+from open_bugs import final_check, open_bug
 from test_pixels import picture, saved
 
 END = b"\xff\xd9"
@@ -117,3 +118,11 @@ def test_colour_may_be_sampled_at_a_third(fleet):
     stripes = Image.fromarray(np.tile(np.uint8([191] * 16 + [128] * 8), (64, 8)))
     assert scores(fleet, head + data + END) == scores(fleet, saved("PNG", stripes))
     assert is_refused(fleet, head + data[:-40] + END)
+
+
+@open_bug("most flips leave a valid JPEG of another picture")
+def test_a_flipped_bit_is_noticed_without_a_digest(fleet):
+    whole = saved("JPEG", scene())
+    flipped = (whole[:at] + bytes([whole[at] ^ 4]) + whole[at + 1 :] for at in range(9000, 9020))
+    refused = [is_refused(fleet, file) for file in flipped]
+    final_check(all(refused), refused)

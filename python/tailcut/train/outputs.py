@@ -22,6 +22,7 @@ class Outputs:
     others: list[dict]
     """The manifest's `other_outputs`."""
     notes: list[str]
+    may_be_tags: bool = False
     """What the user should know of how they were read."""
 
     def spec(self, labels: list[str] | None) -> dict:
@@ -53,4 +54,4 @@ def read(path: Path, model: bytes, spec: Fields, flags: Fields) -> Outputs:
     if others:
         notes.append(f"only `{name}` can be rebuilt: {listed} will be in exact answers only")
     form = Form(scores["form"], scores.get("threshold", Form.threshold))
-    return Outputs(name, scores["classes"], form, others, notes)
+    return Outputs(name, scores["classes"], form, others, notes, found["may_be_tags"])

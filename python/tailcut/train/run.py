@@ -152,6 +152,13 @@ def train(
             f"the code `{code}` adds scores up, and the model gives some too large for that",
             "leave out `--code`",
         )
+    # Photos that are sorted into the model's own classes show that each has just one.
+    if model.outputs.may_be_tags and held_out.truth is None and weights != "none":
+        raise Unusable(
+            f"nothing shows whether `{model.output_name}` is a classifier's logits or a tagger's, "
+            "and they are rebuilt differently",
+            "pass `--form logits` for one class a photo, or `--form tag-logits` for any tags",
+        )
     doubts = []
     if held_out.truth is not None and images.class_names:
         could_name_them = labels is None and len(images.class_names) == model.classes

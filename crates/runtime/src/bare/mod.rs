@@ -173,7 +173,7 @@ fn describe(
     if input.tensors_only {
         notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
     }
-    let outputs::Outputs { scores: mut output, others: other_outputs, doubt } =
+    let outputs::Outputs { scores: mut output, others: other_outputs, doubt, .. } =
         outputs::read(&mut session, &graph, &input, &args.outputs, &config, notes)?;
     if output.is_absent() {
         let why = doubt.unwrap_or_else(|| outputs::NO_SCORES.into());

@@ -46,6 +46,8 @@ pub struct Outputs {
     /// Why it may have class scores though none are taken, with a hint. Tensors need none, so that
     /// is an error only for those who want labels or a parity model.
     pub doubt: Option<String>,
+    /// They are taken for a classifier's logits, and nothing shows that they are not a tagger's.
+    pub may_be_tags: bool,
 }
 
 pub fn read(
@@ -62,9 +64,13 @@ pub fn read(
     let wants_scores = matches!(flags.form, Some(FormFlag::Scores(_)))
         || flags.output.is_some() && flags.form.is_none()
         || flags.threshold.is_some();
+    let mut may_be_tags = false;
     let (scores, doubt) = match choose(graph, &samples, flags, head) {
         Ok(Some((name, form))) => {
-            if form == Form::Logits && flags.form.is_none() && head.is_none() {
+            let is_told = flags.form.is_some() || head.is_some();
+            may_be_tags =
+                form == Form::Logits && !is_told && form::proven(graph, name) == Meaning::Unclear;
+            if may_be_tags {
                 notes.push(format!(
                     "taking `{name}` as logits, with one class for each photo; if a photo can have \
                      several tags, pass `--form tag-logits`"
@@ -76,7 +82,7 @@ pub fn read(
         Err(doubt) if wants_scores => bail!(doubt),
         none => (OutputSpec::default(), none.err()),
     };
-    Ok(Outputs { others: others(session, &scores, flags, notes)?, scores, doubt })
+    Ok(Outputs { others: others(session, &scores, flags, notes)?, scores, doubt, may_be_tags })
 }
 
 /// Fails if the model shows the form to be wrong.
@@ -190,7 +196,7 @@ fn meaning(graph: &Graph, name: &str, rows: &[Vec<f32>], head: Option<Head>) -> 
             || guess == Meaning::Scores(Form::Logits));
     match (head, guess) {
         (Some(Head::Regression), _) => Meaning::Embedding,
-        (Some(Head::Classes), _) if is_raw => Meaning::Scores(Form::Logits),
+        (Some(Head::Classes), _) if is_raw && rows[0].len() > 1 => Meaning::Scores(Form::Logits),
         (Some(Head::Tags), _) if is_raw => Meaning::Scores(Form::TagLogits),
         (Some(Head::Tags), Meaning::Scores(form)) if !form.is_tags() => Meaning::Unclear,
         _ => guess,

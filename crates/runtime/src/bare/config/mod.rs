@@ -93,7 +93,8 @@ impl Config {
         };
         let labels = ["label_names", "id2label"].into_iter().find(|field| model.has(field));
         let labels = labels.map(|field| (model.name(field), model.values[field].clone()));
-        Ok(Self { labels, head: transformers::head(&model), ..config })
+        let head = transformers::head(&model).or(timm::fields(&model).map(|_| Ok(Head::Classes)));
+        Ok(Self { labels, head, ..config })
     }
 
     /// For a model of this height and width.
