@@ -27,7 +27,7 @@ def test_a_hasty_models_outcome_does_not_wait_for_a_patient_ones(nodes, tmp_path
 
 
 @open_bug("no query is shed for a full network")
-def test_a_network_with_room_for_a_third_of_the_queries_carries_some(nodes):
+def test_a_network_that_is_over_full_still_carries_some_queries(nodes):
     changes = ["duration_s=6", "warmup_s=2", "fleet.frontends=8", "fleet.servers=30"]
     changes += ["traffic.qps=[[0,4800]]", "network.packet_us=900"]
     workload = ROOT / "workloads/kestrel-shared.toml"

@@ -8,9 +8,9 @@
 //! They go in order, until the wait has not ended for two deadlines, or has grown by half of one
 //! while as much work again is left. That is overload. Then the newest go first, since they can still
 //! be answered in time. Those that have been passed over are refused, with as much of the CPU as that
-//! takes, up to three quarters of it. If even that leaves them late, it is better spent on answers,
-//! and they get only an eighth. HTTP/1 clients cannot send more meanwhile, and so slow down to what
-//! we can do.
+//! takes: up to three quarters of it, or all once they are nearly late. If even that leaves them late,
+//! it is better spent on answers, and they get only an eighth. HTTP/1 clients cannot send more
+//! meanwhile, and so slow down to what we can do.
 //!
 //! A round of large batches can take far longer than it should. So a request whose time is nearly up
 //! does not wait for the next, but goes ahead.

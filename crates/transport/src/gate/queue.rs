@@ -158,7 +158,12 @@ impl<W> Queue<W> {
             .then(|| self.backoff.unwrap_or_else(|| Backoff::begin(backlog, deadline, now)));
         let is_in_vain =
             self.backoff.as_mut().is_some_and(|it| it.is_in_vain(backlog, deadline, now));
-        let share = if is_in_vain { STALE_ROUNDS.1 } else { STALE_ROUNDS.0 };
+        let share = match is_in_vain {
+            true => STALE_ROUNDS.1,
+            // A refusal that is about to be late comes before any answer.
+            false if now - oldest > deadline * 2 / 3 => 8,
+            false => STALE_ROUNDS.0,
+        };
         let is_owed = has_stale && self.rounds * share % 8 < share;
         self.round = match is_overload {
             false => Round::InOrder,
@@ -276,6 +281,14 @@ mod tests {
             assert!(core.offer(12_000, DEADLINE).0 > 11_900);
             assert_eq!(core.offer(12_000, DEADLINE).1, 0);
         }
+    }
+
+    #[test]
+    fn refusals_take_more_than_their_share_if_that_keeps_them_in_time() {
+        let mut core = Core::new();
+        assert!((0..3).all(|_| core.offer(55_000, DEADLINE).0 > 3000));
+        core.offer(12_000, DEADLINE);
+        assert_eq!((core.offer(12_000, DEADLINE).1, core.late_refusals), (0, 0));
     }
 
     #[test]
