@@ -1,15 +1,20 @@
 """A door that has just started keeps no request waiting for the disk."""
 
-import re
-from pathlib import Path
+import os
+import resource
+import shutil
 
 from fleets import TAILCUT
-from proxies import running_proxy
 
 
-def test_a_door_has_all_of_its_code_in_memory_before_it_listens(fleet):
-    with running_proxy([fleet.http]) as proxy:
-        maps = Path(f"/proc/{proxy.process.pid}/smaps").read_text()
-    code = re.split(rf"r-xp .* {re.escape(str(Path(TAILCUT).resolve()))}\n", maps)[1]
-    size, resident = (int(re.search(rf"{it}: +(\d+)", code)[1]) for it in ("Size", "Rss"))
-    assert resident > 0.95 * size
+def test_a_door_has_all_of_its_code_in_memory_before_it_listens(fleet, nodes, tmp_path):
+    with open(program := shutil.copy(TAILCUT, tmp_path), "rb") as file:
+        nodes.callback(os.remove, program)
+        os.fsync(file)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        flags = [f"--frontends={fleet.http}", "--http=127.0.0.1:0"]
+        nodes.start("proxy", *flags, program=program).ready()
+        before = resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
+        size = len(file.read())
+        from_disk = 512 * (resource.getrusage(resource.RUSAGE_THREAD).ru_inblock - before)
+    assert from_disk < size / 20

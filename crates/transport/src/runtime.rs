@@ -1,11 +1,12 @@
 //! The thread that serves requests, and those that take work off it.
 
+use std::fs::File;
+use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::Pin;
 use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
-use std::{env, fs, io};
 
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::Interest;
@@ -22,18 +23,10 @@ pub fn build() -> io::Result<Runtime> {
     Builder::new_current_thread().global_queue_interval(2).enable_all().build()
 }
 
-/// Maps all of the executable now. Or each request that takes a new path waits for the disk, and holds
-/// up all the others. Before Linux 5.14 it does nothing.
-#[expect(unsafe_code, reason = "there is no safe call for it")]
-fn load_code() -> Option<()> {
-    let (maps, own) = (fs::read_to_string("/proc/self/maps").ok()?, env::current_exe().ok()?);
-    for line in maps.lines().filter(|it| it.ends_with(&*own.to_string_lossy())) {
-        let (start, end) = line.split_once(' ')?.0.split_once('-')?;
-        let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).ok());
-        // SAFETY: this advice changes no memory.
-        unsafe { libc::madvise(start? as *mut _, end? - start?, libc::MADV_POPULATE_READ) };
-    }
-    Some(())
+/// Reads the executable into the page cache. Or a request that takes a new path waits for the disk,
+/// and holds up all the others.
+fn load_code() {
+    _ = File::open("/proc/self/exe").and_then(|mut it| io::copy(&mut it, &mut io::sink()));
 }
 
 /// Where connections are opened. A TLS handshake costs as much as ten queries, and they come in
