@@ -115,8 +115,33 @@ def test_a_load_that_a_second_rollout_has_overtaken_unloads_nothing(nodes, image
     assert "out of service" not in server.log.read_text()
 
 
+def test_backends_that_fail_on_everything_for_a_while_get_no_input_blamed(nodes, images):
+    class Sick(StandIn):
+        def scores(self, name, inputs):
+            if is_sick:
+                raise Status(500)
+            return super().scores(name, inputs)
+
+    is_sick, bundle = False, deploy(nodes, UNIT_VECTOR)
+    start_behind(nodes, [Sick(bundle) for _ in range(3)])
+    fleet = nodes.frontend(policy="resend")
+    assert request(fleet, INFER, json_request(images[1:100]))[0] == 200
+    is_sick = True
+    scores_for(fleet, images[0])
+    is_sick = False
+    wait_until(lambda: scores_for(fleet, images[1]) is not None, "an answer")
+    assert request(fleet, INFER, json_request(images[:1]))[1].get("reason") != "quarantined"
+
+
 @pytest.mark.parametrize("code", [500, 503])
 def test_an_input_that_kills_the_worker_of_a_backend_is_quarantined(nodes, images, code):
+    class AsMlServer(Handler):
+        def reply(self, answer, status=200):
+            super().reply(
+                {"error": "Worker process stopped unexpectedly"} if status == 500 else answer,
+                status,
+            )
+
     class Supervised(StandIn):
         deaths, back_at = 0, 0.0
 
@@ -127,7 +152,8 @@ def test_an_input_that_kills_the_worker_of_a_backend_is_quarantined(nodes, image
                 raise Status(code)
             return super().scores(name, inputs)
 
-    start_behind(nodes, [backend := Supervised(deploy(nodes, UNIT_VECTOR))])
+    (backend := Supervised(deploy(nodes, UNIT_VECTOR))).RequestHandlerClass = AsMlServer
+    start_behind(nodes, [backend])
     fleet, query = nodes.frontend(deadline_ms=3000), json_request(images[:1])
     wait_until(lambda: request(fleet, INFER, query)[1].get("reason") == "quarantined", "that")
     assert backend.deaths <= 4

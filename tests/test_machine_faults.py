@@ -15,10 +15,10 @@ from nodes import ANY_PORT
 from processes import is_alive, named, with_descendants
 from test_fault_model import ARC_TANGENT
 from test_known_answers import on, scores, server_on
-from test_self_checks import deploy
+from test_self_checks import bundle_ending_in, deploy
 from test_worker_probes import arc_tangent_that
 from test_workers import BUGGY, IS_SLOW, image_that
-from variants import SLOW
+from variants import SLOW, node
 
 SECOND = DEMO_BUNDLE.with_name("2")
 
@@ -72,6 +72,9 @@ def test_a_server_loads_on_after_its_runtime_has_been_upgraded(nodes, images):
     [installed] = Path(onnxruntime.__file__).parent.glob("capi/libonnxruntime.so*")
     (library := nodes.folder / "libonnxruntime.so").write_bytes(old := installed.read_bytes())
     nodes.callback(library.unlink)
+    # The runtime has no arc tangent for doubles.
+    steps = [node("Cast", ["raw"], ["wide"], to=11), node("Atan", ["wide"], ["angle"])]
+    bad = bundle_ending_in(nodes, [*steps, node("Cast", ["angle"], ["scores"], to=1)])
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.run("deploy", SECOND)
     server = nodes.start("server", f"--listen={ANY_PORT}", ORT_DYLIB_PATH=str(library))
@@ -79,7 +82,11 @@ def test_a_server_loads_on_after_its_runtime_has_been_upgraded(nodes, images):
     library.unlink()
     library.write_bytes(new := re.sub(rb"(git-commit-id=).", rb"\1x", old))
     assert new != old
-    nodes.run("rollout", "start", "2", "--hold-s=0")
+    nodes.run("rollout", "start", "2", "--hold-s=0", "--model=fashion")
+    assert version_that_answers(fleet, images) == "2"
+
+    nodes.run("deploy", bad, "--no-known-answers")
+    server.wait_for_log("cannot load")
     assert version_that_answers(fleet, images) == "2"
 
 

@@ -8,9 +8,11 @@ import numpy as np
 import pytest
 
 import containers
+from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
 from nodes import ANY_PORT
-from test_seals import LIGHT
+from test_seals import BLACK, LIGHT
+from test_self_checks import deploy
 from test_workers import assert_refused
 from variants import constant, ending_in, node
 
@@ -54,3 +56,17 @@ def test_models_that_fit_together_are_loaded_though_their_loads_do_not(nodes, im
     log = server_in_500_mib(nodes, image).log.read_text
     wait_until(lambda: log().count("loaded version") == 4 or "cannot load" in log(), "the loads")
     assert "cannot load" not in log()
+
+
+def test_an_input_that_takes_all_memory_in_a_slow_models_usual_time_is_quarantined(nodes, image):
+    steps = [*LIGHT, constant("dark", np.float32(0.5)), node("Less", ["light", "dark"], ["is_odd"])]
+    steps += [constant("vast", [1 << 29]), constant("small", [2])]
+    steps += [node("Where", ["is_odd", "vast", "small"], ["size"]), constant("side", [2000, 2000])]
+    steps += [node("Expand", ["light", "size"], ["row"]), node("ReduceMax", ["row"], ["one"])]
+    steps += [node("Expand", ["one", "side"], ["square"]), node("MatMul", ["square"] * 2, ["wide"])]
+    deploy(nodes, steps + ADDING_ITS_MOST)
+    server_in_500_mib(nodes, image).ready()
+    fleet = nodes.frontend()
+    assert "quarantined" in (
+        request(fleet, INFER, json_request(BLACK))[1]["reason"] for _ in range(4)
+    )

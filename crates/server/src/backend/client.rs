@@ -83,6 +83,13 @@ pub fn is_down(error: &Error) -> bool {
     error.is::<Unreachable>() || matches!(status_of(error), Some(502..=504))
 }
 
+/// MLServer says so of the requests that its worker process had when it died.
+pub fn has_lost_a_worker(error: &Error) -> bool {
+    error
+        .downcast_ref()
+        .is_some_and(|Status(_, said)| said.contains("Worker process stopped unexpectedly"))
+}
+
 /// A name is `MODEL`, or `MODEL/versions/VERSION`.
 fn split(name: &str) -> (&str, Option<&str>) {
     name.split_once("/versions/").map_or((name, None), |(model, version)| (model, Some(version)))

@@ -13,7 +13,9 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, Role};
 
 use super::Backend;
-use super::client::{Crossed, Crowded, Extensions, Unreachable, is_down, status_of};
+use super::client::{
+    Crossed, Crowded, Extensions, Unreachable, has_lost_a_worker, is_down, status_of,
+};
 use super::connections::{Closed, Lane};
 use super::loads::{Loads, Reloaded, Seen, Uncounted};
 use super::tensors::Job;
@@ -28,7 +30,7 @@ const TRIES: usize = 5;
 /// A probe that finds the backend full asks again this often.
 const KNOCK_EVERY: Duration = Duration::from_millis(5);
 /// A backend that fails a request, and then answers none for this long, has gone down.
-const LONGEST_SILENCE: Duration = Duration::from_millis(500);
+const LONGEST_SILENCE: Duration = Duration::from_millis(200);
 /// For a model that keeps failing its probes: the first time, and then each later one.
 const UPLOAD_AGAIN_AFTER: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 const INTERNAL_ERROR: u16 = 500;
@@ -321,8 +323,8 @@ impl Remote {
         Ok(())
     }
 
-    /// Whether it soon answers a probe or any other request. Its status cannot tell us, since one
-    /// whose worker has died says 500 as for a model's error, or 503 as when it is full.
+    /// Whether it soon answers a probe or any other request. Its status cannot tell us, since a gateway
+    /// whose worker has died says 503, as a full backend does.
     fn is_still_up(&self) -> bool {
         let (began, Probe { role, input, .. }) = (Instant::now(), &self.probes[0]);
         let until = began + LONGEST_SILENCE + 2 * self.last_output.lock().unwrap().1;
@@ -348,12 +350,9 @@ impl Engine for Remote {
                 return Mishap::Wrong(error);
             }
             tracing::warn!(bundle = %self.bundle.digest(), ?role, "the backend failed: {error:#}");
-            let is_unclear = status_of(&error) == Some(INTERNAL_ERROR) || error.is::<Crowded>();
             match drop_reason(&error) {
-                DropReason::Lost | DropReason::Failed if is_unclear => match self.is_still_up() {
-                    true => Mishap::Declined,
-                    false => Mishap::Dropped(DropReason::Lost),
-                },
+                DropReason::Failed if status_of(&error) == Some(INTERNAL_ERROR) => Mishap::Declined,
+                DropReason::Lost if error.is::<Crowded>() && self.is_still_up() => Mishap::Declined,
                 why => Mishap::Dropped(why),
             }
         })
@@ -418,7 +417,7 @@ fn drop_reason(error: &Error) -> DropReason {
         DropReason::Busy
     } else if error.is::<Unproven>() || error.is::<Uncounted>() || !was_sent {
         DropReason::NotServing
-    } else if is_down(error) {
+    } else if is_down(error) || has_lost_a_worker(error) {
         DropReason::Lost
     } else {
         DropReason::Failed

@@ -13,7 +13,7 @@ use rustix::process::{
 };
 use tailcut_bundle::Bundle;
 use tailcut_core::{Code, Role, SizeId};
-use tailcut_runtime::{CodeReader, CodeSeal, Device, Interrupter, Runtime};
+use tailcut_runtime::{CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime};
 
 use super::channel::{Buffer, Channel};
 use super::messages::{Ending, Load, Progress, Reply, Run, Started, describe};
@@ -51,6 +51,10 @@ pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
     let loaded = load(&order, files, &server);
     keep_freed_memory(true);
     _ = usual_score.and_then(|score| fs::write(OOM_SCORE, score));
+    let is_on_cpu = order.device.execution_provider == Provider::Cpu;
+    if loaded.is_err() && !(is_on_cpu && order.device.check().is_ok()) {
+        server.send(&Progress::DeviceFails, &[])?;
+    }
     server.send(&Progress::Ended(loaded.as_ref().map(drop).map_err(describe)), &[])?;
     let Ok((mut loaded, code)) = loaded else { exit(0) };
     INTERRUPTER.get_or_init(|| loaded.runtime.interrupter());

@@ -16,7 +16,7 @@ pub enum Failure {
     Stopped,
     #[error("its worker crashed")]
     Crashed,
-    /// It had not run for long enough to bring that on itself.
+    /// By some other hand than the kernel's, and before its job was overdue.
     #[error("its worker was killed")]
     Killed,
     #[error("it was stopped at `--inference-timeout-ms`")]

@@ -92,13 +92,12 @@ impl Loader {
                     exit_to_restart("ONNX Runtime or the C library has been replaced")
                 }
                 // It may need other files of its own release.
-                Ok(Progress::Ended(Err(problem)))
-                    if Library::get().is_some_and(Library::is_replaced) =>
-                {
-                    exit_to_restart(&format!(
-                        "ONNX Runtime has been replaced, and a load failed: {problem}"
-                    ))
+                Ok(Progress::DeviceFails) if Library::get().is_some_and(Library::is_replaced) => {
+                    exit_to_restart(
+                        "ONNX Runtime has been replaced, and the old one no longer works",
+                    )
                 }
+                Ok(Progress::DeviceFails) => {}
                 Ok(Progress::Ended(Err(problem))) => bail!(problem),
                 Err(_) => return Err(death(ended.join().ok().flatten().context("it was lost")?)),
             }

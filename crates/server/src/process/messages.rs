@@ -29,6 +29,8 @@ pub enum Progress {
     },
     /// Its libraries are not those that the server started with.
     OtherClass,
+    /// The runtime does not start, or an execution provider fails on a model that the CPU has loaded.
+    DeviceFails,
     Ended(Result<(), String>),
 }
 

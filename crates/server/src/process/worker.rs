@@ -16,7 +16,7 @@ use super::channel::{Buffer, Channel};
 use super::failure::{Damaged, Failure, LoaderEnded};
 use super::loader::Loader;
 use super::messages::{Reply, Run, Started};
-use super::system::{enter_idle_class, peak_bytes, resident_bytes, was_killed};
+use super::system::{enter_idle_class, oom_kills, peak_bytes, resident_bytes, was_killed};
 use super::timer::{Limits, Timer};
 use crate::priority::Priority;
 
@@ -32,6 +32,7 @@ pub struct Worker {
     timer: Option<Timer>,
     has_ended: bool,
     bytes_at_start: u64,
+    oom_kills_at_start: Option<u64>,
     /// The one core that it may use, if it is kept to one.
     core: Option<usize>,
     pub is_in_idle_class: bool,
@@ -68,6 +69,7 @@ impl Worker {
             timer: None,
             has_ended: false,
             bytes_at_start: resident_bytes(pid),
+            oom_kills_at_start: oom_kills(),
             core: None,
             is_in_idle_class: false,
             changes: Vec::new(),
@@ -173,14 +175,15 @@ impl Worker {
         self.receive()
     }
 
-    /// Tells what its job has done from what has befallen it. The kernel also kills a job that takes
-    /// all memory, but that takes a while.
+    /// Tells what its job has done from what has befallen it. A job that takes all memory brings
+    /// a kill on itself.
     fn attribute(&self, failure: Failure) -> Failure {
         let taken = || resident_bytes(self.pid).saturating_sub(self.bytes_at_start);
         let has_overrun = self.timer.as_ref().is_some_and(Timer::has_overrun);
+        let may_be_greedy = || has_overrun || oom_kills() != self.oom_kills_at_start;
         match failure {
             Failure::NoMemory(full) if full.is_caused_by(taken()) => Failure::Greedy(full),
-            Failure::Crashed if !has_overrun && was_killed(self.pid) => Failure::Killed,
+            Failure::Crashed if !may_be_greedy() && was_killed(self.pid) => Failure::Killed,
             failure => failure,
         }
     }
