@@ -14,4 +14,4 @@ Two more gaps were found by reading, and have no tests. Threads that opened bund
 
 **Tests.** `tests/test_memory_limits.py`.
 
-**Cost.** A version that fitted only while most lanes were idle is now refused, and needs fewer `--lanes` or more memory. Several models are each checked against what is free as they load, so jobs of two that free their memory can still add up to too much.
+**Cost.** A version that fitted only while most lanes were idle is now refused, and needs fewer `--lanes` or more memory. A model is checked only as it loads, so a later one can still take the room that its jobs need.

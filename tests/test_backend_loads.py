@@ -11,6 +11,7 @@ from onnxruntime import InferenceSession
 from backends.stand_in import Handler, StandIn, Status
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
+from open_bugs import final_check, open_bug
 from test_self_checks import A_FEW_CHECKS_S, deploy, is_in, start_behind
 from test_wrong_backends import scores_for
 from variants import UNIT_VECTOR, ending_in
@@ -115,22 +116,41 @@ def test_a_load_that_a_second_rollout_has_overtaken_unloads_nothing(nodes, image
     assert "out of service" not in server.log.read_text()
 
 
-def test_backends_that_fail_on_everything_for_a_while_get_no_input_blamed(nodes, images):
-    class Sick(StandIn):
+@open_bug("one that answers nobody cannot be told from a gateway whose worker has died")
+def test_a_backend_that_is_full_for_seconds_gets_no_input_quarantined(nodes, images):
+    class Full(StandIn):
+        full_until = 0.0
+
         def scores(self, name, inputs):
-            if is_sick:
-                raise Status(500)
+            if is_in(inputs, images[0]):
+                self.full_until = time.monotonic() + 2
+            if time.monotonic() < self.full_until:
+                raise Status(503)
             return super().scores(name, inputs)
 
-    is_sick, bundle = False, deploy(nodes, UNIT_VECTOR)
-    start_behind(nodes, [Sick(bundle) for _ in range(3)])
-    fleet = nodes.frontend(policy="resend")
-    assert request(fleet, INFER, json_request(images[1:100]))[0] == 200
-    is_sick = True
-    scores_for(fleet, images[0])
-    is_sick = False
-    wait_until(lambda: scores_for(fleet, images[1]) is not None, "an answer")
-    assert request(fleet, INFER, json_request(images[:1]))[1].get("reason") != "quarantined"
+    start_behind(nodes, [Full(deploy(nodes, UNIT_VECTOR))])
+    fleet = nodes.frontend(deadline_ms=3000)
+    for _ in range(8):
+        wait_until(lambda: scores_for(fleet, images[1]) is not None, "room")
+        reason = request(fleet, INFER, json_request(images[:1]))[1].get("reason")
+        final_check(reason != "quarantined", reason)
+
+
+def test_the_query_with_which_a_backend_begins_to_fail_is_answered(nodes, images):
+    class Sick(StandIn):
+        is_sick, freed = False, threading.Event()
+
+        def scores(self, name, inputs):
+            if is_in(inputs, images[0]):
+                self.is_sick = True
+                raise Status(500)
+            if self.is_sick:
+                self.freed.wait()
+            return super().scores(name, inputs)
+
+    start_behind(nodes, [backend := Sick(deploy(nodes, UNIT_VECTOR))])
+    nodes.callback(backend.freed.set)
+    assert scores_for(nodes.frontend(), images[0]) is not None
 
 
 @pytest.mark.parametrize("code", [500, 503])
