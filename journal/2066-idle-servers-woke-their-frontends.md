@@ -8,4 +8,4 @@ The test asks for 1.5 s with no wake, and tried 40 windows that followed each ot
 
 Servers now announce only what has changed. The test asks for the same 1.5 s within the same minute, but its window slides, so it no longer misses a quiet spell that straddles two windows.
 
-It later failed every time, for another reason: servers had gained a thread that probes their workers five times a second. The test leaves out the threads that check the models, and now names that one among them. `idle_nodes_use_under_a_hundredth_of_a_core` still counts it.
+It later failed every time, for another reason: servers had gained a thread that probes their workers five times a second. That thread no longer polls.

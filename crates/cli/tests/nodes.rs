@@ -78,10 +78,7 @@ impl Node {
             |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("status"));
         let text: String = (threads.flatten().flat_map(read))
             .filter(|status| {
-                !matches!(
-                    status.lines().next(),
-                    Some("Name:\tfleet" | "Name:\texaminer" | "Name:\tprobes")
-                )
+                !matches!(status.lines().next(), Some("Name:\tfleet" | "Name:\texaminer"))
             })
             .collect();
         text.lines().filter(|line| line.contains(word)).map(String::from).collect()

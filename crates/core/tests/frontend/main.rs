@@ -14,6 +14,7 @@ mod late_binding;
 mod lost_backends;
 mod neighbours;
 mod network;
+mod new_address;
 mod planning;
 mod quarantine;
 mod racks;

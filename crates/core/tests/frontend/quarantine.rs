@@ -268,20 +268,14 @@ fn servers_that_a_frontend_cannot_reach_cost_a_query_none_of_its_tries() {
             h.handle(Event::Unreachable(link));
             h.run_until(h.now_ms() + 1, &Vec::from_iter(h.servers.keys().copied()));
         }
-        // Each is answered on a new link, or its client is told to try elsewhere.
-        for sent in std::mem::take(&mut h.sent) {
-            h.complete(&sent);
+        // Each is answered on a new link.
+        for _ in 0..20 {
+            for sent in std::mem::take(&mut h.sent) {
+                h.complete(&sent);
+            }
+            h.run_until(h.now_ms() + 10, &[]);
         }
-        let is_served = |it| {
-            matches!(
-                h.outcome(it),
-                Some(
-                    Outcome::Exact(_)
-                        | Outcome::Rebuilt(_)
-                        | Outcome::Refused(Refusal::Unavailable)
-                )
-            )
-        };
+        let is_served = |it| matches!(h.outcome(it), Some(Outcome::Exact(_) | Outcome::Rebuilt(_)));
         assert!(is_served(1) && is_served(10), "{policy}: {:?}", h.outcomes);
         h.run_until(start + 2500, &[]);
         h.sent.clear();

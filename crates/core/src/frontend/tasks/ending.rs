@@ -172,6 +172,7 @@ impl<C: Code, T> Tasks<C, T> {
         if task.awaits_a_lane.is_some() || self.flights_of(id).next().is_some() {
             return;
         }
+        let (servers, bundle) = (&self.cx.servers, task.code.digest());
         match task.group() {
             Some(group) if task.role.is_parity() => self.dissolve(group, now),
             Some(group) if task.waiting.is_some() && task.tenant.is_some() => {
@@ -182,7 +183,9 @@ impl<C: Code, T> Tasks<C, T> {
                 return;
             }
             _ if self.waits_for_copy(id) || self.may_share_an_output(id, now) => return,
-            _ if task.is_owed_a_job && self.cx.servers.holding(task.code.digest()) == 0 => {
+            _ if task.is_owed_a_job
+                && (servers.holding(bundle) == 0 || servers.silent_share(bundle) == 1.0) =>
+            {
                 return self.retry_later(id, now);
             }
             _ => {}

@@ -284,10 +284,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn lose_jobs(&mut self, link: LinkId, might_have_woken: bool, now: Time) {
         // The kernel too gives up on a server that is paused, once its socket is full.
         if might_have_woken || self.cx.servers.has_stalled(link, 2 * SLOWEST_HEARTBEAT, now) {
-            for (&id, task) in self.table.iter_mut().filter(|it| it.1.role == Role::Model) {
-                task.is_owed_a_job |=
-                    task.awaits_a_lane.is_some() || self.cx.servers.flight(link, id).is_some();
-            }
+            self.owe_jobs(link);
         }
         for flight in self.cx.servers.link_down(link, now) {
             self.lose_job(&flight, might_have_woken);
@@ -298,10 +295,18 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Its jobs never got there, for all we know, so they have harmed nobody.
     pub fn unreachable(&mut self, link: LinkId, now: Time) {
+        self.owe_jobs(link);
         for flight in self.cx.servers.link_down(link, now) {
             self.lose_job(&flight, true);
             self.gave_no_output(&flight, false, now);
             self.job_in_trouble(flight.job, true, now);
+        }
+    }
+
+    fn owe_jobs(&mut self, link: LinkId) {
+        for (&id, task) in self.table.iter_mut().filter(|it| it.1.role == Role::Model) {
+            task.is_owed_a_job |=
+                task.awaits_a_lane.is_some() || self.cx.servers.flight(link, id).is_some();
         }
     }
 
