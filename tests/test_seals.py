@@ -236,13 +236,17 @@ def test_nor_does_one_leave_a_busy_server(nodes, images, flags):
     assert np.abs(np.array(answers) - right).max() < 1e-4
 
 
+# Running means that nothing reads are never written.
+READS_MEANS = node("Neg", ["m"], ["read"])
+
+
 @pytest.mark.parametrize("is_probed", [False, True], ids=["for a query", "for the probes too"])
 def test_a_model_that_writes_to_its_own_weights_is_no_damage(nodes, images, is_probed):
     """In training, this layer keeps its running means where it found them."""
     names = ["scale", "bias", "mean", "variance"]
     weights = [constant(name, np.full(10, i + 1, np.float32)) for i, name in enumerate(names)]
     layer = node("BatchNormalization", ["raw", *names], ["dark", "m", "v"], training_mode=1)
-    deploy(nodes, if_black(*weights, layer, is_bright=is_probed))
+    deploy(nodes, if_black(*weights, layer, READS_MEANS, is_bright=is_probed))
     (server := nodes.server()).ready()
     fleet, query = nodes.frontend(), json_request(images[:1] if is_probed else BLACK)
     assert request(fleet, INFER, query)[0] == 200
@@ -256,7 +260,7 @@ def test_a_flipped_weight_does_not_pass_for_one_that_the_model_wrote_to(nodes):
     names = ["scale", "bias", "mean", "variance"]
     values = np.random.default_rng(0).uniform(1, 2, (4, 10)).astype(np.float32)
     layer = node("BatchNormalization", ["raw", *names], ["dark", "m", "v"], training_mode=1)
-    deploy(nodes, if_black(*map(constant, names, values), layer))
+    deploy(nodes, if_black(*map(constant, names, values), layer, READS_MEANS))
     (server := nodes.server(lanes=1)).ready()
     fleet, query = nodes.frontend(), json_request(BLACK, {"timeout": 5_000_000})
     # Until each copy has had its turn.
@@ -312,7 +316,6 @@ def in_training(output: str) -> list:
     return [*weights, layer]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fresh copy draws another lot")
 def test_nor_is_a_write_to_its_weights_that_a_draw_decides_on(nodes, images):
     deploy(nodes, exploring(*in_training("dark")))
     assert_no_false_alarm(nodes, images)

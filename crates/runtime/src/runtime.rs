@@ -1,5 +1,6 @@
 //! Running a bundle's two models on the calling thread.
 
+mod batch_norm;
 mod class;
 mod device;
 mod generators;
@@ -111,8 +112,10 @@ impl Runtime {
     ) -> Result<Self> {
         let open_file = |(role, file)| {
             // From memory, so that the bytes that were verified are the bytes that run.
-            let (opened, path) =
-                (open(&|| Ok(bundle.read_verified(file)?)), bundle.dir().join(file));
+            let (opened, path) = (
+                open(&|| batch_norm::frozen(bundle.read_verified(file)?)),
+                bundle.dir().join(file),
+            );
             let (session, mut seal) = opened.map_err(|error| match error.downcast() {
                 Ok(unread) => unread,
                 Err(error) => BundleError::Invalid { path, problem: error.to_string() },
