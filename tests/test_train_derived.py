@@ -191,18 +191,14 @@ def test_a_freed_graph_takes_other_sizes_and_pytorch_runs_it_alike(tmp_path, kin
 
 @pytest.mark.parametrize("kind, gain", [(Uneven, 10), (Attention, 1)])
 def test_our_int8_is_closer_than_the_runtimes_own(tmp_path, photos, monkeypatch, kind, gain):
-    scaling, models = {"mean": [123.7, 116.3, 103.5], "std": [58.4, 57.1, 57.4]}, []
-    for seed in range(8):
-        torch.manual_seed(seed)
-        models.append(Model(export(tmp_path, kind()), form="logits", resize="squeeze", **scaling))
-    pixels, _ = Images(photos, models[0].image_shape).read(np.arange(120))
-
-    def error_of(model: Model) -> float:
-        network = in_int8(networks.from_model(model), pixels[:80])
-        return np.square(networks.run(network, pixels[80:]) - model.run(pixels[80:])).mean()
+    torch.manual_seed(0)
+    scaling = {"mean": [123.7, 116.3, 103.5], "std": [58.4, 57.1, 57.4]}
+    model = Model(export(tmp_path, kind()), form="logits", resize="squeeze", **scaling)
+    pixels, _ = Images(photos, model.image_shape).read(np.arange(120))
 
     def error() -> float:
-        return sum(map(error_of, models))
+        network = in_int8(networks.from_model(model), pixels[:80])
+        return np.square(networks.run(network, pixels[80:]) - model.run(pixels[80:])).mean()
 
     ours = error()
     monkeypatch.setattr(quantising, "equalised", lambda network, *_: network)

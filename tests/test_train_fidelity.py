@@ -8,6 +8,7 @@ import onnx
 import pytest
 import torch
 
+from open_bugs import final_check, open_bug
 from tailcut.train import Unusable
 from tailcut.train.balance import Classes
 from tailcut.train.derived import learning
@@ -62,10 +63,21 @@ def test_a_killed_worker_ends_the_run_and_the_next_one_carries_on(
 def test_logits_that_may_be_a_taggers_get_no_parity_model_by_guess(photos, tmp_path):  # noqa: F811
     model = export(tmp_path, Mobile())
     model.with_name("config.json").unlink()
-    (unsorted := tmp_path / "unsorted").mkdir()
-    for number, path in enumerate(photos.rglob("*.*")):
-        (unsorted / f"{number}{path.suffix}").symlink_to(path)
     with pytest.raises(Unusable, match="--form tag-logits"):
-        build(model, unsorted)
+        build(model, photos)
     assert not (tmp_path / "bundle").exists()
-    assert build(model, unsorted, form="tag-logits").bundle.exists()
+    assert (build(model, photos, form="tag-logits").bundle / "manifest.json").exists()
+
+
+@pytest.mark.parametrize(
+    "level", [0, pytest.param(-5, marks=open_bug("they look like a tagger's"))]
+)
+def test_a_bare_classifiers_logits_need_no_flag(photos, tmp_path, level):  # noqa: F811
+    model = export(tmp_path, Mobile(lambda x: x - x.mean(1, keepdim=True) + level))
+    model.with_name("config.json").unlink()
+    try:
+        build(model, photos)
+    except Unusable as error:
+        final_check("--form logits" not in str(error), error)
+        raise
+    assert (tmp_path / "bundle/parity.onnx").exists()

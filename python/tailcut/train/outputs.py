@@ -22,8 +22,9 @@ class Outputs:
     others: list[dict]
     """The manifest's `other_outputs`."""
     notes: list[str]
-    may_be_tags: bool = False
     """What the user should know of how they were read."""
+    may_be_tags: bool = False
+    """Its files do not show that its logits are a classifier's."""
 
     def spec(self, labels: list[str] | None) -> dict:
         """Its part of the manifest."""

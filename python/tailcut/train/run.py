@@ -152,8 +152,7 @@ def train(
             f"the code `{code}` adds scores up, and the model gives some too large for that",
             "leave out `--code`",
         )
-    # Photos that are sorted into the model's own classes show that each has just one.
-    if model.outputs.may_be_tags and held_out.truth is None and weights != "none":
+    if model.outputs.may_be_tags and not held_out.shows_one_class_each() and weights != "none":
         raise Unusable(
             f"nothing shows whether `{model.output_name}` is a classifier's logits or a tagger's, "
             "and they are rebuilt differently",

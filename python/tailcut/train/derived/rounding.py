@@ -56,7 +56,9 @@ def round_again(
         bias = sum(map(original.value, layer.node.input[2:])) + np.zeros(layer.matrix[..., 0].size)
         # A channel that is nearly dead has tiny weights, and its bias must still fit in 32 bits.
         least = np.abs(bias).reshape(layer.matrix.shape[:2]) / (step * LARGEST_BIAS) + 1e-12
-        whole, scales = _rounded(layer.matrix, _covariance(x - mean, step), least, top)
+        # Only a layer with a bias can make up for the error at the mean.
+        varying = x if layer.node.op_type == "MatMul" else x - mean
+        whole, scales = _rounded(layer.matrix, _covariance(varying, step), least, top)
         error = true_mean @ layer.matrix.mT - mean @ (whole * scales[..., None]).mT
         return np.int8(whole), scales.ravel(), bias.ravel() + error.ravel()
 
