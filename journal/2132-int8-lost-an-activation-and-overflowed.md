@@ -7,3 +7,5 @@ Both were found by an independent test of `train` at 5ad347da. The test is the f
 **A quarter of ResNet-18's labels changed on servers without VNNI.** Weights got 8 bits if the training machine could add them. They now always get 7. The tester saw no loss of agreement on 94 photos. Stored bundles keep their 8 bits, so train those again for a mixed fleet.
 
 With 7 bits our rounding lost to the runtime's own on a small attention model. It had counted on a bias to make up for the error at the mean, and a `MatMul` has none, so those are now rounded with the mean in.
+
+A further test found that a clamp amid the model still lost a floor above 0. Such a Clip is no longer quantised.

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from fleets import DEMO_BUNDLE, ROOT, wait_until
-from tailcut.client import BadRequest, Client
+from fleets import DEMO_BUNDLE, ROOT, frozen, wait_until
+from tailcut.client import BadRequest, Client, pool
 from tailcut.client.connection import Connection
 from tailcut.client.photos import file_of
 
@@ -57,3 +57,13 @@ def test_a_burst_is_answered_and_leaves_the_application_its_descriptors(fleet, i
             wait_until(lambda: held() < 1.2 * before + 32, "idle connections to close")
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+def test_background_calls_leave_connections_for_live_ones(start_fleet, images, monkeypatch):
+    monkeypatch.setattr(pool, "MOST_CONNECTIONS", 8)
+    fleet = start_fleet(policy="plain")
+    with Client(fleet.http, "fashion", deadline=30) as client, frozen(*fleet.pids("servers")):
+        waiting = [client.submit(images[:1], priority="background") for _ in range(20)]
+        with pytest.raises(BadRequest, match="not a JPEG"):
+            client.classify(b"no photo")
+        assert not any(outcome.done() for outcome in waiting)

@@ -46,6 +46,7 @@ READABLE = {
     "Keras": json.dumps({x: [f"n0144076{x}", name] for x, name in enumerate(NAMES)}),
 }
 WITH_NUMBERS = [["2", "0", "1"], ["0-2", "3-9", "10-19"], ["50 km/h", "30 km/h", "stop"]]
+WITH_NUMBERS += [["age: [0, 18)", "size=[5-9]", "sad :("]]
 WITH_NUMBERS += [["001.Cat", "002.Dog", "003.Cow"], ["Boeing 747", "Airbus 320", "ATR 72"]]
 
 
@@ -82,6 +83,9 @@ def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
         (b"id,name,note\n0,cat,x\n1,dog,y\n2,cow,z", "another column"),
         (b",name,id\n0,cow,2\n1,cat,0\n2,dog,1", "another column"),
         (b'{"a": "b", "c": "d", "e": "f"}', "where a class's number should be"),
+        (b"[('2', 'c'), ('0', 'a'), ('1', 'b')]", "where a name should be"),
+        (b"classes = [u'a',\nu'b',\nu'c']", "source code"),
+        (b"train: a\nnc: 3\nnames: ['a', 'b', 'c']", "source code"),
         (b"{0: 1, 1: 2, 2: 3}", "keys or the values"),
         (b"np.array(['a',\n'b',\n'c'])", "source code"),
         (b'["a" "b" "c"]', "neither JSON nor"),

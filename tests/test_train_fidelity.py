@@ -34,6 +34,14 @@ def test_int8_keeps_a_last_activation_and_has_weights_that_any_processor_can_add
     assert max(np.abs(x.astype(int)).max() for x in weights if x.dtype == np.int8) <= 64
 
 
+def test_int8_keeps_a_clamps_floor_amid_the_model(photos, tmp_path):  # noqa: F811
+    file = export(tmp_path, Mobile(lambda scores: scores.clamp(1, 10) * 10))
+    served = build(file, photos, serve="int8", weights="none").bundle / "model.onnx"
+    black = np.zeros((1, 3, SIDE, SIDE), np.uint8)
+    found = Model(file, **SCALING).replaced_by(served.read_bytes()).run(black)
+    assert found == pytest.approx(10, abs=0.5)
+
+
 def test_common_classes_do_not_make_up_for_a_rare_one_that_is_erased():
     given = np.repeat(np.arange(9), [60] * 8 + [10])
     classes, is_random = Classes(Form("logits"), np.eye(9)[given]), np.ones(len(given), bool)

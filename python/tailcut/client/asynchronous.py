@@ -187,7 +187,8 @@ class AsyncClient:
     async def _ask(self, request: Request | Upload, give_up_at: float) -> Response:
         async with asyncio.timeout(time_left(give_up_at)):
             return await self._proxy.connections.exchange(
-                lambda: request.encode(give_up_at - monotonic())
+                lambda: request.encode(give_up_at - monotonic()),
+                request.parameters.get("priority") == "background",
             )
 
 

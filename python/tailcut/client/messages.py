@@ -63,8 +63,13 @@ class Request:
             description["id"] = id
         return cls(f"{model_path(model, version)}/infer", token, description, batch.tobytes())
 
+    @property
+    def parameters(self) -> dict[str, Any]:
+        parameters: dict[str, Any] = self.description["parameters"]
+        return parameters
+
     def encode(self, seconds_left: float) -> bytes:
-        self.description["parameters"]["timeout"] = microseconds(seconds_left)
+        self.parameters["timeout"] = microseconds(seconds_left)
         text = json.dumps(self.description).encode()
         return post(self.path, self.token, [text, self.tensor], f"{JSON_LENGTH}: {len(text)}\r\n")
 

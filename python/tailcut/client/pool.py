@@ -3,6 +3,7 @@
 import asyncio
 import resource
 from collections.abc import Awaitable, Callable
+from contextlib import nullcontext
 
 from .connection import Connection, Response
 
@@ -19,11 +20,17 @@ class Pool:
         self._address = address
         self._most = min(descriptors // 4, MOST_CONNECTIONS)
         self._turns = asyncio.Semaphore(self._most)
+        self._background = asyncio.Semaphore(self._most // 2)
         self._idle: list[Connection] = []
         # Each holds a turn until its response has come, even if its caller has given up.
         self._busy: set[Connection] = set()
 
-    async def exchange(self, encode: Callable[[], bytes]) -> Response:
+    async def exchange(self, encode: Callable[[], bytes], is_background: bool) -> Response:
+        """Background calls leave half of the turns to the others."""
+        async with self._background if is_background else nullcontext():
+            return await self._exchange(encode)
+
+    async def _exchange(self, encode: Callable[[], bytes]) -> Response:
         """The request is encoded once it has a connection, since it says how much time is left."""
         await self._turns.acquire()
         try:
@@ -46,6 +53,7 @@ class Pool:
             connection.close()
         # It may be opened again on another event loop.
         self._idle, self._busy, self._turns = [], set(), asyncio.Semaphore(self._most)
+        self._background = asyncio.Semaphore(self._most // 2)
 
     async def _connection(self) -> Connection:
         while self._idle:

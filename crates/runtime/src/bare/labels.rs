@@ -53,9 +53,15 @@ pub fn choose(file: Option<&Path>, config: &Config, classes: usize) -> Result<Op
 }
 
 fn from_text(text: &str, classes: usize) -> Result<Vec<String>> {
-    if let Some(text) = literal(text) {
-        let value = serde_json::from_str(text).or_else(|_| serde_json::from_str(&as_json(text)));
-        return from_json(&value.context("it is neither JSON nor a Python list or dict")?, None);
+    // A plain name may be in brackets too, as `[background]` is.
+    if text.strip_prefix(['{', '[']).is_some_and(|rest| !rest.starts_with(char::is_alphabetic)) {
+        return from_json(
+            &parse(text).context("it is neither JSON nor a Python list or dict")?,
+            None,
+        );
+    }
+    if let Some(value) = literal(text) {
+        return from_json(&value, None);
     }
     let mut lines = Vec::from_iter(text.lines().flat_map(|it| it.split('\r')).map(str::trim));
     if let Some(line) = lines.iter().find(|line| opens_a_literal(line)) {
@@ -76,28 +82,32 @@ fn from_text(text: &str, classes: usize) -> Result<Vec<String>> {
     Ok(without_ids.collect::<Option<_>>().unwrap_or(names))
 }
 
+fn parse(text: &str) -> serde_json::Result<Value> {
+    serde_json::from_str(text).or_else(|_| serde_json::from_str(&as_json(text)))
+}
+
 /// The list, tuple or map that is all of the text, or all that it assigns to a name.
-fn literal(text: &str) -> Option<&str> {
-    // A plain name may be in brackets too, as `[background]` is.
-    let is_literal = |text: &&str| match text.split_at_checked(1) {
-        Some(("{" | "[", rest)) => !rest.starts_with(char::is_alphabetic),
-        Some(("(", rest)) => rest.trim_start().starts_with(QUOTES),
-        _ => false,
-    };
+fn literal(text: &str) -> Option<Value> {
     let assigned = |sign| {
         let (name, value) = text.split_once(sign)?;
         let is_name = !name.contains(['\n', '\r']) && !name.starts_with(char::is_numeric);
-        is_name.then(|| value.trim_start())
+        is_name.then_some(value.trim_end_matches(';'))
     };
-    let found = [Some(text), assigned('='), assigned(':')].into_iter().flatten().find(is_literal);
-    found.map(|literal| literal.trim_end_matches(';'))
+    let places = [Some(text), assigned('='), assigned(':')].into_iter().flatten();
+    places.filter_map(|it| parse(it).ok()).find(|it| it.is_array() || it.is_object())
 }
 
+/// Whether a list of quoted names begins on this line.
 fn opens_a_literal(line: &str) -> bool {
-    let mut after_brackets = line.split(['[', '{', '(']).skip(1).map(str::trim_start);
-    let is_left_open =
-        line.matches(['[', '{', '(']).count() > line.matches([']', '}', ')']).count();
-    is_left_open && after_brackets.any(|rest| rest.is_empty() || rest.starts_with(QUOTES))
+    let is_list = |rest: &str| {
+        let Some(rest) = rest.trim_start().trim_start_matches('u').strip_prefix(QUOTES) else {
+            return false;
+        };
+        rest.contains("',") || rest.contains("\",")
+    };
+    line.ends_with(['[', '{'])
+        || line.ends_with("= (")
+        || line.split(['[', '{', '(']).skip(1).any(is_list)
 }
 
 /// The lines' numbers and names, if they have both. A name may itself begin with a number.
@@ -243,8 +253,11 @@ fn from_map(map: &Map<String, Value>, keys: Keys) -> Result<Vec<String>> {
 
 fn json_name(value: &Value) -> Result<String> {
     match (value, value.as_array().map(Vec::as_slice)) {
+        (Value::String(name), _) => Ok(name.clone()),
         // Keras gives each class its WordNet id and then its name.
-        (Value::String(name), _) | (_, Some([Value::String(_), Value::String(name)])) => {
+        (_, Some([Value::String(id), Value::String(name)]))
+            if after_wordnet_id(&format!("{id} {name}")).is_some() =>
+        {
             Ok(name.clone())
         }
         (Value::Number(name), _) => Ok(name.to_string()),

@@ -107,7 +107,9 @@ def quantised(
             path,
             _Tiles(tiles),
             op_types_to_quantize=list(operators),
-            nodes_to_exclude=[node.name for node in network.graph.node[:first]],
+            nodes_to_exclude=[
+                node.name for node in [*network.graph.node[:first], *_clamps(network)]
+            ],
             per_channel=True,
             # A server without VNNI adds pairs of products in 16 bits, so weights get only 7.
             reduce_range=True,
@@ -122,6 +124,15 @@ def quantised(
         graph = Graph(onnx.load(path))
     round_again(graph, network, tiles, 63, each)
     return finish(graph, _clipped_as(Graph(network), "logits", graph, _unrounded(graph, "logits")))
+
+
+def _clamps(network: onnx.ModelProto) -> Iterator[onnx.NodeProto]:
+    """The Clips that leave out 0. No rounding can do their work, since its range always has 0."""
+    graph = Graph(network)
+    for node in (node for node in network.graph.node if node.op_type == "Clip"):
+        low, high = map(graph.value, [*node.input, "", ""][1:3])
+        if (low is not None and low > 0) or (high is not None and high < 0):
+            yield node
 
 
 def _narrow_first_layers(graph: Graph) -> int:
