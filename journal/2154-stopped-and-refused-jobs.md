@@ -18,6 +18,8 @@ These are simulated, on three servers of one lane, with a 0.1 ms model beside a 
 | With reports, and age only breaks ties | 0 | 5 |
 | **With reports, and the whole age counts** | under 0.1 | under 1 |
 
+With real servers a sixteenth of the age was still too little: a wait of 1.5 ms behind another quick query outweighed 24 ms of lost work, so few jobs grew old enough to be spared. Beyond the query's own time, the age now counts in full.
+
 We dropped the second row, since it lets background work cost live queries.
 
 An independent test of the fix found that a query which made way waited for background work too, and 9 of 20 were refused. Background jobs now yield to such a query.

@@ -231,6 +231,16 @@ fn nor_do_their_copies_and_groups_hold_up_a_slow_batch() {
 }
 
 #[test]
+fn nor_do_quick_queries_that_often_come_together() {
+    let (takes_ms, slow_priority) = ([1.5, 120.0], Priority::BACKGROUND);
+    let deadlines = [DEADLINES[0], Duration::from_secs(3)];
+    let fleet = &mut Fleet { takes_ms, deadlines, slow_priority, ..Fleet::new(3, 120.0, 1) };
+    fleet.run([0.0, 0.5], 20);
+    let [quick, slow] = fleet.run([0.15, 0.4], 30);
+    assert!(quick < 0.001 && slow < 0.01, "{quick} {slow}");
+}
+
+#[test]
 fn a_query_that_makes_way_still_stops_background_work() {
     let (takes_ms, slow_priority) = ([75.0, 2000.0], Priority::BACKGROUND);
     let deadlines = [600, 60_000].map(Duration::from_millis);

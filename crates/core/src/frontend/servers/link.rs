@@ -525,10 +525,12 @@ impl Link {
             let rows = f32::from(self.load.busy_percent) / 100.0 * lanes;
             turn.mul_f32(BATCH_TOLL * booked * crowding / rows.max(1.0))
         } else if let Some(age) = self.would_stop() {
-            // It is that job's loss, so it counts for less than a wait. Queries thus keep stopping the
-            // youngest job, and the others end. One whose end we would not hear of may have ended.
+            // A job whose end we would not hear of may have ended.
             let since = now - self.last_heard;
-            (age + if self.reports_changes() { since } else { since.min(turn) }) / 16
+            let lost = age + if self.reports_changes() { since } else { since.min(turn) };
+            // It is that job's loss, so a turn of it counts for less than a wait. The rest counts in
+            // full, or a quick model's queries would let no slow job end.
+            lost.min(turn) / 16 + lost.saturating_sub(turn)
         } else if self.is_out_of_touch() && fullness * lanes >= lanes - 1.0 {
             // It tells us nothing while it has no job of ours, and others may have taken its last lane.
             (now - self.queue.opens()).min(turn).mul_f32(UNSEEN_WAIT * self.shared / lanes)

@@ -18,6 +18,8 @@ const UNKNOWN_WAIT: f32 = 0.3;
 const ENOUGH_CHOICE: usize = 64;
 /// A job that has been to this many servers takes the best of any zone.
 const ZONE_TRIES: usize = 4;
+/// See [`Route::is_wasteful`].
+const WASTEFUL_TURNS: u32 = 16;
 
 /// What a job needs of a server.
 #[derive(Clone, Copy)]
@@ -145,6 +147,8 @@ pub fn route(
         let handicap = if blind { 0.0 } else { link.handicap(turn, now) };
         let lag = if blind { Duration::ZERO } else { link.lag_for(turn) };
         let too_full = wait.unwrap_or_default() + lag > needs.safe_wait + allowance(link);
+        // A job that is in danger spares no other.
+        let counted = if too_full && link.would_stop().is_some() { Duration::ZERO } else { toll };
         let cost = Cost {
             suspect: link.is_suspect(),
             leaving: !link.wanted,
@@ -154,7 +158,7 @@ pub fn route(
                 .iter()
                 .filter(|it| it.rack == link.rack && !too_full)
                 .count(),
-            delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + toll) + lag,
+            delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + counted) + lag,
             load: fullness + handicap + rng.random::<f32>() * link.noise(),
         };
         (
@@ -164,7 +168,7 @@ pub fn route(
                 wait: wait.unwrap_or_default(),
                 wait_if_first: wait.unwrap_or_default().min(turn / link.lanes.into()),
                 is_suspect: link.is_suspect(),
-                is_wasteful: link.would_stop().is_some() && toll > turn,
+                is_wasteful: link.would_stop().is_some() && toll > WASTEFUL_TURNS * turn,
                 lag,
                 is_batch: link.runs_batches(),
             },

@@ -243,7 +243,7 @@ impl<C: Code, T> Tasks<C, T> {
                 return self.give_up_if_hopeless(id, Refusal::Unavailable, now);
             }
             DropReason::Failed | DropReason::Faulty => return self.job_in_trouble(id, false, now),
-            DropReason::Busy => Refusal::Overloaded,
+            DropReason::Busy | DropReason::Cancelled => Refusal::Overloaded,
             _ => Refusal::Unavailable,
         };
         task.servers_left += 1;
