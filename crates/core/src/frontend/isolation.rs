@@ -67,7 +67,7 @@ struct Choice {
     made_at: Time,
     /// How many servers there were. It does follow a fleet that grows, as one does after an outage.
     among: usize,
-    /// How many it left to its tenant, less those that were lost under that tenant's jobs since.
+    /// How many it leaves to its tenant, less those that have just been lost under that tenant's jobs.
     left: usize,
 }
 
@@ -139,7 +139,13 @@ impl Isolation {
                 && among <= it.among
                 && !is_deprived(it)
         };
-        if let Some(choice) = record.choices.get(&bundle).filter(stands) {
+        if record.choices.get(&bundle).filter(stands).is_some() {
+            let has_settled = record.losses.back().is_some_and(|&at| now - at > 2 * ONE_LOSS);
+            let choices = &mut self.tenants.entry(tenant).or_default().choices;
+            let choice = choices.get_mut(&bundle).expect("it stands");
+            if standing == Standing::Confined && has_settled {
+                choice.left = left_by(&choice.kept, bundle, servers);
+            }
             return choice.kept.clone();
         }
         let first = |count| KeptBack::from(&in_order(servers.places(bundle), tenant.0)[..count]);

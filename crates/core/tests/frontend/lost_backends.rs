@@ -308,3 +308,16 @@ fn a_blamed_tenant_gets_other_servers_for_those_that_stop_or_stall() {
         assert!(h.jobs(200).first().is_some_and(|it| !links.contains(&it.link)));
     }
 }
+
+#[test]
+fn so_it_does_if_they_had_been_lost_under_its_jobs_and_come_back() {
+    let h = &mut warm_fleet();
+    send_one_a_second(h, 1, 1..8);
+    let theirs = h.dead.split_off(3);
+    h.run_until(h.now_ms() + 3000, &[]);
+    answer_one_of(h, 1);
+    h.dead.extend(&theirs);
+    theirs.iter().for_each(|&server| h.handle(Event::LinkDown(h.link_to(server))));
+    ask(h, 1, 200..201);
+    assert!(!h.jobs(200).is_empty());
+}

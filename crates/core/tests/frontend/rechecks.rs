@@ -445,3 +445,19 @@ fn a_server_of_another_class_answers_where_two_differ() {
     }
     (0..97).for_each(|row| assert_eq!(h.outcome(row), Some(&Outcome::Exact(row))));
 }
+
+#[test]
+#[should_panic(expected = "the sound one was contradicted")]
+fn known_issue_a_majority_that_is_wrong_alike_costs_no_sound_server() {
+    let h = &mut fleet(3, Some(CPU));
+    serve(h, 1000, |server, _| server != ODD);
+    assert!(!h.contradicted.contains(&ODD), "the sound one was contradicted");
+}
+
+#[test]
+#[should_panic(expected = "it was never compared")]
+fn known_issue_a_wrong_server_that_is_alone_in_its_class_is_found() {
+    let h = &mut fleet_of(Policy::Plain, &[Some(CPU), Some(CPU), Some(GPU), Some(CPU)]);
+    serve(h, 2000, is_odd);
+    assert_eq!(serve(h, 100, is_odd).doubled, 0, "it was never compared");
+}
