@@ -15,6 +15,12 @@ TAG_AT, SCORES, OTHER_OUTPUTS = 18, 4, 15
 RUN, RECHECK, RECHECK_INPUT_AT, IMAGE_BYTES = 1, 51, 45, 28 * 28
 
 
+def from_its_tag(frame: bytes) -> bytes:
+    """A server's message without its load, which may have a job to stop and a next opening."""
+    has_opening_at = 14 if frame[4] & 8 else 6
+    return frame[has_opening_at + (12 if frame[has_opening_at] else 1) :]
+
+
 class Meddler(ThreadingTCPServer):
     """Adds `by` to each last score, or changes a label. Set `server` to its own address."""
 
@@ -29,9 +35,10 @@ class Meddler(ThreadingTCPServer):
         return frame
 
     def to_frontend(self, frame: bytes) -> bytes:
-        if len(frame) > 70 and frame[TAG_AT] == OTHER_OUTPUTS:
+        message = from_its_tag(frame) if len(frame) > 52 else b""
+        if len(message) > 52 and message[0] == OTHER_OUTPUTS:
             return frame[:-8] + bytes([frame[-8] ^ 1]) + frame[-7:]
-        if len(frame) > 100 and frame[TAG_AT] == SCORES:
+        if len(message) > 82 and message[0] == SCORES:
             [score] = struct.unpack("<f", frame[-4:])
             return frame[:-4] + struct.pack("<f", score + self.by)
         return frame
