@@ -10,6 +10,8 @@ The store must hold no input, so the server keeps that. Another frontend asks fo
 
 **What failed.** We wanted the input to go with the first notice of a dispute, so that a tie could be taken over too. A server of 0.4 takes that message for a verdict, and leaves service. A frontend that took over also ordered a second reload, which counted as a second fault and cost a minute.
 
+An independent test found two more faults in the first version. A frontend dropped a recheck when its version went, so a sound server stayed disputed after a rollout and back. And an accusation followed a name to another machine, where passing would have cleared the wrong one.
+
 **Tests.** `tests/test_disputes.py`, and `records/fences/tests.rs`.
 
-**Cost.** Two or three writes to the store for each dispute. If the input is lost with both processes, or the frontend stops during a tie, a sound server needs `tailcut unfence`. A restore that is followed by a restart of every frontend before any has read it still loses the fence.
+**Cost.** Two or three writes to the store for each dispute. If the input is lost with both processes, or the frontend stops during a tie or the recheck of a server of 0.4, a sound server needs `tailcut unfence`. A restore that is followed by a restart of every frontend before any has read it still loses the fence.

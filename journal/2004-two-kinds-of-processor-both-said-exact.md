@@ -17,6 +17,8 @@ A kind is the architecture, AVX2, VNNI and the execution provider. A server with
 
 The first attempt listed only the barred pairs of server and bundle. A new frontend then used every kind for 0.2 s, until its ring knew the bundle. Now the fleet's rarer kinds are kept from any bundle that the ring does not know.
 
+The second counted dead members too. An independent test killed the commonest kind, and every query was refused for 41 s with a sound server idle. Now kinds are ranked, and a frontend takes the first that it can use.
+
 **Test.** `tests/test_mixed_processors.py`.
 
-**Cost.** A mixed fleet loses its rarer kinds for such a model. Its scores change once if another kind becomes the commonest, and each cell of a split fleet chooses for itself. Servers of 0.3 state no kind, and all serve.
+**Cost.** A mixed fleet loses its rarer kinds for such a model. Its scores change if another kind becomes the commonest or stands in for it, and each cell of a split fleet chooses for itself. Servers of 0.3 state no kind, and all serve.

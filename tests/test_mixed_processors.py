@@ -6,7 +6,7 @@ import pytest
 import processors
 from fleets import DEMO_BUNDLE, wait_until
 from test_known_answers import in_int8, scores, server_on
-from wrong_servers import runs, stop, wait_for_links
+from wrong_servers import frontend_metric, runs, wait_for_links
 
 
 def distinct_answers(frontend, images) -> int:
@@ -22,8 +22,10 @@ def test_only_the_commonest_kind_serves_a_model_in_int8(nodes, images):
     assert scores(frontend, images[:1]) and distinct_answers(frontend, images) == 1
     assert runs(rare) == 0
 
-    stop(*common)
+    for server in common:
+        server.process.kill()
     wait_until(lambda: scores(frontend, images[:1]), "the kind that is left to serve")
+    assert frontend_metric(frontend, "tailcut_servers") == 3, "it waited to forget the dead"
 
 
 @pytest.mark.parametrize("is_int8", [False, True], ids=["floats", "int8 with a tolerance"])

@@ -11,6 +11,7 @@ import pytest
 
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, Fleet, copy_of, wait_until
 from needs import lacking
+from open_bugs import final_check, open_bug
 from relays import Meddler
 from test_models import is_ready
 from wrong_servers import (
@@ -83,6 +84,15 @@ def test_a_dispute_costs_no_server_of_an_earlier_release(nodes, earlier):
     assert not any(map(has_left, old))
     kill(frontend)
     assert set(ask(old_frontend(nodes, earlier), times=5)) == {"right"}
+
+
+@open_bug("it is alone in its numeric class, and so is never compared")
+def test_a_wrong_server_is_found_though_it_is_the_first_to_be_upgraded(nodes, previous):
+    nodes.run("deploy", DEMO_BUNDLE)
+    start(nodes, "bad", Meddler(by=99))
+    start_sound(nodes, 4, program=previous)
+    ask(frontend := nodes.frontend(), times=100)
+    final_check(fences(nodes) == {"bad": "fenced"}, ask(frontend))
 
 
 @pytest.mark.parametrize("is_old", ["server", "accuser", "both"])

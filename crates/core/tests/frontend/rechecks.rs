@@ -11,7 +11,7 @@ use tailcut_core::Code;
 use tailcut_core::frontend::{Claim, Event, FencedServer, Fences, Policy, ServerId};
 use tailcut_core::protocol::{Class, RecheckId, Tag, Update};
 
-use crate::harness::{Harness, Outcome, Sent, ring_of};
+use crate::harness::{Harness, Multiply, Outcome, Sent, ring_of};
 
 const CPU: Class = Class { id: 1, is_bit_exact: true };
 const GPU: Class = Class { id: 2, is_bit_exact: false };
@@ -460,4 +460,19 @@ fn known_issue_a_wrong_server_that_is_alone_in_its_class_is_found() {
     let h = &mut fleet_of(Policy::Plain, &[Some(CPU), Some(CPU), Some(GPU), Some(CPU)]);
     serve(h, 2000, is_odd);
     assert_eq!(serve(h, 100, is_odd).doubled, 0, "it was never compared");
+}
+
+#[test]
+fn a_tie_is_settled_though_its_version_was_unloaded_meanwhile() {
+    let h = &mut fleet(3, Some(CPU));
+    h.list(&[0, ODD]);
+    serve(h, 500, is_odd);
+    let accused = h.accused.clone();
+    h.versions[0] = Arc::new(Multiply::new(1));
+    list_with(h, &[0, 1, ODD], Fences { accused, ..Fences::default() });
+    serve(h, 1000, is_odd);
+    assert!(h.accused.is_empty() && h.failed.len() == 1);
+    h.dead.push(1);
+    h.restart(1);
+    assert_eq!(serve(h, 100, is_odd), right_from(1));
 }

@@ -89,7 +89,7 @@ pub async fn follow(context: Arc<Context>) {
         if routed.as_ref() != Some(&view) {
             host.route(ring::build(&view.0, &view.1, &view.2).with_fences(view.3.clone()));
             let names =
-                view.2.unlike(&view.0).flat_map(|it| it.1).map(|it| it.name.clone()).collect();
+                view.2.unlike(&view.0).flat_map(|it| it.1).map(|it| it.0.name.clone()).collect();
             let known = std::mem::replace(&mut unlike, names);
             for server in unlike.difference(&known) {
                 tracing::warn!(

@@ -28,13 +28,13 @@ impl<'a> Kind<'a> {
     }
 }
 
-/// Those of a model's servers that are not of the commonest kind.
-pub fn minority<'a>(mut servers: Vec<&'a Member>) -> Vec<&'a Member> {
+/// Those of a model's servers that are not of the commonest kind, with how many kinds go before theirs.
+pub fn minority<'a>(servers: Vec<&'a Member>) -> Vec<(&'a Member, usize)> {
     let mut counts = BTreeMap::<Kind<'a>, usize>::new();
     for kind in servers.iter().filter_map(|it| Kind::of(it)) {
         *counts.entry(kind).or_default() += 1;
     }
-    let commonest = counts.into_iter().max_by_key(|it| it.1).map(|it| it.0);
-    servers.retain(|it| Kind::of(it).is_some_and(|kind| Some(kind) != commonest));
-    servers
+    let rank = |own| counts.iter().filter(|&(&kind, &n)| (n, kind) > (counts[&own], own)).count();
+    let ranked = servers.into_iter().filter_map(|it| Some((it, rank(Kind::of(it)?))));
+    ranked.filter(|it| it.1 > 0).collect()
 }

@@ -23,7 +23,7 @@ impl Placements {
     pub fn unlike<'a>(
         &self,
         servers: &'a [Member],
-    ) -> impl Iterator<Item = (Digest, Vec<&'a Member>)> {
+    ) -> impl Iterator<Item = (Digest, Vec<(&'a Member, usize)>)> {
         let minority = |own| processors::minority(holders(servers, own).collect());
         self.coarse.iter().map(move |(bundle, own)| (*bundle, minority(own)))
     }
@@ -41,7 +41,9 @@ pub fn build(servers: &[Member], frontends: &[Member], placements: &Placements) 
     let ring = ring.with_zones(zoned.map(|it| ((*it.name).into(), (*it.zone).into())).collect());
     let machine = |it: &Member| Some((ServerId::of(&it.address), it.machine.clone()?));
     let ring = ring.with_machines(servers.iter().filter_map(machine).collect());
-    let ids = |list: Vec<&Member>| list.iter().map(|it| ServerId::of(&it.address)).collect();
+    let ids = |list: Vec<(&Member, usize)>| {
+        list.iter().map(|&(it, rank)| (ServerId::of(&it.address), rank)).collect()
+    };
     let unlike = placements.unlike(servers).map(|(bundle, list)| (bundle, ids(list)));
     let ring =
         ring.with_unlike(unlike.collect(), ids(processors::minority(servers.iter().collect())));

@@ -56,8 +56,8 @@ pub struct Ring {
     /// The bundles that are placed on some servers only, each with those servers' names.
     pub(super) homes: Vec<(Digest, BTreeSet<Arc<str>>)>,
     pub(super) fences: Fences,
-    unlike: BTreeMap<Digest, Vec<ServerId>>,
-    unlike_otherwise: Vec<ServerId>,
+    unlike: BTreeMap<Digest, Vec<(ServerId, usize)>>,
+    unlike_otherwise: Vec<(ServerId, usize)>,
     machines: Vec<(ServerId, String)>,
 }
 
@@ -105,18 +105,19 @@ impl Ring {
         Self { fences, ..self }
     }
 
-    /// Keeps sound servers from the bundles for which they give other outputs than most.
+    /// Ranks the sound servers that give other outputs for a bundle than most, whose rank is 0.
     /// `otherwise` holds for a bundle that is newer than this ring.
     pub fn with_unlike(
         self,
-        unlike: BTreeMap<Digest, Vec<ServerId>>,
-        otherwise: Vec<ServerId>,
+        unlike: BTreeMap<Digest, Vec<(ServerId, usize)>>,
+        otherwise: Vec<(ServerId, usize)>,
     ) -> Self {
         Self { unlike, unlike_otherwise: otherwise, ..self }
     }
 
-    pub(super) fn is_unlike(&self, Culprit { server, bundle }: Culprit) -> bool {
-        self.unlike.get(&bundle).unwrap_or(&self.unlike_otherwise).contains(&server)
+    pub(super) fn rank_of_kind(&self, Culprit { server, bundle }: Culprit) -> usize {
+        let unlike = self.unlike.get(&bundle).unwrap_or(&self.unlike_otherwise);
+        unlike.iter().find(|it| it.0 == server).map_or(0, |it| it.1)
     }
 
     pub fn with_machines(self, machines: Vec<(ServerId, String)>) -> Self {

@@ -46,14 +46,12 @@ impl Accusation {
         }
     }
 
-    /// A container that is not told its machine has another at each start, so a name holds anywhere.
     fn covers(&self, member: &Member) -> bool {
-        let is_there = match (&self.machine, &member.machine) {
+        match (&self.machine, &member.machine) {
             (Some(own), _) if own == machine(member) => !self.neighbours.contains(&member.name),
             (Some(_), Some(_)) => false,
-            _ => member.address == self.address,
-        };
-        is_there || member.name == self.server
+            _ => member.address == self.address || member.name == self.server,
+        }
     }
 }
 

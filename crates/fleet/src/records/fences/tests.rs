@@ -147,7 +147,8 @@ fn an_accusation_covers_the_newcomers_to_its_machine_and_not_its_neighbours() {
     let (fleet, mut list) = (fleet(4, 2), FenceList::default());
     let outvoted = FailedRecheck { verdict: Verdict::Outvoted, ..failure(&fleet[0]) };
     list.record(&outvoted, &fleet, 4);
-    let later = [server(1, 0), server(77, 0), server(78, 1), server(0, 0)];
+    let later =
+        [server(1, 0), server(77, 0), Member { name: "s0".into(), ..server(78, 1) }, server(0, 0)];
     let accused = Vec::from_iter(list.apply(&later).accused.iter().map(|it| it.culprit.server));
     assert_eq!(accused, [3, 1].map(|at| ServerId::of(&later[at].address)));
 

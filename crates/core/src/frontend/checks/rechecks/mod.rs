@@ -196,7 +196,11 @@ impl<C: Code> Rechecks<C> {
         let (mut votes, mut failures) = (Vec::new(), Vec::new());
         for mut pending in std::mem::take(&mut self.pending) {
             let FailedRecheck { id, bundle, .. } = pending.record;
-            let Some(code) = cx.versions.get(bundle).map(|it| it.code.clone()) else { continue };
+            let Some(code) = cx.versions.get(bundle).map(|it| it.code.clone()) else {
+                // A rollback may bring the version back, and the store still has the accusation.
+                self.pending.push(pending);
+                continue;
+            };
             // The store knows its machine, and so where it is now.
             let stored = cx.servers.fences().accused.iter().find(|it| it.id == id);
             if let Some(server) = stored.and_then(|it| cx.servers.find(it.culprit.server)) {
