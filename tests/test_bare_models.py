@@ -56,6 +56,7 @@ TWO_SOFTMAXES = [
         (widened("raw", "y", 128), ["y"], "logits", "logits"),
         (widened("raw", "y", 128), ["y", "raw"], None, UNCLEAR),
         (widened("raw", "features", 128), ["features", "raw"], None, "logits"),
+        ([node("Softmax", ["raw"], ["regression"])], ["regression"], None, "probabilities"),
         (widened("raw", "box", 4), ["box"], None, None),
         ([*widened("raw", "y", 4), *reshaped("map", 10, 1, 1)], ["y", "map"], None, UNCLEAR),
         (TWO_SOFTMAXES, ["y"], None, UNCLEAR),

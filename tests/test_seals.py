@@ -313,10 +313,16 @@ def in_training(output: str) -> list:
     names = ["scale", "bias", "mean", "variance"]
     weights = [constant(name, np.full(10, i + 1, np.float32)) for i, name in enumerate(names)]
     layer = node("BatchNormalization", ["raw", *names], [output, "m", "v"], training_mode=1)
-    return [*weights, layer]
+    return [*weights, layer, READS_MEANS]
 
 
 def test_nor_is_a_write_to_its_weights_that_a_draw_decides_on(nodes, images):
+    deploy(nodes, exploring(*in_training("dark")[:-1]))
+    assert_no_false_alarm(nodes, images)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fresh copy draws another lot")
+def test_nor_is_such_a_write_that_the_model_reads(nodes, images):
     deploy(nodes, exploring(*in_training("dark")))
     assert_no_false_alarm(nodes, images)
 

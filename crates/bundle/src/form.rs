@@ -35,6 +35,7 @@ pub fn guess(graph: &Graph, name: &str, rows: &[Vec<f32>]) -> Meaning {
         Meaning::Scores(form) if !rows.iter().all(|row| is_one_choice(form, row)) => {
             Meaning::Unclear
         }
+        Meaning::Scores(form) if !form.is_tags() && width > 1 => proven,
         _ if is_named(name, &["box", "coord", "keypoint", "regress"]) => Meaning::Embedding,
         Meaning::Scores(Form::TagProbabilities) if is_named_as_vector(name) => Meaning::Unclear,
         Meaning::Scores(Form::TagProbabilities) => proven,
