@@ -18,7 +18,7 @@ These are simulated, on three servers of one lane, with a 0.1 ms model beside a 
 | With reports, and age only breaks ties | 0 | 5 |
 | **With reports, and the whole age counts** | under 0.1 | under 1 |
 
-With real servers a sixteenth of the age was still too little: a wait of 1.5 ms behind another quick query outweighed 24 ms of lost work, so few jobs grew old enough to be spared. Beyond the query's own time, the age now counts in full.
+With real servers a sixteenth of the age was still too little: a wait of 1.5 ms behind another quick query outweighed 24 ms of lost work, so few jobs grew old enough to be spared. Beyond the query's own time, the age now counts in full. A quick model's spot check yields too, where it would stop a job.
 
 We dropped the second row, since it lets background work cost live queries.
 

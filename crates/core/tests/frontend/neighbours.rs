@@ -241,6 +241,15 @@ fn nor_do_quick_queries_that_often_come_together() {
 }
 
 #[test]
+fn nor_do_their_spot_checks() {
+    let (takes_ms, slow_priority) = ([0.1, 2000.0], Priority::BACKGROUND);
+    let deadlines = [DEADLINES[0], Duration::from_secs(15)];
+    let fleet = &mut Fleet { takes_ms, deadlines, slow_priority, ..Fleet::new(3, 2000.0, 1) };
+    fleet.run([0.0, 0.5], 60);
+    assert_eq!(fleet.run([0.01, 0.2], 90), [0.0, 0.0]);
+}
+
+#[test]
 fn a_query_that_makes_way_still_stops_background_work() {
     let (takes_ms, slow_priority) = ([75.0, 2000.0], Priority::BACKGROUND);
     let deadlines = [600, 60_000].map(Duration::from_millis);

@@ -75,8 +75,8 @@ impl<C: Code> SpotChecks<C> {
         {
             let timing = cx.versions.get(bundle).and_then(|it| it.latency.measured(Role::Model));
             let mut priority = Priority::BACKGROUND;
-            if turn.unchecked >= MOST_UNCHECKED || timing.is_none_or(|it| it.turn < WORTH_STOPPING)
-            {
+            let is_quick = timing.is_none_or(|it| it.turn < WORTH_STOPPING);
+            if turn.unchecked >= MOST_UNCHECKED || is_quick && !cx.servers.has_job_to_stop(link) {
                 (priority, turn.unchecked) = (Priority::LIVE, 0);
             }
             let case = dropped.unwrap_or_else(case);

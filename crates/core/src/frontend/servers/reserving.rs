@@ -57,6 +57,10 @@ impl Servers {
         self.links.iter().any(|link| link.would_stop().is_some())
     }
 
+    pub fn has_job_to_stop(&self, id: LinkId) -> bool {
+        self.link(id).is_some_and(|link| link.would_stop().is_some())
+    }
+
     pub fn granted(&mut self, id: LinkId) {
         if let Some(Link { reserved, .. }) = self.link_mut(id) {
             let asked = reserved.standing.take();
