@@ -37,3 +37,23 @@ def test_a_nodes_key_cannot_make_a_withdrawal_pass_for_done(tmp_path):
             done = fleet.run(*order, TAILCUT_ADMIN_TOKEN=fleet.admin_token)
         assert done.returncode == 0 or "may go on answering" in done.stderr
         final_check(done.returncode != 0, done.stdout)
+
+
+@open_bug("the token is a password in etcd's own state")
+def test_a_restore_brings_back_no_admin_token_that_was_replaced(tmp_path):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        with frozen(fleet.etcd.pid):
+            fleet.shell("cp -R default.etcd backup")
+        fleet.shell(
+            "openssl rand -hex 24 | etcdctl --cacert=ca.crt --cert=root/tls.crt "
+            "--key=root/tls.key user passwd tailcut-admin --interactive=false"
+        )
+        order = [TAILCUT, "deploy", SECOND, "--cluster-tls=operator"]
+        assert fleet.run(*order, TAILCUT_ADMIN_TOKEN=fleet.admin_token).returncode
+        fleet.etcd.kill()
+        fleet.etcd.wait()
+        fleet.shell("rm -r default.etcd; mv backup default.etcd")
+        fleet.start_etcd()
+        done = fleet.run(*order, TAILCUT_ADMIN_TOKEN=fleet.admin_token)
+        final_check("authentication failed" in done.stderr, done.stdout)

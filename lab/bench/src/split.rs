@@ -87,6 +87,7 @@ impl Args {
         // Our nodes inherit it.
         let allowed = std::env::var("TAILCUT_ALLOW_ETCD").unwrap_or_default();
         credentials.allow_etcd = allowed.split(',').map(str::to_owned).collect();
+        credentials.allow_etcd.push(tailcut_fleet::store::Credentials::NO_ROLES.into());
         let store =
             Address::Etcd { endpoints, cluster: format!("{cluster}-{start_at}"), credentials };
         ensure!(

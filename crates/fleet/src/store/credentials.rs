@@ -23,7 +23,7 @@ pub struct Credentials {
     #[arg(requires = "cluster_tls", value_parser = without_line_ending)]
     pub admin_token: Option<String>,
     /// Use this release of etcd, such as 3.5.1, though it is known to lose writes or to let roles
-    /// be bypassed
+    /// be bypassed. `no-roles` lets a node use an etcd in which any certificate may change a model
     // Saves upgrading etcd, and gains nothing that was measured. Off, as 3.5.1 lost 2 of 520
     // confirmed writes when it was killed. Use it only for a store that you can afford to lose
     // (journals 208 and 297).
@@ -35,6 +35,9 @@ pub struct Credentials {
 }
 
 impl Credentials {
+    /// A value of `allow_etcd`, for a fleet that is thrown away.
+    pub const NO_ROLES: &str = "no-roles";
+
     pub(super) fn check_admin_token(&self) -> Result<()> {
         ensure!(
             self.admin_token.as_ref().is_none_or(|token| token.len() >= SHORTEST_TOKEN),

@@ -108,10 +108,12 @@ impl Connection {
         {
             return Ok(Err(refusal));
         }
-        let Credentials { confirms_nothing: is_node, admin_token, .. } = &self.0.credentials;
+        let Credentials { confirms_nothing: is_node, admin_token, allow_etcd, .. } =
+            &self.0.credentials;
         if self.0.pems.is_some()
             && *is_node
             && admin_token.is_none()
+            && !allow_etcd.iter().any(|it| it == Credentials::NO_ROLES)
             && self.try_no_write(client.clone()).await.is_ok()
         {
             return Ok(Err(anyhow!(

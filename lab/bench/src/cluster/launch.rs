@@ -142,6 +142,9 @@ impl Launcher {
         if let Some(certificates) = &self.certificates {
             let kind = if matches!(node, Node::Server(_)) { "server" } else { "frontend" };
             command.arg("--cluster-tls").arg(certificates.join(kind));
+            let releases = std::env::var("TAILCUT_ALLOW_ETCD").unwrap_or_default();
+            let no_roles = tailcut_fleet::store::Credentials::NO_ROLES;
+            command.env("TAILCUT_ALLOW_ETCD", format!("{no_roles},{releases}"));
         }
         // Whatever this leaves unprotected, `--host` was given with the same flag.
         command.args(home.host.as_ref().map(|_| "--insecure"));
