@@ -10,4 +10,6 @@
 
 **Tests.** `tests/test_request_memory.py`.
 
-**Cost.** Some requests that were answered now need smaller batches or more `--max-buffered-mb`: JSON responses of over 5 million floats, and background batches of over 30 MiB.
+**Cost.** Some requests that were answered now need smaller batches or more `--max-buffered-mb`: JSON responses of over 5 million floats, and background batches of over 30 MiB. Two of 24 MiB no longer run at once.
+
+**A fault of the first fix.** It checked background work again after each photo, against all that was held by then. An independent test showed four workers refusing each other halfway, so that none finished. Background work is now promised its whole need as it begins, from an account of its own (`test_a_background_batch_is_not_refused_halfway_for_what_came_later`).

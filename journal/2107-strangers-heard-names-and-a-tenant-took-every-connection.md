@@ -14,4 +14,4 @@
 
 **What is left.** Made-up tokens can open half of a proxy's spare calls until a frontend refuses them. A new honest token looks the same, and the other half is kept for those that are known.
 
-**A fault of the first fix.** A proxy took the models from its link for small requests alone, which may never carry a token. It then missed a new deadline. It now asks whichever link has been told (`test_a_proxy_that_carries_only_large_photos_hears_of_a_new_deadline`).
+**A fault of the first fix.** A proxy took the models from its link for small requests alone, which may never carry a token. It then missed a new deadline. It now shows a token again while that link has not been told, and asks whichever has (`test_a_proxy_that_carries_only_large_photos_hears_of_a_new_deadline`).

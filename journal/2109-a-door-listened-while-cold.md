@@ -4,7 +4,7 @@
 
 **How it showed.** With the executable dropped from the page cache, a frontend's first photo took two major faults and 9 to 26 ms, against 5 to 10 ms when it was cached (five starts each, on a busy machine).
 
-**Fix.** Three suspects are removed. A frontend or proxy reads its executable into the page cache before it listens. We first mapped all of it, which gave no major fault and 4 to 14 ms. But it then all counted as resident, and a test of the bound on memory failed. The threads for handshakes, dispatch and a proxy's decompression start first. A photo is shed before it is searched.
+**Fix.** Three suspects are removed. A frontend or proxy reads its executable into the page cache before it listens, and a development build then took no major fault and 6 to 12 ms. We first mapped all of it. But it then all counted as resident, and a test of the bound on memory failed. The threads for handshakes, dispatch and a proxy's decompression start first. A photo is shed before it is searched.
 
 Two are left. Workers of low priority still start on demand, since a killed process keeps its sockets until each such thread has had a core. The last timer still fires at the deadline, but that is at most 2 ms late, and the late refusals were far later.
 

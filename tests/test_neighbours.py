@@ -116,3 +116,8 @@ def test_a_wrong_share_is_refused(nodes, share, fix):
     ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
     flags = [f"--tenant-share={share}"]
     assert fix in nodes.run("frontend", *ports, *flags, check=False).stderr
+
+
+def test_a_share_with_no_token_is_warned_of(nodes, tokens):
+    flags = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0", f"--tokens={tokens}"]
+    nodes.start("frontend", *flags, "--tenant-share=cy=0.5").wait_for_log("add one to `--tokens`")

@@ -2,7 +2,8 @@
 
 import base64
 import re
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from select import select
 
@@ -11,8 +12,8 @@ import pytest
 from onnx import TensorProto, helper, numpy_helper
 from PIL import Image
 
-from clients import connect, request
-from fleets import DEMO_BUNDLE, PATIENCE_S
+from clients import connect, post_head, request
+from fleets import DEMO_BUNDLE, PATIENCE_S, wait_until
 from test_pixels import saved
 from test_recipes import export, saved_model
 
@@ -87,3 +88,25 @@ def test_background_photos_do_not_wait_behind_all_of_another_tenants(nodes, tmp_
         assert select(flood, [], [], PATIENCE_S)[0]
         assert request(fleet, path, photo, {"authorization": f"Bearer {'b' * 32}"})[0] == 200
         assert len(select(flood, [], [], 0)[0]) < 150
+
+
+def test_a_background_batch_is_not_refused_halfway_for_what_came_later(nodes, tmp_path):
+    model = saved_model(tmp_path / "model", {}, (3, 224, 224))
+    nodes.run("deploy", model, "--name=m", "--resize=squeeze", *SCALE)
+    nodes.server(lanes=2).ready()
+    fleet = nodes.frontend(flags=["--read-timeout-ms=600000"])
+    photo = base64.b64encode(saved("PNG", Image.new("RGB", (1000, 1000)))).decode()
+    inputs = [{"name": "image", "datatype": "BYTES", "shape": [100], "data": [photo] * 100}]
+    body = {"parameters": {"priority": "background"}, "inputs": inputs}
+
+    def is_decoding() -> bool:
+        with suppress(OSError):
+            threads = Path(f"/proc/{fleet.pids('frontends')[0]}/task").glob("*/comm")
+            return any(it.read_text().startswith("backgroundphoto") for it in threads)
+
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        batch = pool.submit(request, fleet, "/v2/models/m/infer", body)
+        wait_until(lambda: is_decoding() or batch.done(), "its first photo")
+        for _ in range(2):
+            stack.enter_context(connect(fleet.http)).sendall(post_head(15 << 20) + bytes(14 << 20))
+        assert batch.result()[0] == 200, batch.result()

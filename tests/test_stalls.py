@@ -223,10 +223,10 @@ def test_no_thread_is_so_starved_that_a_killed_frontend_keeps_its_clients_waitin
         except ProcessLookupError:
             return False
 
-    wait_until(
-        lambda: not any(is_starved(int(it)) for it in os.listdir(f"/proc/{pid}/task")),
-        "the threads of earlier tests' large requests to end",
-    )
+    # Parsing this takes a thread of low priority, which may linger for 50 ms.
+    assert request(fleet, INFER, b" " * (1 << 20))[0] == 400
+    time.sleep(0.9)
+    assert not any(is_starved(int(it)) for it in os.listdir(f"/proc/{pid}/task"))
 
 
 @pytest.mark.parametrize("is_new", [True, False], ids=["new connection", "open connection"])

@@ -27,6 +27,7 @@ def test_a_photo_is_answered_though_a_stop_reaches_its_decoder(nodes, stop):
         response, decoders = pool.submit(request, fleet, "/classify", file), []
         while not decoders and not response.done():
             decoders = children(pid)
+        assert decoders
         for decoder in decoders:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(decoder, stop)

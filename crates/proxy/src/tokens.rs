@@ -45,7 +45,9 @@ impl Tokens {
     ) -> Result<impl Future<Output = Error> + use<>, Error> {
         let (this, token) = (self.clone(), headers.get(AUTHORIZATION).cloned());
         let mut awaited = None;
-        if self.client.needs_tokens() && self.taken_at(token.as_ref()).is_none() {
+        // New links hear of the models, and so of this request's deadline, only after a token.
+        let is_due = || self.taken_at(token.as_ref()).is_none() || !self.client.hears_of_models();
+        if self.client.needs_tokens() && is_due() {
             let mut verdict = Box::pin(self.clone().show(token.clone()));
             match timeout(PATIENCE, &mut verdict).await {
                 Ok(verdict) => verdict?,

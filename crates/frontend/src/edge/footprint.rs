@@ -1,11 +1,10 @@
 //! The memory that one request takes, and whether it may have that.
 
-use std::sync::Arc;
-
-use tailcut_core::frontend::Priority;
+use tailcut_core::frontend::{Priority, Tenant};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::{Lease, Memory, SMALL_BYTES};
 
+use super::Edge;
 use super::request::Request;
 
 pub struct Footprint<'a> {
@@ -13,7 +12,8 @@ pub struct Footprint<'a> {
     rows: usize,
     /// Of all rows, as the model takes them.
     input_bytes: usize,
-    is_background: bool,
+    /// For background work: all that it will need, so that none is refused when it is half done.
+    promised: Option<Lease>,
     /// So much for the outputs needs no further check, or finished work would be lost for a few bytes.
     allowed: usize,
     /// For the outputs, and then for the response.
@@ -21,20 +21,22 @@ pub struct Footprint<'a> {
 }
 
 impl<'a> Footprint<'a> {
-    pub fn of(request: &Request, memory: &'a Arc<Memory>) -> Self {
+    pub fn of(request: &Request, edge: &'a Edge, tenant: Tenant) -> Self {
+        let memory = edge.memory_of(tenant);
         let rows = request.rows.len();
         let input_bytes = match request.is_photos {
             true => rows * request.target.bundle.manifest().input.size().values(),
             false => request.bytes(),
         };
         let is_background = request.options.priority == Priority::BACKGROUND;
-        Self { memory, rows, input_bytes, is_background, allowed: 0, lease: memory.lease() }
+        let promised = is_background
+            .then(|| edge.background_parts.get(&tenant).unwrap_or(&edge.background).second_lease());
+        Self { memory, rows, input_bytes, promised, allowed: 0, lease: memory.lease() }
     }
 
-    /// For a request that holds `file_bytes` of photos, of which it has `decoded` so many.
-    pub fn check_decoding(&self, file_bytes: usize, decoded: usize) -> Result<(), Error> {
-        let each = self.input_bytes / self.rows;
-        self.check(file_bytes + decoded * each, file_bytes + self.input_bytes, each)
+    /// For a request that holds `file_bytes` of photos.
+    pub fn check_decoding(&mut self, file_bytes: usize) -> Result<(), Error> {
+        self.check(file_bytes, file_bytes + self.input_bytes, self.input_bytes / self.rows)
     }
 
     /// Sets aside this much in all for the outputs.
@@ -53,9 +55,9 @@ impl<'a> Footprint<'a> {
 
     /// Whether it may go from the bytes that it has to those that it `needs`, in pieces of this size.
     /// Background work takes only the first half of the memory, so that others find the rest.
-    fn check(&self, has: usize, needs: usize, piece: usize) -> Result<(), Error> {
+    fn check(&mut self, has: usize, needs: usize, piece: usize) -> Result<(), Error> {
         let half = self.memory.for_large() / 2;
-        let most = match self.is_background && self.rows > 1 {
+        let most = match self.promised.is_some() && self.rows > 1 {
             true => half,
             false if piece <= SMALL_BYTES => self.memory.limit(),
             false => self.memory.for_large(),
@@ -68,10 +70,11 @@ impl<'a> Footprint<'a> {
             );
             return Err(Error::new(Reason::TooLarge, advice));
         }
-        // One row cannot be split, so it goes by what others hold if it is over that half by itself.
-        let own = if needs > half { 0 } else { needs };
-        let is_half_full = |it: &Memory| it.held().saturating_sub(has) + own > it.for_large() / 2;
-        if self.is_background && self.memory.and_whole().any(is_half_full) {
+        let Some(promised) = &mut self.promised else { return Ok(()) };
+        let is_half_full = |it: &Memory| it.held().saturating_sub(has) > it.for_large() / 2;
+        let is_crowded = promised.bytes() == 0 && self.memory.and_whole().any(is_half_full);
+        // One row cannot be split, so it may be over that half if it is alone.
+        if is_crowded || promised.grow_to(needs.min(half)).is_err() {
             return Err(Error::overloaded(
                 "this frontend holds as much background work as it may; retry later",
             ));

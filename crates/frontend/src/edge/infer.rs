@@ -77,10 +77,11 @@ impl Edge {
         request.hold(self.memory_of(caller.tenant), body)?;
         self.draw_for_mirror(&mut request);
         let answering = async {
-            let footprint = Footprint::of(&request, self.memory_of(caller.tenant));
+            let mut footprint = Footprint::of(&request, self, caller.tenant);
             if request.is_photos {
+                footprint.check_decoding(request.bytes())?;
                 let files = std::mem::take(&mut request.rows);
-                let rows = self.decode_photos(&request, files, &footprint, caller, deadline);
+                let rows = self.decode_photos(&request, files, caller, deadline);
                 request.rows = Box::pin(rows).await?;
             }
             self.infer(request, footprint, caller, deadline, write).await

@@ -87,6 +87,9 @@ struct Edge {
     memory: Arc<Memory>,
     /// Of the tenants that have a share.
     memory_parts: HashMap<Tenant, Arc<Memory>>,
+    /// What background work has been promised of each of those.
+    background: Arc<Memory>,
+    background_parts: HashMap<Tenant, Arc<Memory>>,
     hidden_timeouts: Mutex<HashMap<Tenant, Arc<HiddenTimeouts>>>,
     pixels: pixels::Pixels,
     second_chances: photo::SecondChances,
@@ -258,6 +261,8 @@ pub async fn serve(
     let part = |&(tenant, share): &(Tenant, f32)| {
         (tenant, memory.part(settings.buffered_bytes_for(share)))
     };
+    let background = Memory::new(memory.limit() / 2);
+    let half = |(tenant, part): (Tenant, Arc<Memory>)| (tenant, background.part(part.limit() / 2));
     let edge = Arc::new(Edge {
         catalog,
         mirror: mirror::Mirror::new(dispatcher.clone(), settings.clone(), memory.clone()),
@@ -268,6 +273,8 @@ pub async fn serve(
         readiness: watch::Sender::new(false),
         watched: Notify::new(),
         memory_parts: access.shares.iter().map(part).collect(),
+        background_parts: access.shares.iter().map(part).map(half).collect(),
+        background,
         pixels: pixels::Pixels::new(&settings, memory.clone()),
         memory,
         hidden_timeouts: Mutex::default(),

@@ -18,7 +18,6 @@ use tailcut_transport::error::{Error, Reason};
 use tokio::sync::OnceCell;
 use tokio::time::timeout_at;
 
-use super::footprint::Footprint;
 use super::pixels::Need;
 use super::request::Request;
 use super::workers::{TIMER_SLACK, Work, busy};
@@ -94,7 +93,6 @@ impl Edge {
         &self,
         Request { target, options, shared, .. }: &Request,
         files: Vec<Bytes>,
-        footprint: &Footprint<'_>,
         caller: &Caller,
         deadline: Instant,
     ) -> Result<Vec<Bytes>, Error> {
@@ -105,8 +103,7 @@ impl Edge {
             Some(shared) => shared.decoded_with(bundle, &files[0], &self.settings)?,
             None => ([bundle.clone()].into(), None),
         };
-        let (count, file_bytes) = (files.len(), files.iter().map(Bytes::len).sum());
-        footprint.check_decoding(file_bytes, 0)?;
+        let count = files.len();
         let in_row = move |index: usize, error: PhotoError| match describe(error) {
             Error { reason, message, .. } if count > 1 => {
                 Error::new(reason, format!("in row {index}, {message}"))
@@ -196,12 +193,7 @@ impl Edge {
             return Err(delay.map_or_else(too_slow, |it| Error::too_late("read").because(it.cause)));
         }
         let files = stream::iter(files.into_iter().enumerate());
-        let (mut decoded, mut rows) = (files.map(decode).buffered(at_once), Vec::new());
-        while let Some(row) = decoded.try_next().await? {
-            rows.push(row);
-            footprint.check_decoding(file_bytes, count.min(rows.len() + at_once))?;
-        }
-        Ok(rows)
+        files.map(decode).buffered(at_once).try_collect().await
     }
 }
 

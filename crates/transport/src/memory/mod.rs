@@ -83,7 +83,7 @@ impl Memory {
     }
 
     /// For bytes that their connection's account counts as well.
-    pub(crate) fn second_lease(self: &Arc<Self>) -> Lease {
+    pub fn second_lease(self: &Arc<Self>) -> Lease {
         Lease { memory: self.clone(), bytes: 0, account: None }
     }
 
