@@ -23,4 +23,4 @@ def test_a_frontend_that_starts_does_not_read_all_models_at_once(nodes, tmp_path
     for path in [f"/v2/models/{name}" for name in NAMES]:
         wait_until(lambda path=path: request(fleet, path, method="GET")[0] == 200, path)
     status = Path(f"/proc/{fleet.pids('frontends')[0]}/status").read_text()
-    assert int(re.search(r"VmHWM:\s+(\d+)", status)[1]) >> 10 < 4 * MIB
+    assert int(re.search(r"VmHWM:\s+(\d+)", status)[1]) >> 10 < 3 * MIB
