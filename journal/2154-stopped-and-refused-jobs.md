@@ -26,6 +26,6 @@ An independent test of the fix found that a query which made way waited for back
 
 **The cost.** On six servers, a slow model with 45% of them misses 0.1% to 0.6% where it missed none. The quick one misses up to 0.04%, where it missed 0.3% to 1.2%. A slow model with a long timeout reserves each lane if any other model shares its servers, which takes a round trip.
 
-**What is left.** Two frontends can take the last two lanes at the same moment. With live slow queries on those three servers, the quick model misses 0.1%, where it missed 2.2%. `known_issue_two_frontends_do_not_take_the_last_two_lanes_at_once` is expected to fail. A fleet of one lane has no job to spare, and does background work only between live queries.
+**What is left.** Two frontends can take the last two lanes at the same moment. With live slow queries on those three servers, the quick model misses 0.1%, where it missed 2.2%. `known_issue_two_frontends_do_not_take_the_last_two_lanes_at_once` is expected to fail. On three real servers, 24 rows of a 130 ms model are now answered beside 300 quick queries a second, but take 5.1 to 6.8 s, against 1.1 to 1.4 alone. On a crowded machine they still missed 8 s once. Simulated jobs of 2 s miss four times in five, and five in five before spot checks yielded. We did not trace what stops them, and `known_issue_nor_do_they_keep_jobs_of_seconds_from_ending` is expected to fail. A fleet of one lane has no job to spare, and does background work only between live queries.
 
 **The tests.** `crates/core/tests/frontend/neighbours.rs`, and `a_background_job_that_is_granted_lanes_and_refused_…` in `waiting.rs`.
