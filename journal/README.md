@@ -113,6 +113,7 @@ Entries from 1800 go here, in order.
 - [2081](2081-a-wipe-emptied-the-cells.md) A wipe emptied the cells
 - [2082](2082-a-secured-rollout-stopped-with-its-command.md) A secured rollout stopped with its command
 - [2083](2083-a-node-can-report-another-as-ended.md) A node can report another as ended
+- [2084](2084-a-reconnected-frontend-refused-with-seconds-left.md) A reconnected frontend refused with seconds left
 - [2090](2090-a-decoders-death-was-blamed-on-the-photo.md) A decoder's death was blamed on the photo
 - [2091](2091-tag-emptied-a-users-file.md) `tag` emptied a user's file
 - [2092](2092-tag-recorded-passing-faults-for-good.md) `tag` recorded passing faults for good
@@ -133,6 +134,8 @@ Entries from 1800 go here, in order.
 - [2107](2107-strangers-heard-names-and-a-tenant-took-every-connection.md) Strangers heard names, and a tenant took every connection
 - [2108](2108-revoking-a-token.md) Revoking a token stopped frontends, and spared an upload
 - [2109](2109-a-door-listened-while-cold.md) A door listened while it was cold
+- [2110](2110-late-refusals-in-overload.md) Late refusals in overload
+- [2111](2111-slow-readers-a-full-network-and-a-silent-close.md) Slow readers, a full network, and a proxy that closed with no response
 - [2120](2120-what-an-output-means.md) An output's meaning was guessed
 - [2121](2121-misread-recipes.md) Recipes were misread or guessed
 - [2122](2122-labels-that-are-numbers.md) Labels that are numbers were read backwards
@@ -149,6 +152,8 @@ Entries from 1800 go here, in order.
 - [2133](2133-a-rare-class-among-many.md) Common classes hid an erased rare one
 - [2134](2134-heics-as-cameras-write-them.md) HEICs and AVIFs as cameras write them
 - [2135](2135-a-secret-as-weights.md) A model could take in a binary secret
+- [2136](2136-all-bundles-at-once.md) A frontend read all of its models at once
+- [2137](2137-batch-norm-in-training-mode.md) Batch normalisation in training mode looked like damage
 - [2150](2150-a-reservation-is-watched.md) A reservation is watched, as a job is
 - [2151](2151-patient-queries-wait-at-the-frontend.md) Patient queries wait at the frontend
 - [2152](2152-failing-rows-held-a-queue.md) Failing rows held a whole queue
@@ -156,6 +161,8 @@ Entries from 1800 go here, in order.
 - [2154](2154-stopped-and-refused-jobs.md) Jobs that were stopped or refused without end
 - [2155](2155-rebuilt-with-seconds-to-spare.md) A query was rebuilt with seconds to spare
 - [2156](2156-expected-failures-fail-for-their-own-reason.md) An expected failure fails for its own reason
+- [2160](2160-the-changed-tests-checked.md) The changed tests, checked independently
+- [2161](2161-what-the-fixes-cost-the-real-job.md) What the fixes cost the real job
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
