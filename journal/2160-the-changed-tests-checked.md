@@ -47,3 +47,5 @@ None asserts a wrong answer.
 - `test_nothing_is_rebuilt_from_a_parity_model_…` needs 6 right labels of 10 from groups that timing forms, so it can fail by chance.
 
 Two earlier losses are not restored. `test_nor_does_one_leave_a_busy_server` still runs under `resend`, and the three tests of a blamed tenant that `0e2cb806` deleted are not back under their names.
+
+Two later changes were read separately, at `f8f280de`, and not by their authors. `servers_that_a_frontend_cannot_reach_cost_a_query_none_of_its_tries` now needs an answer within the query's deadline, where a prompt refusal would do. The harness's `Meddler` now changes every output, where it missed some. Neither is looser.
