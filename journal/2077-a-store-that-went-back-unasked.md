@@ -13,3 +13,5 @@ A node that sees the store's latest order fall, in the same cluster and a term t
 **The opposite fault.** The same test found nodes ignoring a real restore if the wiped store had been refilled first, because they remembered only the last store that a model came from. They now remember them all.
 
 Tests: `tests/test_restores.py`.
+
+An independent test of this fix found two things. After a restore that passed for a loss, `status` did not say how to bring back an undeployed model, and now does. And any order that reaches the store before the nodes look hides the loss. That is open, with an expected failure. A model's own epoch might show it.

@@ -6,3 +6,5 @@ An independent test at 5ad347da ran the Prometheus set-up that we ship.
 - A wrong server that a reload did not mend exited before its count was scraped. If a scraper has come within 65 s, it now waits for the next scrape, with that model out of service. Its restart is later by up to one interval. A note on disk for its successor would not have worked in Compose, where the cache ends with the container.
 
 Tests: `tests/test_outage_signals.py`, and `deploy/monitoring/alerts_test.yml`.
+
+An independent test of this fix found that a lost node's successor at the same address was scraped twice. The lost one now goes with its lease if its address is taken.

@@ -24,6 +24,20 @@ def test_a_lost_node_stays_a_target_and_one_that_said_goodbye_does_not(nodes):
         assert [it["labels"]["instance"] for it in listed("/targets")] == ["lost"]
 
 
+def test_a_lost_node_is_no_target_once_another_has_its_address(nodes):
+    def targets():
+        return [it["labels"]["instance"] for it in json.loads(get(page, "/targets"))]
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    address = (lost := nodes.server("--name=lost")).ready()["metrics"]
+    with serving_page("watch", f"--store={nodes.folder}/store", "--listen=127.0.0.1:0") as page:
+        wait_until(lambda: targets() == ["lost"], "it to be listed")
+        lost.process.kill()
+        lost.process.wait()
+        nodes.server("--name=successor", f"--metrics={address}").ready()
+        wait_until(lambda: targets() == ["successor"], "the lease to end")
+
+
 def test_a_frontends_metrics_port_says_whether_it_is_ready(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     (server := nodes.server()).ready()

@@ -3,6 +3,7 @@
 import json
 import shutil
 import time
+from contextlib import contextmanager, nullcontext
 
 import pytest
 
@@ -93,7 +94,7 @@ def test_a_restore_is_followed_though_the_store_was_refilled_first(nodes, images
     wait_until(lambda: answer(fleet, images[:1]) == "1", "the backup's version")
 
 
-def lose_an_order(nodes, order):
+def lose_an_order(nodes, order, meanwhile=lambda *pids: nullcontext()):
     """Version 2 serves until the order, and etcd then returns with its disk from before that."""
     etcd, old_disk = nodes.enter_context(Etcd(nodes.folder)), nodes.folder / "old-disk"
     nodes.environment["TAILCUT_STORE"] = etcd.address
@@ -105,10 +106,11 @@ def lose_an_order(nodes, order):
     with frozen(etcd.process.pid):
         shutil.copytree(etcd.data, old_disk)
     nodes.run(*order)
-    etcd.__exit__()
-    shutil.rmtree(etcd.data)
-    old_disk.rename(etcd.data)
-    etcd.start()
+    with meanwhile(server.process.pid, *fleet.pids("frontends")):
+        etcd.__exit__()
+        shutil.rmtree(etcd.data)
+        old_disk.rename(etcd.data)
+        etcd.start()
     return server, fleet
 
 
@@ -139,6 +141,30 @@ def test_a_lost_order_can_be_given_again(nodes, images):
     assert "has lost orders" in nodes.run("status", "--check", check=False).stderr
     nodes.run("rollout", "start", "1")
     assert [answer(it, images[:1]) for it in [fleet, nodes.frontend()]] == ["1", "1"]
+
+
+def test_status_says_how_to_bring_back_a_model_whose_removal_the_store_has_lost(nodes, images):
+    _, fleet = lose_an_order(nodes, ["undeploy", "fashion", "--force"])
+    order = "rollout start 2 --model fashion --hold-s 0"
+    wait_until(lambda: order in nodes.run("status", "--check", check=False).stderr, "the advice")
+    nodes.run(*order.split())
+    wait_until(lambda: answer(fleet, images[:1]) == "2", "the nodes to follow")
+
+
+@open_bug("any later order makes up for it in the store's count")
+def test_a_lost_order_holds_though_another_comes_before_the_nodes_look(nodes, images):
+    @contextmanager
+    def another_order(*pids):
+        with frozen(*pids):
+            yield
+            nodes.run("deploy", copy_of(SECOND, nodes.folder / "shoes", model="shoes"))
+
+    _, fleet = lose_an_order(nodes, ["rollout", "rollback"], another_order)
+    wait_until(lambda: is_ready(fleet.http, "/v2/models/shoes/ready"), "the nodes to read it")
+    wait_until(lambda: answer(fleet, images[:1]) in {"1", "2"}, "an answer")
+    logs = [it.read_text() for it in nodes.folder.glob("node-*.log")]
+    seen = answer(fleet, images[:1])
+    final_check(seen == "1" and all("has lost orders" in it for it in logs), seen)
 
 
 @open_bug("only the nodes that were running remember the order")

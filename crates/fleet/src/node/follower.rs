@@ -257,7 +257,11 @@ impl Follower {
             settings: Arc::new(settings.collect()),
             memories: Arc::new(self.models().map(memory).collect()),
             elsewhere: self.names_of(|model| !self.holds(model)).into(),
-            foreign: self.names_of(|model| self.view.is_foreign(&model.name)),
+            foreign: self
+                .names_of(|model| self.view.is_foreign(&model.name))
+                .into_iter()
+                .chain(self.view.kept_undeployed())
+                .collect(),
             loaded: loaded.into(),
             loading,
             problems,

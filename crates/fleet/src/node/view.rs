@@ -86,6 +86,11 @@ impl View {
             || self.lost_orders.concern(model)
     }
 
+    /// The models that the store has, though it once confirmed their removal.
+    pub fn kept_undeployed(&self) -> impl Iterator<Item = String> {
+        self.lost_orders.undeployed().map(|(name, _)| name)
+    }
+
     /// Its live versions, but for those that a push has ended, or whose names now mean other bundles.
     pub fn standing<'a>(&'a self, model: &'a Model) -> impl Iterator<Item = &'a Version> {
         model.live().filter(|Version { digest, .. }| {

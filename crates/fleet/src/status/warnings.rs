@@ -109,8 +109,16 @@ pub fn bad_canary(ModelStatus { model, trial, .. }: &ModelStatus) -> Option<Stri
 pub fn foreign(model: &Model, nodes: &[Report]) -> Option<String> {
     let Model { name, current, .. } = model;
     let foreign = nodes.iter().filter(|node| node.foreign.contains(name));
-    let ModelSummary { serving: theirs, digest, .. } =
-        foreign.clone().find_map(|node| node.memories.get(name))?;
+    let Some(ModelSummary { serving: theirs, digest, .. }) =
+        foreign.clone().find_map(|node| node.memories.get(name))
+    else {
+        return Some(format!(
+            "the store was restored or has lost orders, and `{name}` stays undeployed on {}. To \
+             bring it back, run `tailcut rollout start {current} --model {name} --hold-s 0`. \
+             Otherwise undeploy it again",
+            names(foreign)?
+        ));
+    };
     if model.versions.get(theirs).is_some_and(|it| it.digest != *digest) {
         return Some(format!(
             "the store was wiped or replaced, and its version `{theirs}` of `{name}` is another bundle \

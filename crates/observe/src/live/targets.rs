@@ -1,6 +1,6 @@
 //! The nodes that Prometheus should scrape.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -19,6 +19,9 @@ impl Targets {
         for node in left {
             self.0.remove(&key(node));
         }
+        // Or whoever has taken a lost node's address would be counted twice.
+        let taken = BTreeSet::from_iter(present.iter().map(|it| &it.metrics));
+        self.0.retain(|_, (node, _)| !taken.contains(&node.metrics));
         self.0.extend(present.iter().map(|it| (key(it), (it.clone(), now))));
         self.0.retain(|_, (_, seen)| now - *seen < KEEP_LOST);
     }
