@@ -59,6 +59,19 @@ def test_a_frontend_that_is_cut_off_stops_serving_a_version_that_was_rolled_back
     wait_until(lambda: answer(fleet, images[:1]) == "1", "the frontend to catch up")
 
 
+def test_it_stops_on_the_order_alone_though_the_rollback_takes_no_step(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    fleet = distant_frontend(nodes)
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    with cut_off(nodes):
+        nodes.run("rollout", "rollback", "--detach")
+        wait_until(lambda: answer(fleet, images[:1]) == "unavailable", "a refusal")
+        assert models(nodes)[0]["rollout"]["phase"] == "loading"
+    wait_until(lambda: answer(fleet, images[:1]) == "1", "the frontend to catch up")
+
+
 def test_a_frontend_that_cannot_fetch_the_old_version_does_not_stay_on_the_bad_one(nodes, images):
     for bundle in [DEMO_BUNDLE, SECOND]:
         nodes.run("deploy", bundle)

@@ -26,6 +26,8 @@ pub const GRACE: Duration = Duration::from_secs(2);
 /// How long a [quorum](crate::processes::Quorum) of servers stands in for a frontend's lease.
 pub(crate) const VOTE_TERM: Duration = Duration::from_secs(10);
 const ALL_TRAFFIC: u32 = 1_000_000;
+/// The share of a version that answers only the requests which name it.
+const BY_NAME: u32 = 1;
 
 /// The digests of each model's live bundles.
 pub type Bundles = BTreeMap<String, BTreeSet<String>>;
@@ -55,21 +57,26 @@ pub(crate) struct Terms {
     pub number: Number,
     pub defaults: Defaults,
     /// By digest, the most of the model's traffic that each live bundle may have, in millionths.
+    /// One that an order has withdrawn has 0, so only the frontends that know that can finish with it.
     pub shares: BTreeMap<String, u32>,
 }
 
 impl Terms {
     pub fn of(model: &Model, defaults: Defaults, number: Number) -> Self {
-        let digest = |version: &String| model.versions[version].digest.clone();
         let next = model.rollout.as_ref().map(|rollout| {
             let share = match rollout.phase {
                 Phase::Loading | Phase::RollingBack { .. } => 0,
                 Phase::Canary => (rollout.plan.canary_share * f64::from(ALL_TRAFFIC)).ceil() as u32,
                 Phase::Promoting => ALL_TRAFFIC,
             };
-            (digest(&rollout.to), share)
+            (&rollout.to, share.max(BY_NAME))
         });
-        let shares = next.into_iter().chain([(digest(&model.current), ALL_TRAFFIC)]).collect();
+        let shares =
+            next.into_iter().chain([(&model.current, ALL_TRAFFIC)]).map(|(name, share)| {
+                let has_ended = model.closing || model.withdrawn() == Some(name);
+                (model.versions[name].digest.clone(), if has_ended { 0 } else { share })
+            });
+        let shares = shares.collect();
         Self { number, defaults, shares }
     }
 
@@ -239,6 +246,7 @@ pub struct LeaseState {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::records::{Outcome, Plan, Version};
 
     const BUNDLE: Digest = Digest([1; 32]);
 
@@ -265,6 +273,28 @@ mod tests {
                 is_allowed
             );
             assert!(frontend.may_use(&at(4, share, min_confidence), Instant::now(), BUNDLE));
+        }
+    }
+
+    #[test]
+    fn a_withdrawal_binds_a_frontend_that_missed_it_from_the_order_on() {
+        let version = |digest: String| Version { digest, ..Version::default() };
+        let mut first = Model::new("m", "1", version("old".into()));
+        first.versions.insert("2".into(), version(BUNDLE.to_string()));
+        let loading = first.clone().start("2", Plan::DEFAULT, 1).unwrap();
+        let second =
+            first.settled("2", Some(Outcome::Finished { from: "1".into(), to: "2".into() }));
+        let terms =
+            |model, order| Terms::of(model, Defaults::default(), Number { order, steps: 0 });
+        let orders = [
+            (&second, second.clone().roll_back(1).unwrap()),
+            (&second, second.clone().vacate("2", 1)),
+            (&second, Model { closing: true, ..second.clone() }),
+            (&loading, loading.clone().roll_back(1).unwrap()),
+        ];
+        for (before, ordered) in &orders {
+            let is_allowed = |own| terms(ordered, 2).allow(&terms(own, 1), &BUNDLE.to_string());
+            assert!(!is_allowed(before) && is_allowed(ordered), "{ordered:?}");
         }
     }
 

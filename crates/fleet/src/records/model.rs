@@ -194,6 +194,14 @@ impl Model {
         }
     }
 
+    /// The live version that a rollback or an `undeploy` is taking out.
+    pub fn withdrawn(&self) -> Option<&str> {
+        match self.rollout.as_ref()? {
+            Rollout { to, phase: Phase::RollingBack { .. }, .. } => Some(to),
+            Rollout { reverts, vacates, .. } => (*reverts || *vacates).then_some(&self.current),
+        }
+    }
+
     pub fn is_live(&self, version: &str) -> bool {
         self.current == version || self.rollout.as_ref().is_some_and(|it| it.to == version)
     }

@@ -14,8 +14,9 @@ use crate::records::{Counts, Defaults, Kind, Model, Outcome, Phase, Plan, Report
 pub(super) const PATIENCE: Duration = Duration::from_secs(20);
 /// How long the way back waits for all nodes, before half of them will do.
 const TIME_FOR_ALL: Duration = Duration::from_secs(1);
-/// How long it waits for nodes that show no sign of having heard of it, however many they are.
-const TIME_TO_HEAR: Duration = Duration::from_secs(3);
+/// How long it waits for nodes that show no sign of having heard of it, however many they are. The
+/// others must have left the version within [`GRACE`](crate::GRACE).
+const TIME_TO_HEAR: Duration = Duration::from_millis(1500);
 /// If some frontends' counts are lost, the others must have tried the new version this often. One
 /// that always fails is known by then.
 const ENOUGH_TRIES: u64 = 20;

@@ -445,3 +445,10 @@ fn going_back_waits_for_a_lost_frontend_only_once() {
     assert_eq!(advance(&promoting, &fleet(&loading), NOW), None);
     assert_eq!(advance(&promoting, &fleet(&before), NOW).unwrap().current, "1");
 }
+
+#[test]
+fn lost_nodes_keep_no_other_frontend_on_a_withdrawn_version_for_two_seconds() {
+    let (before, model) = (run_to_end(started()), going_back());
+    let nodes = [&fleet(&before)[1..], &fleet(&model)[..1], &fleet(&model)[11..]].concat();
+    assert_eq!(phase_after(&model, &nodes, Duration::from_millis(1500)), Some(Phase::Promoting));
+}
