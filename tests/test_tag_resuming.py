@@ -6,12 +6,16 @@ import resource
 import shutil
 import subprocess
 import time
+from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 from PIL import Image
 
 import debian
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
+from test_content_digest import digest_of
+from test_damaged_frames import Flipper, Link
 from test_pixels import saved
 from test_tag import lines_in, tag
 
@@ -140,3 +144,42 @@ def test_passing_over_finished_files_uses_up_no_patience(fleet, nodes, folder):
     wait_until(lambda: time.time() > (folder / "0.png").stat().st_ctime + 2.1, "settled files")
     nodes.run(*tag(fleet, folder))
     assert "tagged 0 files" in nodes.run(*tag(fleet, folder, "--give-up-s=0")).stderr
+
+
+@pytest.mark.parametrize("others", [1, 6])
+def test_lines_of_release_0_4_do_not_pass_for_an_older_folders(
+    fleet, nodes, folder, out, images, others
+):
+    older = shutil.copytree(folder, folder.with_name("older"))
+    for number in range(others):
+        Image.fromarray(images[10 + number, 0]).save(older / f"{number}.png")
+    nodes.run(*tag(fleet, older))
+    right = {path: line["scores"] for path, line in lines_in(out).items()}
+    out.unlink()
+    subprocess.run([ROOT / ".venv/bin/tailcut-previous", *tag(fleet, folder)], check=True)
+    before, text = lines_in(out), out.read_bytes()
+    nodes.run(*tag(fleet, folder, "--top=2"))
+    assert out.read_bytes() == text
+
+    nodes.run(*tag(fleet, older))
+    assert {path: line["scores"] for path, line in lines_in(out).items()} == right
+    kept = lines_in(out.with_name("tags.jsonl.replaced"))
+    assert all(line.items() <= kept[path].items() for path, line in before.items())
+
+
+def test_each_photo_goes_with_its_digest(fleet, nodes, folder):
+    streams = []
+
+    class Recorder(Link):
+        def pass_on(self, source, sink):
+            streams.append(seen := bytearray())
+            with suppress(OSError):
+                while data := source.recv(1 << 16):
+                    seen += data
+                    sink.sendall(data)
+
+    with Flipper(fleet.http, Recorder) as relay:
+        nodes.run(*tag(SimpleNamespace(http=f"127.0.0.1:{relay.server_address[1]}"), folder))
+    sent = b"".join(streams)
+    assert b"content-digest" in sent
+    assert all(digest_of(it.read_bytes()).encode() in sent for it in folder.iterdir())

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -17,6 +17,7 @@ use crate::files::{File, ToDo};
 use crate::fleet::{Fleet, Outcome};
 use crate::line::Line;
 use crate::output::Output;
+use crate::sample;
 
 /// For each frontend named. It takes about twice as much background work before it refuses more.
 const QUERIES_AT_ONCE: usize = 64;
@@ -55,7 +56,7 @@ pub struct Args {
     pub(crate) max_body_mb: u32,
     /// Stop if no photo has been finished for this long
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
-    give_up_s: u64,
+    pub(crate) give_up_s: u64,
     /// For frontends with `--tokens`. Prefer the variable, which other users cannot see
     #[arg(long, env = "TAILCUT_TOKEN", hide_env_values = true)]
     pub(crate) token: Option<String>,
@@ -90,15 +91,20 @@ async fn tag(args: &Args) -> Result<()> {
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let at_once = at_once.min((descriptors.saturating_sub(SPARE_DESCRIPTORS) / 2).max(1) as usize);
 
-    let earlier = done.count();
-    let to_do = ToDo::new(&args.folder, &output.paths(), done);
+    let (earlier, has_unknown_content) = (done.count(), done.has_unknown_content());
+    let mut to_do = ToDo::new(&args.folder, &output.paths(), done);
+    if has_unknown_content && !sample::agrees(args, to_do.clone(), &output, &fleet).await? {
+        eprintln!(
+            "lines of release 0.4 are for other photos or another model, so their files are tagged again"
+        );
+        to_do.doubts_unknown_content = true;
+    }
     let (counted, total, (found, mut files)) = (to_do.clone(), bar.clone(), mpsc::channel(at_once));
     spawn_blocking(move || total.set_length(counted.walk().count() as u64));
     let walk = spawn_blocking(move || to_do.walk().all(|file| found.blocking_send(file).is_ok()));
 
     let most_kib = (KIB_AT_ONCE * args.frontends.len()).min(MOST_KIB_AT_ONCE);
     let (memory, most_bytes) = (Semaphore::new(most_kib), u64::from(args.max_body_mb) << 20);
-    let last_refusal = Cell::new(None);
     let (under_way, busy_since) = (Cell::new(0), Cell::new(Instant::now()));
     let tag_one = async |mut file: File| {
         if under_way.replace(under_way.get() + 1) == 0 {
@@ -114,7 +120,7 @@ async fn tag(args: &Args) -> Result<()> {
         let sha256 = format!("{:x}", photo.sha256);
         let outcome = match file.earlier {
             Some(line) if line.has_tags_of(&sha256) => Outcome::Unchanged,
-            _ => fleet.tag(&photo, &last_refusal).await?,
+            _ => fleet.tag(&photo).await?,
         };
         anyhow::Ok((file, Some(sha256), outcome))
     };
@@ -131,14 +137,7 @@ async fn tag(args: &Args) -> Result<()> {
                 if under_way.get() == 0 || busy_since.get().elapsed() < patience {
                     continue;
                 }
-                bail!(
-                    "no photo has been finished for {} s ({})\nhint: see `tailcut status`, and run \
-                     this again to carry on",
-                    args.give_up_s,
-                    last_refusal
-                        .take()
-                        .unwrap_or("the fleet has no room for background work".into())
-                );
+                return Err(fleet.stuck());
             };
             let Some((file, sha256, outcome)) = next.transpose()? else { break };
             under_way.update(|it| it - 1);

@@ -77,6 +77,10 @@ impl Earlier {
         matches!(self.says, Says::Tags { sha256, .. } if sha256 == hash(content))
     }
 
+    pub fn has_unknown_content(&self) -> bool {
+        matches!(self.says, Says::TagsOfUnknownContent { .. })
+    }
+
     pub fn is_same_error(&self, line: &str) -> bool {
         matches!(self.says, Says::Error { text } if text == hash(line))
     }
@@ -108,6 +112,10 @@ impl Done {
             }
             Says::Error { .. } => false,
         }
+    }
+
+    pub fn has_unknown_content(&self) -> bool {
+        self.lines.iter().any(Earlier::has_unknown_content)
     }
 
     pub fn count(&self) -> usize {

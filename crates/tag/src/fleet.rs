@@ -31,6 +31,7 @@ const MOST_DECODER_FAULTS: u32 = 10;
 pub struct Fleet<'a> {
     args: &'a Args,
     client: reqwest::Client,
+    last_refusal: Cell<Option<String>>,
     _proxy: Proxy,
 }
 
@@ -168,7 +169,7 @@ impl<'a> Fleet<'a> {
             .no_proxy()
             .unix_socket(format!("\0{socket}"))
             .build()?;
-        let fleet = Self { args, client, _proxy: Proxy(proxy) };
+        let fleet = Self { args, client, last_refusal: Cell::default(), _proxy: Proxy(proxy) };
         fleet.try_out().await.map(|()| fleet)
     }
 
@@ -196,7 +197,17 @@ impl<'a> Fleet<'a> {
         }
     }
 
-    pub async fn tag(&self, photo: &Photo, last_refusal: &Cell<Option<String>>) -> Result<Outcome> {
+    /// For when `--give-up-s` has run out.
+    pub fn stuck(&self) -> anyhow::Error {
+        anyhow!(
+            "no photo has been finished for {} s ({})\nhint: see `tailcut status`, and run this \
+             again to carry on",
+            self.args.give_up_s,
+            self.last_refusal.take().unwrap_or("the fleet has no room for background work".into())
+        )
+    }
+
+    pub async fn tag(&self, photo: &Photo) -> Result<Outcome> {
         let mut tries = Tries { start: Instant::now(), decoder_faults: 0, was_called_bad: false };
         let (mut left, mut ended) = (self.args.models.clone(), Results::default());
         let mut wait = FIRST_WAIT;
@@ -232,7 +243,7 @@ impl<'a> Fleet<'a> {
             }
             tries.decoder_faults += u32::from(failures.iter().any(Failure::is_decoder_fault));
             tries.was_called_bad |= failures.iter().any(|it| it.reason == "bad_input");
-            last_refusal.set(failures.into_iter().next_back().map(|it| it.error));
+            self.last_refusal.set(failures.into_iter().next_back().map(|it| it.error));
             tokio::time::sleep(wait.mul_f64(rand::random_range(0.5..1.5))).await;
             wait = LONGEST_WAIT.min(2 * wait);
         }

@@ -9,5 +9,6 @@ mod files;
 mod fleet;
 mod line;
 mod output;
+mod sample;
 
 pub use command::{Args, run};

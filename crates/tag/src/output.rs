@@ -1,5 +1,6 @@
 //! The file of lines, which is also the record of what has been done.
 
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, OpenOptions};
 use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
@@ -84,6 +85,14 @@ impl Output {
     /// Itself, and the file for the lines that no longer hold.
     pub fn paths(&self) -> [PathBuf; 2] {
         [self.path.clone(), self.path.with_added_extension("replaced")]
+    }
+
+    /// The text of the lines that have these `numbers`.
+    pub fn lines(&self, numbers: HashSet<u64>) -> Result<HashMap<u64, Vec<u8>>> {
+        (&self.file).rewind()?;
+        let all = (1..).zip(BufReader::new(&self.file).split(b'\n'));
+        let wanted = all.filter(|(number, text)| text.is_err() || numbers.contains(number));
+        wanted.map(|(number, text)| Ok((number, text?))).collect()
     }
 
     pub fn add(&mut self, line: &str) -> Result<()> {
