@@ -170,5 +170,5 @@ def read_exchanges(path: Path):
 
 def read_audit_logs(folder: Path) -> list[dict]:
     """A line that SIGKILL cut short is left out: its response cannot have left."""
-    logs = folder.glob("audit-logs/*")
+    logs = folder.glob("audit-logs/[!.]*")
     return [json.loads(line) for log in logs for line in log.read_text().split("\n")[:-1]]

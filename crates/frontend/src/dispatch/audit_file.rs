@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rustix::fs::{OFlags, fcntl_setfl};
 
+use super::audit_backup::{Backup, Segment};
+
 /// `copytruncate` drops what is written between its two steps, so lines are kept for this long.
 const KEPT_FOR: Duration = Duration::from_secs(60);
 const MOST_KEPT: usize = 32_768;
@@ -22,13 +24,15 @@ pub struct Log {
     is_torn: bool,
     recent: VecDeque<Recent>,
     /// A rotation has dropped these, and they have yet to be written again.
-    dropped: VecDeque<String>,
+    dropped: VecDeque<Recent>,
+    backup: Option<Backup>,
 }
 
 struct Recent {
     text: String,
     offset: u64,
     written: Instant,
+    _backup: Option<Segment>,
 }
 
 impl Recent {
@@ -52,19 +56,21 @@ pub fn open(path: &Path, was_a_pipe: bool) -> anyhow::Result<File> {
 
 impl Log {
     pub fn new(path: PathBuf, file: File) -> Self {
-        Self { path, file, is_torn: false, recent: VecDeque::new(), dropped: VecDeque::new() }
+        let (backup, (recent, dropped)) = (backup_of(&path, &file), Default::default());
+        let mut log = Self { path, file, is_torn: false, recent, dropped, backup };
+        log.find_dropped();
+        log
     }
 
-    /// Gives false if the file was moved just then, since it may be packed and deleted without the line.
+    /// Gives false if a rotation may lose the line: it has no backup, or the file was moved just then.
     pub fn append(&mut self, line: &str) -> anyhow::Result<bool> {
         self.restore()?;
-        self.write(line)?;
-        Ok(!self.was_moved()?)
+        Ok(self.write(line)? && !self.was_moved()?)
     }
 
     /// Whether [`restore`](Self::restore) may yet have work.
     pub fn has_recent_lines(&self) -> bool {
-        !self.recent.is_empty()
+        !self.recent.is_empty() || !self.dropped.is_empty()
     }
 
     /// If the file has been emptied, writes again the lines that no copy beside it has.
@@ -75,21 +81,29 @@ impl Log {
             && !oldest.is_in(&file)
             && !self.was_moved()?
         {
-            let copies = self.copies();
-            for line in std::mem::take(&mut self.recent) {
-                if line.is_in(&file) {
-                    self.recent.push_back(line);
-                } else if !copies.iter().any(|copy| line.is_in(copy)) {
-                    self.dropped.push_back(line.text);
-                }
-            }
+            self.find_dropped();
         }
         while self.recent.pop_front_if(|it| looked - it.written > KEPT_FOR).is_some() {}
-        while let Some(line) = self.dropped.front().cloned() {
+        while let Some(line) = self.dropped.front().map(|it| it.text.clone()) {
             self.write(&line)?;
             self.dropped.pop_front();
         }
         Ok(())
+    }
+
+    /// Looks for our recent lines, and for those of frontends that have ended.
+    fn find_dropped(&mut self) {
+        let (Ok(file), copies) = (read(&self.path), self.copies()) else { return };
+        let (left, written) = (self.backup.iter().flat_map(Backup::take_over), Instant::now());
+        let left =
+            left.map(|(offset, text, it)| Recent { text, offset, written, _backup: Some(it) });
+        for line in std::mem::take(&mut self.recent).into_iter().chain(left) {
+            if line.is_in(&file) {
+                self.recent.push_back(line);
+            } else if !copies.iter().any(|copy| line.is_in(copy)) {
+                self.dropped.push_back(line);
+            }
+        }
     }
 
     /// The newest files that are named after the log, as `audit.jsonl.1` is.
@@ -102,11 +116,13 @@ impl Log {
         named.iter().rev().take(4).flat_map(|it| read(&it.path())).collect()
     }
 
-    fn write(&mut self, line: &str) -> anyhow::Result<()> {
+    /// Gives false if its backup failed.
+    fn write(&mut self, line: &str) -> anyhow::Result<bool> {
         if self.was_moved()? {
             let was_a_pipe = !self.file.metadata()?.is_file();
             (self.file, self.is_torn) = (open(&self.path, was_a_pipe)?, false);
             self.recent.clear();
+            self.backup = backup_of(&self.path, &self.file);
         }
         let start = if self.ends_mid_line().unwrap_or(self.is_torn) { "\n" } else { "" };
         self.is_torn = true;
@@ -114,11 +130,19 @@ impl Log {
         self.is_torn = false;
         // A pipe has no position.
         let end = self.file.stream_position().ok();
-        if let Some(offset) = end.and_then(|end| end.checked_sub(line.len() as u64)) {
-            self.recent.push_back(Recent { text: line.into(), offset, written: Instant::now() });
-            self.recent.drain(..self.recent.len().saturating_sub(MOST_KEPT));
-        }
-        Ok(())
+        let Some(offset) = end.and_then(|end| end.checked_sub(line.len() as u64)) else {
+            return Ok(true);
+        };
+        let backup = self.backup.as_mut().map(|it| it.add(offset, line)).transpose();
+        let (is_safe, _backup) = (backup.is_ok(), backup.unwrap_or_default());
+        self.recent.push_back(Recent {
+            text: line.into(),
+            offset,
+            written: Instant::now(),
+            _backup,
+        });
+        self.recent.drain(..self.recent.len().saturating_sub(MOST_KEPT));
+        Ok(is_safe)
     }
 
     /// Takes back the part that fitted on a full disk.
@@ -152,6 +176,24 @@ impl Log {
         read(&self.path).ok()?.read_at(&mut last, length.saturating_sub(1)).ok()?;
         Some(last != [b'\n'])
     }
+}
+
+/// The backups stay, for the next frontend.
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.recent.drain(..).chain(self.dropped.drain(..)).for_each(std::mem::forget);
+    }
+}
+
+/// A pipe needs none. A log that is the only file that we may write must do without.
+fn backup_of(path: &Path, file: &File) -> Option<Backup> {
+    file.metadata().ok().filter(|it| it.is_file())?;
+    let warn = |error: &io::Error| {
+        tracing::warn!(
+            "cannot write beside the audit log ({error}); allow that, or rotate it only by moving it"
+        );
+    };
+    Backup::of(path, file).inspect_err(warn).ok()
 }
 
 /// It does not wait, even for a pipe.

@@ -4,6 +4,7 @@
 //! through a [`Dispatcher`].
 
 mod audit;
+mod audit_backup;
 mod audit_file;
 mod delay;
 mod demand;

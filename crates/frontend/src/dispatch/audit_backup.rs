@@ -1,0 +1,83 @@
+//! A second copy of the audit log's latest lines, in a hidden folder beside it.
+//!
+//! `copytruncate` drops what is written between its two steps. A frontend that ends between them cannot
+//! write those lines again, so the next one with the same log takes them over from here.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::rc::{Rc, Weak};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use tempfile::{NamedTempFile, TempPath};
+
+/// One file takes the lines of so long.
+const SEGMENT: Duration = Duration::from_secs(10);
+
+pub struct Backup {
+    folder: PathBuf,
+    /// Tells the log from a file that had its name before.
+    log: String,
+    segment: Weak<NamedTempFile>,
+    begun: Instant,
+}
+
+/// A file of lines. It is locked while it is held, and deleted with its last clone.
+pub type Segment = Rc<NamedTempFile>;
+
+impl Backup {
+    pub fn of(path: &Path, log: &File) -> io::Result<Self> {
+        let (path, log) = (fs::canonicalize(path)?, log.metadata()?);
+        let name = [".".as_ref(), path.file_name().unwrap_or_default(), ".recent".as_ref()];
+        let folder = path.with_file_name(OsString::from_iter(name));
+        fs::create_dir_all(&folder)?;
+        NamedTempFile::new_in(&folder)?;
+        let born = log.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let log = format!("{}-{}", log.ino(), born.unwrap_or_default().as_nanos());
+        Ok(Self { folder, log, segment: Weak::new(), begun: Instant::now() })
+    }
+
+    /// For a `line` that is at `offset` in the log.
+    pub fn add(&mut self, offset: u64, line: &str) -> io::Result<Segment> {
+        // After a failure, which may leave part of a line, a new file is begun.
+        let segment = match std::mem::take(&mut self.segment).upgrade() {
+            Some(segment) if self.begun.elapsed() < SEGMENT => segment,
+            _ => {
+                fs::create_dir_all(&self.folder)?;
+                let segment = NamedTempFile::new_in(&self.folder)?;
+                segment.as_file().lock()?;
+                self.begun = Instant::now();
+                Rc::new(segment)
+            }
+        };
+        segment.as_file().write_all(format!("{} {offset} {line}", self.log).as_bytes())?;
+        self.segment = Rc::downgrade(&segment);
+        Ok(segment)
+    }
+
+    /// The lines, with their offsets, that frontends which have ended wrote to this log.
+    pub fn take_over(&self) -> Vec<(u64, String, Segment)> {
+        let mut lines = Vec::new();
+        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        for (text, segment) in files.filter_map(|it| abandoned(it.path())) {
+            lines.extend(text.split_inclusive('\n').filter_map(|line| {
+                let (log, rest) = line.split_once(' ')?;
+                let (offset, line) = rest.split_once(' ')?;
+                let is_ours = log == self.log && line.ends_with('\n');
+                is_ours.then_some((offset.parse().ok()?, line.into(), segment.clone()))
+            }));
+        }
+        lines
+    }
+}
+
+fn abandoned(path: PathBuf) -> Option<(String, Segment)> {
+    let (mut file, mut text) = (File::options().read(true).write(true).open(&path).ok()?, vec![]);
+    file.try_lock().ok()?;
+    // An empty one may be about to be locked.
+    file.read_to_end(&mut text).ok().filter(|&bytes| bytes > 0)?;
+    let segment = NamedTempFile::from_parts(file, TempPath::try_from_path(path).ok()?);
+    Some((String::from_utf8_lossy(&text).into(), segment.into()))
+}
