@@ -1,5 +1,6 @@
 """`tailcut deploy MODEL.onnx`, and what a model's file is taken to mean."""
 
+import io
 import json
 import shutil
 import subprocess
@@ -7,13 +8,16 @@ import subprocess
 import numpy as np
 import onnx
 import pytest
+from PIL import Image
 
 import variants
 from clients import Triton, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT
 from linear_bundle import MEAN, STD, Linear, random_pixels
+from tailcut.client import Client
 from tailcut.train import Unusable
 from tailcut.train.model import Model
+from test_client import SLOW
 from test_outputs import write_tagger
 from variants import SIGMOID, UNIT_VECTOR, constant, ending_in, node, widened
 
@@ -108,10 +112,37 @@ def test_a_configuration_says_what_the_scores_mean(nodes, tmp_path, problem, exp
         assert manifest.get("output", {}).get("form") == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a classifier")
 def test_a_taggers_bare_logits_are_not_taken_for_a_classifiers(nodes, tmp_path):
-    nodes.run("deploy", write_tagger(tmp_path / "m.onnx", "Identity"))
-    assert stored_manifest(nodes).get("output", {}).get("form") != "logits"
+    model = write_tagger(tmp_path / "m.onnx", "Identity")
+    assert "`--form tag-logits`" in nodes.run("deploy", model).stderr
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    Image.new("RGB", (12, 12), (170, 180, 20)).save(photo := io.BytesIO(), "PNG")
+    _, answer = request(fleet, "/classify", photo.getvalue())
+    assert answer["classes"] == [1, 0, 2] and answer["scores"] is None
+    with Client(fleet.http, "m", **SLOW) as client:
+        answer = client.classify(photo.getvalue())
+        assert answer.classes == [1, 0, 2]
+        with pytest.raises(ValueError, match="--form tag-logits"):
+            _ = answer.scores
+
+    nodes.run("deploy", model, "--version=2", "--form=tag-logits")
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    assert request(fleet, "/classify", photo.getvalue())[1]["tags"] == ["1", "0"]
+    nodes.run("deploy", model, "--version=3")
+    refused = nodes.run("rollout", "start", "3", "--hold-s=0", check=False)
+    assert refused.returncode and "`--form tag-logits`" in refused.stderr
+
+
+def test_a_bare_version_of_a_classifier_keeps_its_probabilities(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", DEMO_BUNDLE / "model.onnx", "--name=fashion", "--version=bare")
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    before = request(fleet, "/classify?exact_only=true", PHOTO)[1]
+    nodes.run("rollout", "start", "bare", "--hold-s=0")
+    after = request(fleet, "/classify", PHOTO)[1]
+    assert (after["model_version"], after["scores"]) == ("bare", before["scores"])
 
 
 def test_an_embedding_that_is_named_is_the_only_output_served(nodes, tmp_path, images):

@@ -20,9 +20,7 @@ def useless(tmp_path_factory, images):
         Image.fromarray(image).save(data / f"{index}.png")
     flags = ["--name=fashion", "--code=sum", "--steps=1", "--threads=1"]
     model = DEMO_BUNDLE / "model.onnx"
-    trained = tailcut(
-        "train", "--form=logits", "--model", model, "--data", data, "--out", bundle, *flags
-    )
+    trained = tailcut("train", "--model", model, "--data", data, "--out", bundle, *flags)
     assert json.loads((bundle / "manifest.json").read_text())["measured"]["agreement"] < 0.6
     return bundle, trained.stdout + trained.stderr
 

@@ -122,9 +122,7 @@ def test_a_large_model_with_its_weights_in_a_second_file(photos, tmp_path):
 
 def test_time_ends_a_run_that_has_steps_left(photos, tmp_path, capsys):
     model = DEMO_BUNDLE / "model.onnx"
-    train(
-        model, photos, tmp_path, form="logits", weights="new", minutes=0.02, steps=10**9, threads=1
-    )
+    train(model, photos, tmp_path, weights="new", minutes=0.02, steps=10**9, threads=1)
     said = capsys.readouterr().err
     assert "step 1," in said and "more `--minutes` would help" in said
 

@@ -1,18 +1,21 @@
 """What `train` writes keeps the model's answers on any server, and no fault costs its work."""
 
+import json
 import os
 import signal
+import subprocess
 
 import numpy as np
 import onnx
 import pytest
 import torch
 
-from open_bugs import final_check, open_bug
+from fleets import TAILCUT
 from tailcut.train import Unusable
 from tailcut.train.balance import Classes
 from tailcut.train.derived import learning
 from tailcut.train.forms import Form
+from tailcut.train.images import Images
 from tailcut.train.model import Model
 from test_train_derived import SCALING, SIDE, Mobile, build, export, photos, steady_clock  # noqa: F401
 
@@ -68,24 +71,31 @@ def test_a_killed_worker_ends_the_run_and_the_next_one_carries_on(
     assert "resuming from step" in capfd.readouterr().err
 
 
-def test_logits_that_may_be_a_taggers_get_no_parity_model_by_guess(photos, tmp_path):  # noqa: F811
-    model = export(tmp_path, Mobile())
+def bare(folder, finish):
+    model = export(folder, Mobile(finish))
     model.with_name("config.json").unlink()
+    return model
+
+
+@pytest.mark.parametrize(("level", "code"), [(0, "parity"), (-5, "slots")])
+def test_a_bare_classifiers_logits_need_no_flag(photos, tmp_path, level, code):  # noqa: F811
+    report = build(bare(tmp_path, lambda x: x - x.mean(1, keepdim=True) + level), photos)
+    manifest = json.loads((report.bundle / "manifest.json").read_text())
+    assert manifest["code"]["name"] == code and report.agreement > 0.9
+    assert manifest["output"].get("may_be_tags", False) == ("--form" in str(report)) == bool(level)
+
+
+@pytest.mark.parametrize("how", [{}, {"weights": "new", "steps": 150}])
+def test_a_bare_taggers_logits_are_rebuilt_with_their_tags(photos, tmp_path, how):  # noqa: F811
+    model = Model(bare(tmp_path, lambda x: 4 * x - 3), **SCALING)
     with pytest.raises(Unusable, match="--form tag-logits"):
-        build(model, photos)
-    assert not (tmp_path / "bundle").exists()
-    assert (build(model, photos, form="tag-logits").bundle / "manifest.json").exists()
-
-
-@pytest.mark.parametrize(
-    "level", [0, pytest.param(-5, marks=open_bug("they look like a tagger's"))]
-)
-def test_a_bare_classifiers_logits_need_no_flag(photos, tmp_path, level):  # noqa: F811
-    model = export(tmp_path, Mobile(lambda x: x - x.mean(1, keepdim=True) + level))
-    model.with_name("config.json").unlink()
-    try:
-        build(model, photos)
-    except Unusable as error:
-        final_check("--form logits" not in str(error), error)
-        raise
-    assert (tmp_path / "bundle/parity.onnx").exists()
+        build(model.path, photos, code="parity")
+    bundle = build(model.path, photos, **how).bundle
+    # The same parity model, judged as a tagger's by the decoder that serves.
+    manifest = json.loads((bundle / "manifest.json").read_text())
+    manifest["output"] |= {"form": "tag-logits", "may_be_tags": False}
+    (bundle / "manifest.json").write_text(json.dumps(manifest))
+    measured = subprocess.check_output([TAILCUT, "eval", bundle, "--data", photos, "--json"])
+    pixels, _ = Images(photos, model.image_shape).read(np.arange(120))
+    assert (model.run(pixels) > 0).any(1).mean() > 0.5
+    assert json.loads(measured)["agreement"] > 0.7

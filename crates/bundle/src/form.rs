@@ -110,6 +110,15 @@ fn is_selected(graph: &Graph, name: &str) -> bool {
     false
 }
 
+/// Whether each row adds up to 0, as gradient descent through a softmax leaves logits. Tags that are
+/// decided one by one do not cancel out.
+pub fn cancel_out(rows: &[Vec<f32>]) -> bool {
+    rows.iter().all(|row| {
+        let length = row.iter().map(|score| score * score).sum::<f32>().sqrt();
+        length.is_finite() && row.iter().sum::<f32>().abs() < 2e-3 * length
+    })
+}
+
 pub fn are_shares(rows: &[Vec<f32>]) -> bool {
     rows.iter().flatten().all(|score| (0.0..=1.001).contains(score))
 }

@@ -127,11 +127,9 @@ class Sample:
         order = np.argsort(-weights)[:most]
         return self.pixels[order[weights[order] > 2]]
 
-    def shows_one_class_each(self) -> bool:
-        """Whether the images are sorted into the model's classes, or each one's logits are centred
-        on 0. Training through a softmax never moves their mean, and a tagger's is far from 0."""
-        is_centred = np.abs(self.exact.mean(1)).mean() < 0.25 * self.exact.std(1).mean()
-        return self.truth is not None or bool(is_centred)
+    def shows_classes(self) -> bool:
+        """Whether the images are sorted into several of the model's classes, with one for each."""
+        return self.truth is not None and len(set(self.truth[self.truth == self.labels])) > 1
 
     def top1(self, labels: np.ndarray, images: np.ndarray | slice = slice(None)) -> float | None:
         return None if self.truth is None else float((labels == self.truth[images]).mean())

@@ -23,8 +23,6 @@ class Outputs:
     """The manifest's `other_outputs`."""
     notes: list[str]
     """What the user should know of how they were read."""
-    may_be_tags: bool = False
-    """Its files do not show that its logits are a classifier's."""
 
     def spec(self, labels: list[str] | None) -> dict:
         """Its part of the manifest."""
@@ -54,5 +52,6 @@ def read(path: Path, model: bytes, spec: Fields, flags: Fields) -> Outputs:
         return Outputs(None, 0, None, others, notes)
     if others:
         notes.append(f"only `{name}` can be rebuilt: {listed} will be in exact answers only")
-    form = Form(scores["form"], scores.get("threshold", Form.threshold))
-    return Outputs(name, scores["classes"], form, others, notes, found["may_be_tags"])
+    threshold = scores.get("threshold", Form.threshold)
+    form = Form(scores["form"], threshold, scores.get("may_be_tags", False))
+    return Outputs(name, scores["classes"], form, others, notes)

@@ -45,6 +45,14 @@ pub struct Args {
     if_new: bool,
 }
 
+impl Args {
+    /// Whether the store knows this manifest's model as a classifier that gives logits.
+    pub fn is_classifier(&self, manifest: &Manifest) -> Result<bool> {
+        let models = block_on(async { Model::list(&*self.store.address().open()?).await })?;
+        Ok(models.iter().any(|model| model.is_classifier(manifest)))
+    }
+}
+
 /// Stores the `bundle` that was made of what the arguments name. One inference `took` that long here.
 pub fn run(args: Args, bundle: Bundle, took: Option<Duration>) -> Result<()> {
     let (address, place) = (args.store.address(), args.bundle_store.as_deref());

@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use prost::Message;
+use tailcut_bundle::manifest::OutputSpec;
 use tailcut_bundle::{Bundle, Form, MANIFEST_FILE, MODEL_FILE, Manifest};
 use tailcut_bundle::{MAX_INPUT_BYTES, onnx, sha256, weights};
 
@@ -63,8 +64,30 @@ impl FormFlag {
 /// Opens a bundle, or makes one in the folder `scratch` of an ONNX file, a Triton model folder, a
 /// name on the hub or a folder with a configuration.
 /// Also returns what the user should know of how the model was read.
-pub fn open(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec<String>)> {
-    let (bundle, notes) = open_or_make(path, args, scratch)?;
+///
+/// All versions of a model have one form. So if its files leave that open, `is_classifier` is asked
+/// whether the fleet already knows the model as one.
+pub fn open(
+    path: &Path,
+    args: &Args,
+    scratch: &Path,
+    is_classifier: impl FnOnce(&Manifest) -> Result<bool>,
+) -> Result<(Bundle, Vec<String>)> {
+    let (mut bundle, mut notes) = open_or_make(path, args, scratch)?;
+    let mut manifest = bundle.manifest().clone();
+    if manifest.output.may_be_tags {
+        if bundle.dir() == scratch && is_classifier(&manifest)? {
+            manifest.output.may_be_tags = false;
+            bundle = with_manifest(scratch, &manifest)?;
+            notes.push(format!(
+                "taking its logits as a classifier's, since `{}` is deployed as one; if a photo can \
+                 have several tags, pass `--form tag-logits`",
+                manifest.model
+            ));
+        } else {
+            notes.push(OutputSpec::UNKNOWN_FORM.into());
+        }
+    }
     check_servable(&bundle).with_context(|| format!("cannot serve `{}`", path.display()))?;
     Ok((bundle, notes))
 }
@@ -130,12 +153,16 @@ fn write(
         let manifest = describe(path, name, &model, args, &mut notes)?;
         manifest.check().map_err(|problem| anyhow!(problem))?;
         fs::write(out.join(MODEL_FILE), model)?;
-        fs::write(out.join(MANIFEST_FILE), serde_json::to_vec_pretty(&manifest)?)?;
-        let bundle = Bundle::open(out)?;
+        let bundle = with_manifest(out, &manifest)?;
         Runtime::load(&bundle)?;
         anyhow::Ok((bundle, notes))
     };
     write().with_context(|| format!("cannot serve `{}`", path.display()))
+}
+
+fn with_manifest(dir: &Path, manifest: &Manifest) -> Result<Bundle> {
+    fs::write(dir.join(MANIFEST_FILE), serde_json::to_vec_pretty(manifest)?)?;
+    Ok(Bundle::open(dir)?)
 }
 
 const NOT_ONNX: &str = "it is not a whole ONNX model that ONNX Runtime can run";
@@ -173,7 +200,7 @@ fn describe(
     if input.tensors_only {
         notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
     }
-    let outputs::Outputs { scores: mut output, others: other_outputs, doubt, .. } =
+    let outputs::Outputs { scores: mut output, others: other_outputs, doubt } =
         outputs::read(&mut session, &graph, &input, &args.outputs, &config, notes)?;
     if output.is_absent() {
         let why = doubt.unwrap_or_else(|| outputs::NO_SCORES.into());

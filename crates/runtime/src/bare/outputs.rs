@@ -46,8 +46,6 @@ pub struct Outputs {
     /// Why it may have class scores though none are taken, with a hint. Tensors need none, so that
     /// is an error only for those who want labels or a parity model.
     pub doubt: Option<String>,
-    /// They are taken for a classifier's logits, and nothing shows that they are not a tagger's.
-    pub may_be_tags: bool,
 }
 
 pub fn read(
@@ -64,25 +62,22 @@ pub fn read(
     let wants_scores = matches!(flags.form, Some(FormFlag::Scores(_)))
         || flags.output.is_some() && flags.form.is_none()
         || flags.threshold.is_some();
-    let mut may_be_tags = false;
     let (scores, doubt) = match choose(graph, &samples, flags, head) {
         Ok(Some((name, form))) => {
-            let is_told = flags.form.is_some() || head.is_some();
-            may_be_tags =
-                form == Form::Logits && !is_told && form::proven(graph, name) == Meaning::Unclear;
-            if may_be_tags {
-                notes.push(format!(
-                    "taking `{name}` as logits, with one class for each photo; if a photo can have \
-                     several tags, pass `--form tag-logits`"
-                ));
-            }
-            (checked(graph, name, &samples[name], form, flags.threshold)?, None)
+            let is_shown = flags.form.is_some()
+                || head.is_some()
+                || form::proven(graph, name) != Meaning::Unclear
+                || form::cancel_out(&samples[name]);
+            // Without photos there is neither `/classify` nor training, so nothing depends on it.
+            let may_be_tags = form == Form::Logits && !is_shown && !input.tensors_only;
+            let scores = checked(graph, name, &samples[name], form, flags.threshold)?;
+            (OutputSpec { may_be_tags, ..scores }, None)
         }
         Ok(None) if wants_scores => bail!("the flags are for class scores, and {NO_SCORES}"),
         Err(doubt) if wants_scores => bail!(doubt),
         none => (OutputSpec::default(), none.err()),
     };
-    Ok(Outputs { others: others(session, &scores, flags, notes)?, scores, doubt, may_be_tags })
+    Ok(Outputs { others: others(session, &scores, flags, notes)?, scores, doubt })
 }
 
 /// Fails if the model shows the form to be wrong.
@@ -108,8 +103,13 @@ fn checked(
          hint: pass `--form tag-probabilities`"
     );
     ensure!(form.is_tags() || threshold.is_none(), "`--threshold` is only for a tagger");
-    let scores =
-        OutputSpec { name: name.into(), classes: rows[0].len(), form, threshold, labels: None };
+    let scores = OutputSpec {
+        name: name.into(),
+        classes: rows[0].len(),
+        form,
+        threshold,
+        ..OutputSpec::default()
+    };
     scores.validate().map_err(|problem| anyhow!(problem))?;
     Ok(scores)
 }

@@ -62,8 +62,12 @@ pub fn run(args: Args) -> Result<()> {
     workload.deadline_ms = args.deadline_ms.map_or(workload.deadline_ms, Into::into);
     let scratch = tempfile::tempdir()?;
     let open = |path: &PathBuf| {
+        let is_classifier = |manifest: &_| {
+            Ok(args.state.join("store").is_dir()
+                && stored_models(&args.state)?.0.iter().any(|model| model.is_classifier(manifest)))
+        };
         let (bundle, notes) =
-            bare::open(path, &args.bare, &tempfile::tempdir_in(&scratch)?.keep())?;
+            bare::open(path, &args.bare, &tempfile::tempdir_in(&scratch)?.keep(), is_classifier)?;
         notes.iter().for_each(|note| eprintln!("note: {note}"));
         Ok(bundle.dir().to_owned())
     };
