@@ -71,6 +71,25 @@ def test_two_that_differ_answer_only_where_they_agree_until_a_third_comes(nodes,
     assert not warns(nodes, "`tailcut unfence two`")
 
 
+def test_another_frontend_settles_the_tie_of_one_that_dies(nodes):
+    _, sound, first = two_that_differ(nodes)
+    kill(first)
+    start(nodes, "third")
+    second = nodes.frontend()
+    seen = ask_until(lambda: not warns(nodes, "`tailcut unfence two`"), "a vote", second)
+    seen += ask_until(lambda: list(fences(nodes)) == ["bad"], "a fence", second)
+    assert "wrong" not in seen + ask_until_it_serves(sound, second)
+
+
+def test_a_tie_whose_input_is_lost_with_every_process_needs_an_operators_word(nodes):
+    *servers, first = two_that_differ(nodes)
+    kill(first)
+    stop(*servers)
+    start(nodes, "bad", WrongOnLabels(0, 1, 2, 3, 4), "--name=one")
+    assert set(ask(nodes.frontend(), times=5)) == {"unavailable"}
+    assert warns(nodes, "`tailcut unfence one`")
+
+
 @pytest.mark.parametrize("survivor", ["wrong", "sound"])
 def test_one_that_is_left_alone_in_a_dispute_needs_an_operators_word(nodes, survivor):
     wrong, sound, first = two_that_differ(nodes)
@@ -114,11 +133,9 @@ def test_a_recheck_follows_its_machine_to_another_address(nodes, name, accuser):
     if accuser == "dies":
         kill(frontend)
     start(nodes, "bad", Meddler(by=99), f"--name={name}")
-    seen = ask(nodes.frontend(policy="resend"), times=20)
-    if accuser == "lives":
-        seen += ask_until(lambda: list(fences(nodes)) == ["bad"], "a fence", frontend)
-    else:
-        assert warns(nodes, "`tailcut unfence odd`")
+    seen = ask(second := nodes.frontend(policy="resend"), times=20)
+    judge = frontend if accuser == "lives" else second
+    seen += ask_until(lambda: list(fences(nodes)) == ["bad"], "a fence", judge)
     assert set(seen) == {"right"}
 
 

@@ -16,11 +16,13 @@ from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
 from handmade import export
 from relays import OTHER_OUTPUTS, RECHECK, RUN, TAG_AT, Meddler, Misreader, WrongOnLabels
-from test_known_answers import MISSES, on, server_on
+from test_known_answers import MISSES, on, scores, server_on
+from variants import constant, ending_in, node
 from wrong_servers import (
     ask,
     ask_until,
     ask_until_it_serves,
+    checks,
     expected,
     fences,
     frontend_metric,
@@ -45,10 +47,6 @@ def deployed(nodes):
 
 def wrong_on_some() -> Meddler:
     return WrongOnLabels(0, 1, 2, 3, 4)
-
-
-def checks(frontend, result: str) -> float:
-    return frontend_metric(frontend, "tailcut_cross_checks_total", result=result)
 
 
 def has_logged(nodes, text: str) -> bool:
@@ -203,7 +201,9 @@ def test_no_majority_that_is_wrong_alike_lets_a_server_back(nodes, deployed):
         for server in sound[1:4]:
             with frozen(server.process.pid):
                 seen += ask(frontend, times=3)
-    assert set(seen) == RIGHT and [runs(it) for it in wrong] == before
+    assert "wrong" not in seen
+    assert [runs(it) for it in wrong] == before
+    assert set(seen) == RIGHT, "some were refused"
 
 
 def test_a_recheck_needs_no_other_server_and_gets_no_input_quarantined(nodes, deployed):
@@ -325,21 +325,19 @@ def test_every_frontend_keeps_it_out_while_the_store_is_down(nodes, images, faul
     wait_until(lambda: fences(nodes) == {"bad": "fenced"}, "the other frontend to write the fence")
 
 
-def test_servers_of_another_class_are_not_compared(nodes, deployed):
-    """The meddler stands for a processor that rounds otherwise."""
-    rare = start(nodes, "rare", Meddler(by=0.5), "--inference-threads=2")
-    _, frontend = start_sound(nodes, 4), nodes.frontend()
-    ask_until(lambda: checks(frontend, "agreed") >= 20, "spot checks", frontend)
-    ask_until_it_serves(rare, frontend)
-    assert checks(frontend, "differed") == 0 and not fences(nodes)
+def test_a_wrong_server_is_found_though_it_is_alone_in_its_class(nodes, deployed):
+    start(nodes, "rare", Meddler(by=0.5), "--inference-threads=2")
+    sound, frontend = start_sound(nodes, 4), nodes.frontend()
+    ask_until(lambda: fences(nodes) == {"rare": "fenced"}, "a fence", frontend)
+    assert all(set(ask_until_it_serves(server, frontend)) == RIGHT for server in sound)
 
 
 def test_a_fleet_that_moves_to_other_processors_loses_no_server(nodes, deployed):
-    """Each kind reads its class from its processor. The meddlers make it differ on every input."""
+    """Each kind reads its class from its processor, and runs other kernels."""
 
     def start_of(kind: int):
         processor = on(nodes, [processors.AVX2, processors.SSE][kind - 1]) if kind else {}
-        return start(nodes, f"m{nodes.count}", Meddler(by=kind), **processor)
+        return start(nodes, f"m{nodes.count}", None, **processor)
 
     servers, lasting = [start_of(0) for _ in range(5)], nodes.frontend()
     for kind in [1, 2, 1, 1, 2, 2, 2]:
@@ -347,12 +345,24 @@ def test_a_fleet_that_moves_to_other_processors_loses_no_server(nodes, deployed)
         stop(servers.pop(0))
         passing = nodes.frontend()
         seen = ask(lasting, passing, times=25)
-        assert set(seen + ask_until_it_serves(servers[-1], passing)) <= {"right", "wrong"}
+        assert set(seen + ask_until_it_serves(servers[-1], passing)) == RIGHT
         assert checks(passing, "differed") == 0
         kill(passing)
         assert not fences(nodes) and not has_logged(nodes, "out of service")
     assert all(ask_until_it_serves(server, lasting) for server in servers)
     assert checks(lasting, "agreed") > 0 == checks(lasting, "differed")
+
+
+def test_nor_does_one_whose_model_magnifies_their_rounding(nodes, images):
+    steps = [constant("gain", np.float32(1e5)), node("Mul", ["raw", "gain"], ["angle"])]
+    steps += [node("Sin", ["angle"], ["scores"])]
+    nodes.run("deploy", ending_in(nodes.folder / "fashion.onnx", steps, ["scores"]))
+    for kind in [processors.AVX2, processors.SSE, processors.SSE]:
+        server_on(nodes, kind).ready()
+    wait_for_links(frontend := nodes.frontend(), 3)
+    answers = {np.float32(scores(frontend, images[:100])).tobytes() for _ in range(50)}
+    assert len(answers) > 1 and checks(frontend, "agreed") > 0 == checks(frontend, "differed")
+    assert not has_logged(nodes, "out of service")
 
 
 def test_a_majority_that_computes_wrongly_alike_answers_nothing(nodes, deployed):
@@ -408,15 +418,20 @@ def test_a_fence_that_the_store_has_lost_is_written_again(nodes, deployed):
     assert set(seen) == RIGHT
 
 
-def test_two_that_differ_with_no_third_of_their_class_raise_an_alert(nodes, deployed):
+def test_two_that_differ_with_no_third_raise_an_alert(nodes, deployed):
     start(nodes, "bad", Meddler(by=99), "--name=one")
     start(nodes, "sound", None, "--name=two")
-    start(nodes, "rare", None, "--inference-threads=2")
     frontend = nodes.frontend()
     warning = "wrong from some of one, two on version 1"
     ask_until(lambda: warning in " ".join(status(nodes)["warnings"]), "an alert", frontend)
     assert frontend_metric(frontend, "tailcut_unsettled_disputes_total") > 0
-    assert set(ask(frontend, times=10)) == RIGHT and not fences(nodes) and not is_out(nodes)
+    assert "wrong" not in ask(frontend, times=10) and not fences(nodes) and not is_out(nodes)
+
+    start(nodes, "rare", None, "--inference-threads=2")
+    wait_for_links(frontend, 3)
+    wait_until(lambda: ask(frontend)["right"], "a server of another class to answer")
+    assert set(ask(frontend, times=10)) == RIGHT
+    assert set(ask_until(lambda: list(fences(nodes)) == ["bad"], "its vote", frontend)) == RIGHT
 
 
 def test_past_a_fifth_of_the_fleet_a_wrong_server_raises_an_alert_and_stays_out(nodes, deployed):

@@ -16,7 +16,7 @@ from fleets import DEMO_BUNDLE, PATIENCE_S, digest_of, wait_until
 from nodes import ANY_PORT
 from test_self_checks import bundle_ending_in, endless_loop, endless_operator, status
 from test_uncompared import NOISY
-from test_upgrade import OLDEST
+from test_upgrade import OLDEST, PREVIOUS
 from variants import ending_in
 
 MISSES = "known answers on this machine"
@@ -144,7 +144,7 @@ def test_each_release_serves_what_the_other_deployed(nodes):
     nodes.server().wait_for_log(HAS_NONE)
     nodes.run("deploy", DEMO_BUNDLE)
     cache = f"--cache={nodes.folder / 'empty'}"
-    nodes.start("server", f"--listen={ANY_PORT}", cache, program=OLDEST).ready()
+    nodes.start("server", f"--listen={ANY_PORT}", cache, program=PREVIOUS).ready()
     server_on(nodes, processors.ROUNDING_UP).wait_for_log(MISSES)
     wait_until(lambda: status(nodes)[0] == 2, "two loads")
 

@@ -9,9 +9,9 @@ from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, TAILCUT, Fleet, copy_of, frozen, wait_until
 from test_commands import models
 from test_cut_off import wait_for_leases_to_end
-from test_dead_nodes import CONFIGURE, UNDEPLOY
+from test_dead_nodes import UNDEPLOY
 from test_lost_stores import classifier
-from test_upgrade import earlier, oldest  # noqa: F401
+from test_upgrade import earlier, previous  # noqa: F401
 from test_withdrawals import answer, cut_off
 
 MIXED = [it for it in product(["old", "new"], repeat=3) if len(set(it)) == 2]
@@ -69,8 +69,14 @@ def test_a_store_that_an_earlier_release_wrote_opens_whole(nodes, releases, imag
 
 @pytest.mark.parametrize(("command", "server", "frontend"), MIXED)
 def test_a_withdrawal_holds_for_nodes_that_are_cut_off(
-    nodes, releases, images, command, server, frontend
+    nodes,
+    previous,  # noqa: F811
+    images,
+    command,
+    server,
+    frontend,
 ):
+    releases = {"old": previous, "new": TAILCUT}
     nodes.run("deploy", DEMO_BUNDLE, program=releases[command])
     process, fleet = start_pair(nodes, releases[server], releases[frontend])
     with cut_off(nodes):
@@ -81,25 +87,3 @@ def test_a_withdrawal_holds_for_nodes_that_are_cut_off(
             assert doubt.returncode and "may go on answering" in doubt.stderr
         nodes.run(*UNDEPLOY, program=releases[command])
         assert answer(fleet, images[:1]) == "unavailable"
-
-
-@pytest.mark.parametrize(("server", "frontend"), [("old", "new"), ("new", "old")])
-def test_no_frontend_is_trusted_to_keep_to_terms_that_one_end_does_not_know(
-    nodes,
-    oldest,  # noqa: F811
-    images,
-    server,
-    frontend,
-):
-    releases = {"old": oldest, "new": TAILCUT}
-    for bundle in [DEMO_BUNDLE, SECOND]:
-        nodes.run("deploy", bundle)
-    _, fleet = start_pair(nodes, releases[server], releases[frontend], servers_store="store")
-    nodes.run("rollout", "start", "2", "--hold-s=0")
-    with cut_off(nodes):
-        nodes.run("rollout", "rollback")
-        mirror = nodes.run("rollout", "start", "2", "--mirror", check=False)
-        assert mirror.returncode and "may not have heard" in mirror.stderr
-        assert answer(fleet, images[:1]) == "unavailable"
-        nodes.run("rollout", "start", "2", "--hold-s=1")
-        assert "by the old ones" in nodes.run(*CONFIGURE, check=False).stderr

@@ -16,7 +16,7 @@ from monitoring import metric
 from nodes import ANY_PORT
 from test_bench import checked, workload
 from test_overload import memory_kb
-from test_upgrade import earlier  # noqa: F401
+from test_upgrade import previous  # noqa: F401
 
 SHAPE = (3, 48, 64)
 VALUES = np.prod(SHAPE)
@@ -67,9 +67,9 @@ def test_floats_travel_as_pixels_if_that_changes_no_bit(start_fleet, tmp_path):
             assert is_packed == (kind != "off the grid"), kind
 
 
-def test_a_server_of_an_earlier_release_gives_the_same_answers(nodes, earlier, tmp_path):  # noqa: F811
+def test_a_server_of_an_earlier_release_gives_the_same_answers(nodes, previous, tmp_path):  # noqa: F811
     nodes.run("deploy", mirror(tmp_path / "bundle"))
-    nodes.start("server", f"--listen={ANY_PORT}", program=earlier).ready()
+    nodes.start("server", f"--listen={ANY_PORT}", program=previous).ready()
     with Triton(nodes.frontend(), "http") as triton:
         for batch in tensors().values():
             assert triton.infer(batch, model="mirror").scores.tobytes() == batch.tobytes()

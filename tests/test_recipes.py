@@ -10,9 +10,8 @@ from onnx import TensorProto, helper
 from PIL import Image
 
 from clients import request
-from fleets import ROOT, TAILCUT, rewrite_manifest
+from fleets import TAILCUT, rewrite_manifest
 from handmade import export
-from nodes import ANY_PORT
 from tailcut.train import Unusable, train
 from tailcut.train.executable import read_photos
 from tailcut.train.model import Model
@@ -243,24 +242,6 @@ def test_release_0_3_refuses_only_what_it_would_misread(nodes, oldest, tmp_path)
         deploy = "deploy", model, f"--name={name}", "--mean=0", "--std=255"
         nodes.run(*deploy, *before, program=oldest)
         nodes.run(*deploy, f"--resize={after}", "--no-model-config", "--reduce-to=256")
-
-
-def test_a_fleet_in_mid_upgrade_says_why_a_recipe_cannot_serve(nodes, oldest, tmp_path):  # noqa: F811
-    model = saved_model(tmp_path / "model", timm())
-    nodes.run("deploy", model, "--mean=0", "--std=255", program=oldest)
-    old = nodes.start("server", f"--listen={ANY_PORT}", program=oldest)
-    assert old.ready() and nodes.server().ready()
-    fleet, photo = nodes.frontend(), (ROOT / "demo/photo.jpg").read_bytes()
-
-    assert "finish the upgrade" in nodes.run("deploy", model, "--version=2").stderr
-    result = nodes.run("rollout", "start", "2", "--new-tensors", check=False)
-    assert result.returncode and "has format 4" in result.stderr, result.stderr
-    assert request(fleet, "/classify", photo)[1]["model_version"] == "1"
-
-    old.process.terminate()
-    old.process.wait()
-    nodes.run("rollout", "start", "2", "--new-tensors")
-    assert request(fleet, "/classify", photo)[1]["model_version"] == "2"
 
 
 def test_a_trained_bundle_serves_with_its_configurations_recipe_and_labels(nodes, tmp_path):

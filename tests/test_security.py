@@ -26,7 +26,7 @@ from tailcut.client import BadRequest, Client
 EXACT = {"exact_only": True}
 # A frontend says nothing until it has heard this: a greeting, then a frame that offers version 5.
 OFFER = bytes([5, 0, 0, 0, 6])
-SERVERS_OPENING = b"tailcut\x04" + struct.pack("<II", len(OFFER), zlib.crc32(OFFER)) + OFFER
+SERVERS_OPENING = b"tailcut\x05" + struct.pack("<II", len(OFFER), zlib.crc32(OFFER)) + OFFER
 
 
 @pytest.fixture(scope="module")

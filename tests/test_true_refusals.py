@@ -1,7 +1,5 @@
 """What cannot be done as it was asked is refused, for the true reason, and is counted so."""
 
-import base64
-import hashlib
 import json
 import re
 import resource
@@ -14,7 +12,6 @@ from tritonclient.grpc import service_pb2
 from bare_grpc import INFERENCE
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, frozen, wait_until
-from nodes import ANY_PORT
 from proxies import running_proxy
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
@@ -42,22 +39,6 @@ def test_a_proxy_and_its_frontend_agree_on_a_name_with_a_slash(fleet):
 
 def test_an_empty_content_digest_is_refused(fleet):
     assert request(fleet, "/classify", PHOTO, {"content-digest": ""})[0] == 400
-
-
-def test_a_digest_is_checked_though_the_frontend_behind_a_proxy_cannot(nodes):
-    oldest = ROOT / ".venv/bin/tailcut-oldest"
-    nodes.run("deploy", DEMO_BUNDLE, program=oldest)
-    nodes.start("server", f"--listen={ANY_PORT}", program=oldest).ready()
-    ports = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}"]
-    frontend = nodes.start("frontend", *ports, "--deadline-ms=20000", program=oldest).ready()
-
-    def status(hashed: bytes) -> int:
-        digest = base64.b64encode(hashlib.sha256(hashed).digest()).decode()
-        return request(proxy, "/classify", PHOTO, {"content-digest": f"sha-256=:{digest}:"})[0]
-
-    with running_proxy([frontend["http"]]) as proxy:
-        wait_until(lambda: status(PHOTO) == 200, "an answer")
-        assert status(b"another photo") == 400
 
 
 @pytest.mark.parametrize(

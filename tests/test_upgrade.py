@@ -5,24 +5,26 @@ import os
 import socket
 import subprocess
 import sys
-import time
+from contextlib import suppress
+from http.client import HTTPException
 
 import pytest
 
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, Fleet, copy_of, wait_until
 from needs import lacking
-from open_bugs import final_check, open_bug
 from relays import Meddler
+from test_disputes import OnRecheck
 from test_models import is_ready
 from wrong_servers import (
     ask,
     ask_until,
     ask_until_it_serves,
+    checks,
     fences,
     kill,
     start,
     start_sound,
-    stop,
+    wait_for_links,
 )
 
 # Releases 0.4.0 and 0.3.0.
@@ -73,60 +75,60 @@ def has_left(server) -> bool:
     return "out of service" in server.log.read_text()
 
 
-def test_a_dispute_costs_no_server_of_an_earlier_release(nodes, earlier):
+@pytest.mark.parametrize("is_upgraded", [True, False])
+def test_a_dispute_costs_no_server_of_the_previous_release(nodes, previous, is_upgraded):
+    """The first server to be upgraded is alone in its numeric class."""
     nodes.run("deploy", DEMO_BUNDLE)
-    # Servers of 0.4 are a numeric class of their own, and dispute only with each other.
-    wrong = start(nodes, "bad", Meddler(by=99), program=earlier if earlier == PREVIOUS else TAILCUT)
-    old = start_sound(nodes, 4, program=earlier)
+    wrong = start(nodes, "bad", Meddler(by=99), program=TAILCUT if is_upgraded else previous)
+    old = start_sound(nodes, 4, program=previous)
     frontend = nodes.frontend()
     ask_until(lambda: fences(nodes) == {"bad": "fenced"} and has_left(wrong), "a fence", frontend)
     assert all(set(ask_until_it_serves(server, frontend)) == {"right"} for server in old)
     assert not any(map(has_left, old))
     kill(frontend)
-    assert set(ask(old_frontend(nodes, earlier), times=5)) == {"right"}
+    assert set(ask(old_frontend(nodes, previous), times=5)) == {"right"}
 
 
-@open_bug("it is alone in its numeric class, and so is never compared")
-def test_a_wrong_server_is_found_though_it_is_the_first_to_be_upgraded(nodes, previous):
+def test_the_first_server_to_be_upgraded_agrees_with_the_others(nodes, previous):
     nodes.run("deploy", DEMO_BUNDLE)
-    start(nodes, "bad", Meddler(by=99))
-    start_sound(nodes, 4, program=previous)
-    ask(frontend := nodes.frontend(), times=100)
-    final_check(fences(nodes) == {"bad": "fenced"}, ask(frontend))
+    servers = [start(nodes, "new"), start(nodes, "old", program=previous)]
+    frontend = nodes.frontend()
+    seen = ask_until(lambda: checks(frontend, "agreed") >= 50, "spot checks", frontend)
+    assert set(seen) == {"right"} and checks(frontend, "differed") == 0
+    assert not any(map(has_left, servers))
 
 
-@pytest.mark.parametrize("is_old", ["server", "accuser", "both"])
-def test_no_frontend_uses_a_wrong_server_whichever_is_of_release_0_3(nodes, oldest, is_old):
+def test_a_mended_server_of_the_previous_release_needs_no_accuser(nodes, previous):
+    def stop_and_mend():
+        kill(first)
+        meddler.by = 0
+
     nodes.run("deploy", DEMO_BUNDLE)
-    program, meddler = TAILCUT if is_old == "accuser" else oldest, Meddler(by=99)
-    wrong, _ = start(nodes, "bad", meddler, program=program), start_sound(nodes, 2)
-    first = nodes.frontend() if is_old == "server" else old_frontend(nodes, oldest)
-    others = [nodes.frontend(), old_frontend(nodes, oldest)]
-    assert ask_until(lambda: has_left(wrong), "a spot check", first)["wrong"]
-    assert set(ask(*others) + ask(first, times=30)) == {"right"}
-
-    # A restarted server remembers nothing, so the others have only the first frontend's word.
-    stop(wrong)
-    start(nodes, "bad", meddler, program=program)
-    time.sleep(2)
-    # Four requests are too few for a spot check of their own.
-    assert set(ask(*others, times=3) + ask(first, times=30)) == {"right"}
+    mended = start(nodes, "odd", meddler := OnRecheck(stop_and_mend), program=previous)
+    start_sound(nodes, 3, program=previous), start_sound(nodes, 1)
+    first, second = nodes.frontend(), nodes.frontend()
+    wait_for_links(first, 5)
+    with suppress(OSError, HTTPException):
+        ask_until(meddler.has_acted.is_set, "a recheck", first)
+    assert set(ask_until_it_serves(mended, second)) == {"right"} and not fences(nodes)
 
 
-def test_status_names_the_release_of_each_node(nodes, oldest, tmp_path):
-    nodes.run("deploy", ROOT / ".venv/previous/demo/bundles/1")
+def test_status_names_the_release_of_each_node(nodes, previous):
+    nodes.run("deploy", DEMO_BUNDLE)
     nodes.server("--name=fresh").ready()
-    nodes.start("server", "--listen=127.0.0.1:0", "--name=stale", program=oldest).ready()
+    nodes.start("server", "--listen=127.0.0.1:0", "--name=stale", program=previous).ready()
 
     status = nodes.run("status").stdout
-    assert "release 0.3.0 on stale" in status and "on fresh" in status
+    assert "release 0.4.0 on stale" in status and "on fresh" in status
     listed = [line.split() for line in nodes.run("status", "--nodes").stdout.splitlines()]
-    assert {line[1]: line[-1] == "0.3.0" for line in listed} == {"fresh": False, "stale": True}
-    newer = copy_of(DEMO_BUNDLE, tmp_path / "newer", version="3", format=4)
-    for said in [status, nodes.run("deploy", newer).stderr]:
-        assert "format 4 do not load on the older tailcut of stale" in said
-    stopped = nodes.run("rollout", "start", "3", check=False)
-    assert stopped.returncode and "stale could not load it" in stopped.stdout + stopped.stderr
+    assert {line[1]: line[-1] == "0.4.0" for line in listed} == {"fresh": False, "stale": True}
+
+
+def test_a_node_of_release_0_3_is_told_to_upgrade_a_release_at_a_time(nodes, oldest):
+    nodes.run("deploy", DEMO_BUNDLE)
+    start_sound(nodes, 1, program=oldest)
+    frontend = nodes.start("frontend", "--http=127.0.0.1:0", "--grpc=127.0.0.1:0")
+    frontend.wait_for_log("one release at a time")
 
 
 def test_a_server_that_no_frontend_reaches_is_not_ready(nodes):
@@ -144,9 +146,9 @@ def test_a_server_that_no_frontend_reaches_is_not_ready(nodes):
         assert not is_ready(lost["metrics"])
 
 
-def test_settings_survive_an_earlier_release_and_it_reads_what_we_wrote(nodes, earlier, tmp_path):
+def test_settings_survive_an_earlier_release_and_it_reads_what_we_wrote(nodes, previous, tmp_path):
     def old(*arguments) -> str:
-        return subprocess.check_output([earlier, *arguments], env=nodes.environment, text=True)
+        return subprocess.check_output([previous, *arguments], env=nodes.environment, text=True)
 
     first = ROOT / ".venv/previous/demo/bundles/1"
     old("deploy", first)
@@ -155,7 +157,7 @@ def test_settings_survive_an_earlier_release_and_it_reads_what_we_wrote(nodes, e
     nodes.run("deploy", copy_of(first, tmp_path / "shoes", model="shoes"))
     nodes.server("--label=here").ready()
     ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0"]
-    nodes.start("frontend", *ports, "--name=stale", program=earlier).ready()
+    nodes.start("frontend", *ports, "--name=stale", program=previous).ready()
 
     settings = ["--default-deadline-ms=90", "--place-on=here"]
     nodes.run("configure", "fashion", *settings)

@@ -117,6 +117,10 @@ def frontend_metric(frontend, name: str, **labels) -> float:
     return metric(frontend.description["frontends"][0]["metrics"], name, **labels)
 
 
+def checks(frontend, result: str) -> float:
+    return frontend_metric(frontend, "tailcut_cross_checks_total", result=result)
+
+
 def wait_for_links(frontend, count: int):
     wait_until(lambda: frontend_metric(frontend, "tailcut_servers") == count, f"{count} links")
 

@@ -71,6 +71,12 @@ pub trait Code {
     /// nobody can make collide.
     fn fingerprint(&self, input: &Self::Input) -> Fingerprint;
 
+    /// A query that differs from `input` by the least step in each pixel. Numbers `2n` and `2n + 1`
+    /// go opposite ways, so that one of them crosses any near tie.
+    fn nudge(&self, input: &Self::Input, _number: u64) -> Self::Input {
+        input.clone()
+    }
+
     /// A copy to keep for long, which holds on to nothing else of its request.
     fn detach(&self, input: &Self::Input) -> Self::Input {
         input.clone()

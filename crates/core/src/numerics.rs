@@ -18,7 +18,7 @@ impl Numerics {
         }
     }
 
-    /// A version 4 server declares no class. It is compared with any, or it would go unchecked.
+    /// `None` stands for any class, and simulated servers declare none.
     pub fn is_of(self, class: Option<Class>) -> bool {
         self.class.zip(class).is_none_or(|(own, other)| own == other)
     }

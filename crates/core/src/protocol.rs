@@ -23,11 +23,11 @@ pub struct Version(pub u8);
 
 impl Version {
     /// That of the release before this one.
-    pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
+    pub const V6: Self = Self(6);
 
-    pub const OLDEST: Self = Self::V4;
-    pub const NEWEST: Self = Self::V5;
+    pub const OLDEST: Self = Self::V5;
+    pub const NEWEST: Self = Self::V6;
 }
 
 /// The SHA-256 that names a bundle by its content.
@@ -200,7 +200,7 @@ pub struct Job<I> {
     pub bundle: Digest,
     pub role: Role,
     pub input: I,
-    /// Stands for whose input it is. Version 4 frontends leave it zero.
+    /// Stands for whose input it is.
     pub tenant: u64,
     pub sent_at: Time,
     /// The job is dropped unless it can start by then.
@@ -257,8 +257,11 @@ pub enum ToServer<I> {
     Fence(Digest, RecheckId),
     /// An operator has lifted the fence that this recheck led to.
     Lift(RecheckId),
-    /// The server gets this disputed input right, and need not keep it.
-    Acquitted(Digest, Fingerprint),
+    /// A disputed input, as [`Code::to_bytes`](crate::Code::to_bytes) gives it. The server is to keep
+    /// it, in case the frontend stops.
+    Remember(Digest, Arc<[u8]>),
+    /// The dispute over this input has ended.
+    Forget(Digest, Fingerprint),
     /// Asks for the disputed inputs that it keeps, each in an [`Update::Appeals`].
     Summons(Digest),
     /// The newest signed list of live bundles that the sender has. Only the fleet's code reads it.
@@ -326,21 +329,6 @@ pub struct Dispute {
     pub bundle: Digest,
     /// The [distance](crate::Code::distance) between the two.
     pub by: f32,
-    /// The input, if a third server has sided with the other. Version 5 has [`Recheck`] for that.
-    pub outvoted_on: Option<Evidence>,
-}
-
-/// An input that a server has run, and got wrong. It keeps it, in case the frontend stops.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Evidence {
-    pub name: Fingerprint,
-    /// As [`Code::to_bytes`](crate::Code::to_bytes) gives it.
-    pub input: Arc<[u8]>,
-}
-
-impl Evidence {
-    /// No larger input fits in a server's message.
-    pub const MOST_BYTES: usize = 4_000_000;
 }
 
 /// Every message from a server carries its load, so that routing needs no traffic of its own.
@@ -365,9 +353,8 @@ pub struct Load {
     pub opening: Option<Opening>,
     /// `None` if a device, a backend or an injected delay sets the time of its jobs.
     pub cores: Option<Cores>,
-    /// Version 4 servers do not.
     pub takes_reservations: bool,
-    /// Whether it has a job of this frontend's. Version 4 servers do not say.
+    /// Whether it has a job of this frontend's.
     pub holds_ours: bool,
     /// Whether its jobs run in an outside backend, all of which one input may crash.
     pub has_backend: bool,
@@ -428,10 +415,8 @@ pub enum Update<O> {
     /// It still differed after a fresh load, and does not offer the bundle. Until that is
     /// [lifted](ToServer::Lift), this comes before each [`Serving`](Self::Serving).
     FailedRecheck(Digest, RecheckId),
-    /// A version 4 server offers this bundle, though it was outvoted and has not been
-    /// [acquitted](ToServer::Acquitted). This comes before each [`Serving`](Self::Serving).
-    WasOutvoted(Digest),
-    /// An input on which it was disputed, so that another frontend can finish that recheck.
+    /// An input that it was told to [remember](ToServer::Remember), so that another frontend can
+    /// finish the rechecks over it.
     Appeals(Digest, Arc<[u8]>),
     /// The newest [list](ToServer::Epochs) that the server has.
     Epochs(Arc<[u8]>),

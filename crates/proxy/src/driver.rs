@@ -56,7 +56,6 @@ struct State {
     /// Why each frontend that is out of reach is so. Only a change is logged.
     troubles: HashMap<Arc<str>, String>,
     deadlines: KnownDeadlines,
-    has_met_release_0_3: bool,
 }
 
 struct Link {
@@ -76,15 +75,8 @@ impl Drop for Waiting<'_> {
 impl Driver {
     /// It has no frontends until [`set_frontends`](Self::set_frontends).
     pub fn start(config: Config, dialing: Arc<Dialing>, gate: Arc<Gate>) -> io::Result<Arc<Self>> {
-        let (frontends, links, troubles, deadlines, has_met_release_0_3) = Default::default();
-        let state = State {
-            core: Client::new(config),
-            frontends,
-            links,
-            troubles,
-            deadlines,
-            has_met_release_0_3,
-        };
+        let (frontends, links, troubles, deadlines) = Default::default();
+        let state = State { core: Client::new(config), frontends, links, troubles, deadlines };
         let (last_call, has_changed) = Default::default();
         let driver =
             Arc::new(Self { state: Mutex::new(state), last_call, has_changed, dialing, gate });
@@ -148,10 +140,6 @@ impl Driver {
     /// A frontend that last told us that it has this model, and this `version` unless that is empty.
     pub fn holder_of(&self, model: &str, version: &str) -> Option<Arc<str>> {
         self.state.lock().unwrap().deadlines.holder_of(model, version)
-    }
-
-    pub fn has_met_release_0_3(&self) -> bool {
-        self.state.lock().unwrap().has_met_release_0_3
     }
 
     /// Whether the frontends ask for tokens.
@@ -238,7 +226,6 @@ impl Driver {
             self.gate.set_deadline(usual_timeout);
             let mut state = self.state.lock().unwrap();
             if let Ok((models, rest)) = postcard::take_from_bytes(&body) {
-                state.has_met_release_0_3 |= rest.is_empty();
                 let theirs: Zone = postcard::from_bytes(rest).unwrap_or_default();
                 let ours = self.dialing.zone.as_ref().filter(|zone| !zone.is_empty());
                 is_remote = !theirs.is_empty() && ours.is_some_and(|ours| *ours != theirs);

@@ -8,15 +8,12 @@ use bytes::Bytes;
 use hyper::header::CONTENT_ENCODING;
 use hyper::http::request::Parts;
 use tailcut_transport::body::Encoding;
-use tailcut_transport::digest::ContentDigest;
-use tailcut_transport::error::Error;
 use tailcut_transport::grpc::{self, Peeked};
 use tailcut_transport::memory::SMALL_BYTES;
 use tailcut_transport::models::{longest_timeout, models_in};
-use tailcut_transport::{Due, MAX_TIMEOUT, Protocol, Service, http, json};
+use tailcut_transport::{Due, Protocol, http, json};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
 
 use crate::requests::Proxy;
 
@@ -98,14 +95,6 @@ impl Proxy {
             (peeked.model, peeked.version) = (model.into(), version.into());
         }
         Some(peeked)
-    }
-
-    /// Frontends do this themselves, but those of release 0.3 ignore the header.
-    pub async fn check_digest(&self, head: &Parts, body: &Bytes) -> Result<(), Error> {
-        let Some(digest) = ContentDigest::from_headers(&head.headers)? else { return Ok(()) };
-        let body = body.clone();
-        let checked = LARGE.run(sleep(MAX_TIMEOUT), move || digest.check(&body)).await;
-        checked.unwrap_or_else(|| Err(Error::shed(Self::NAME)))
     }
 
     async fn peek_http(&self, head: &Parts, body: &Bytes, due: &Due) -> Option<Peeked> {

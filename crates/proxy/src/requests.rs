@@ -225,9 +225,6 @@ impl Proxy {
         if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
             return Err(Error::shed(Self::NAME).because(Cause::Client));
         }
-        if self.client.has_met_release_0_3() {
-            Box::pin(self.check_digest(head, &body)).await?;
-        }
         let usual =
             self.clients.informed().deadline_of(&model).unwrap_or_else(|| self.gate.deadline());
         let client = self.clients.choose(body.len(), timeout.unwrap_or(usual), usual).await;

@@ -167,7 +167,8 @@ impl Driver {
                     ToServer::Disputed(_)
                     | ToServer::Recheck(_)
                     | ToServer::Summons(_)
-                    | ToServer::Acquitted(..)
+                    | ToServer::Remember(..)
+                    | ToServer::Forget(..)
                     | ToServer::Fence(..)
                     | ToServer::Lift(_),
                 ) if self.guests.contains(&peer) => {
@@ -183,10 +184,15 @@ impl Driver {
                 }
                 Heard::Message(_, ToServer::Recheck(recheck)) => {
                     if let Some(model) = self.model(recheck.bundle).cloned() {
-                        self.evidence.keep(&model.bundle, &recheck.input);
                         model.examiner.recheck(recheck);
                         self.counts.disputes += 1;
                         self.serve(self.models.clone());
+                    }
+                    continue;
+                }
+                Heard::Message(_, ToServer::Remember(bundle, input)) => {
+                    if let Some(model) = self.model(bundle).cloned() {
+                        self.evidence.keep(&model.bundle, &input);
                     }
                     continue;
                 }
@@ -198,7 +204,7 @@ impl Driver {
                     // Its answer has our true load.
                     Event::Message { peer: PeerId(peer), message: ToServer::Ping }
                 }
-                Heard::Message(_, ToServer::Acquitted(_, input)) => {
+                Heard::Message(_, ToServer::Forget(_, input)) => {
                     self.evidence.forget(input);
                     continue;
                 }
@@ -352,7 +358,8 @@ impl Driver {
             ToServer::Epochs(list) => ToServer::Epochs(list),
             ToServer::Recall(recall) => ToServer::Recall(recall),
             ToServer::Disputed(dispute) => ToServer::Disputed(dispute),
-            ToServer::Acquitted(bundle, input) => ToServer::Acquitted(bundle, input),
+            ToServer::Forget(bundle, input) => ToServer::Forget(bundle, input),
+            ToServer::Remember(bundle, input) => ToServer::Remember(bundle, input),
             ToServer::Summons(bundle) => ToServer::Summons(bundle),
             ToServer::Collect(tag) => ToServer::Collect(tag),
             ToServer::Ping => ToServer::Ping,

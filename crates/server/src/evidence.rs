@@ -1,20 +1,26 @@
-//! The inputs of this server's rechecks, for a frontend that takes over from the one that began them.
+//! Disputed inputs, for a frontend that takes over a recheck from the one that began it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tailcut_bundle::Bundle;
-use tailcut_core::protocol::Evidence;
 use tailcut_core::{Code, Digest, Fingerprint};
 
 const MOST_KEPT: usize = 16;
+/// No larger input fits in a server's message.
+const MOST_BYTES: usize = 4_000_000;
+
+struct Evidence {
+    name: Fingerprint,
+    input: Arc<[u8]>,
+}
 
 #[derive(Default)]
 pub struct KeptEvidence(VecDeque<(Digest, Evidence)>);
 
 impl KeptEvidence {
     pub fn keep(&mut self, bundle: &Bundle, input: &Arc<[u8]>) {
-        let fits = input.len() <= Evidence::MOST_BYTES;
+        let fits = input.len() <= MOST_BYTES;
         if let Some(name) =
             bundle.to_input(input).filter(|_| fits).map(|it| bundle.fingerprint(&it))
         {

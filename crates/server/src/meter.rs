@@ -25,7 +25,6 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
             Update::Serving { .. }
             | Update::Collected { .. }
             | Update::Tolerates(_)
-            | Update::WasOutvoted(_)
             | Update::Appeals(..)
             | Update::Class(_)
             | Update::Rechecking(_)

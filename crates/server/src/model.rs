@@ -12,7 +12,6 @@ use tailcut_core::{Digest, Output, Role};
 use crate::embedded::Embedded;
 use crate::engine::{Engine, Mishap};
 use crate::examiner::Examiner;
-use crate::probes::Wrong;
 use crate::process::{Damaged, Failure, Lease, Reply};
 use crate::reference::Reference;
 use crate::tolerance::Tolerance;
@@ -37,20 +36,12 @@ impl Model {
     }
 
     /// Takes a frontend's word that we differ from other servers, unless our tolerance explains it.
-    pub(crate) fn heeds(&self, &Dispute { by, ref outvoted_on, .. }: &Dispute) -> bool {
-        if self.tolerance.explains(by) {
-            return false;
-        } else if outvoted_on.is_some() {
-            // A version 4 frontend sends no output to recheck against, and tries the input itself.
-            let how = format!(
-                "two other servers agree on an output, and its own is off by {by:.1e} of the \
-                 largest value (if its processor is of another kind, see `--tolerance`)"
-            );
-            self.examiner.accuse(Wrong { how, is_steady: false }.into());
-        } else {
+    pub(crate) fn heeds(&self, dispute: &Dispute) -> bool {
+        let is_heeded = !self.tolerance.explains(dispute.by);
+        if is_heeded {
             self.examiner.doubt();
         }
-        true
+        is_heeded
     }
 
     fn check_in_service(&self) -> Result<(), DropReason> {

@@ -42,8 +42,8 @@ pub struct Settings {
     /// files, as a share of the largest score. Servers that differ from each other need it too
     /// [default: 1e-4 for each score, and 0.001 of the largest]
     // Lets hardware that rounds differently stay in service. Unset, as an `exact` answer may then
-    // be as far off as it allows. Set it for reduced precision, or while mixed processors are being
-    // upgraded from release 0.3. Its gain was not measured (journals 246 and 1200).
+    // be as far off as it allows. Set it for reduced precision. Its gain was not measured
+    // (journals 246 and 1200).
     #[arg(long, aliases = ["backend-tolerance", "provider-tolerance"], value_name = "SHARE")]
     #[arg(value_parser = share)]
     pub tolerance: Option<f32>,

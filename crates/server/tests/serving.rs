@@ -267,7 +267,7 @@ fn a_server_that_is_told_to_reload_serves_on() {
     let (server, bundle) = (Server::start(&one_lane()), bundle(1));
     let (mut frontend, mut direct) = (server.connect(), Runtime::load(&bundle).unwrap());
     for job in (0..2000).map(|id| job(id, &bundle, Role::Model)) {
-        let dispute = Dispute { bundle: job.bundle, by: 1.0, outvoted_on: None };
+        let dispute = Dispute { bundle: job.bundle, by: 1.0 };
         frontend.send([ToServer::Disputed(dispute), ToServer::Run(job.clone())]);
         frontend.hear_done(&job, &mut direct);
     }

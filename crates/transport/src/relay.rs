@@ -75,7 +75,7 @@ pub type Deadlines = BTreeMap<String, Duration>;
 /// Follows the [`Deadlines`].
 pub type Inventory = BTreeMap<String, Versions>;
 
-/// Follows the [`Inventory`], and is empty if the frontend names none. Release 0.3 leaves it out.
+/// Follows the [`Inventory`], and is empty if the frontend names none.
 pub type Zone = String;
 
 /// What a frontend has of one model.

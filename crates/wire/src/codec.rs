@@ -4,7 +4,7 @@
 //! many bytes follow. So decoding allocates no more than it was sent.
 //!
 //! A released [`Version`]'s bytes never change, and `tests/versions.rs` pins them. So a new field is
-//! written and read only `if version >= Version::V6`, say, and decodes to what the older release did
+//! written and read only `if version >= Version::V7`, say, and decodes to what the older release did
 //! without it. A new message takes a tag that no release has used, and names its first version in
 //! [`Encode::since`].
 
@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    Class, Cores, Dispute, DropReason, Evidence, Job, JobId, Keep, Load, Opening, Priority, Recall,
-    Recheck, RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
+    Class, Cores, Dispute, DropReason, Job, JobId, Keep, Load, Opening, Priority, Recall, Recheck,
+    RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
 
@@ -47,10 +47,10 @@ const COLLECTED: u8 = 21;
 const DONE_WITH_OTHERS: u8 = 15;
 const DISPUTED: u8 = 30;
 const TOLERATES: u8 = 31;
-const WAS_OUTVOTED: u8 = 32;
-const ACQUITTED: u8 = 33;
+const FORGET: u8 = 33;
 const SUMMONS: u8 = 34;
 const APPEALS: u8 = 35;
+const REMEMBER: u8 = 36;
 const RECALL: u8 = 40;
 const CLASS: u8 = 50;
 const RECHECK: u8 = 51;
@@ -69,13 +69,12 @@ const UNUSED: u8 = 0;
 impl<I: AsRef<[u8]>> Encode for ToServer<I> {
     fn since(&self) -> Version {
         match self {
-            Self::Recheck(_) | Self::Fence(..) | Self::Lift(_) | Self::Epochs(_) => Version::V5,
-            Self::Reserve(_) | Self::Release | Self::Ping => Version::V5,
-            _ => Version::V4,
+            Self::Remember(..) => Version::V6,
+            _ => Version::V5,
         }
     }
 
-    fn encode(&self, version: Version, out: &mut Vec<u8>) {
+    fn encode(&self, _: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
                 out.put_u8(RUN);
@@ -93,11 +92,9 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 if let Some(heartbeat) = job.heartbeat {
                     put_duration(out, heartbeat);
                 }
-                if version >= Version::V5 {
-                    put_duration(out, job.quiet);
-                    out.put_u64_le(job.tenant);
-                }
-                out.put_u8(if version >= Version::V5 { job.priority.0 } else { UNUSED });
+                put_duration(out, job.quiet);
+                out.put_u64_le(job.tenant);
+                out.put_u8(job.priority.0);
                 out.put_u8(job.keep.is_some().into());
                 if let Some(Keep { tag, until, owner }) = job.keep {
                     out.put_slice(&tag.0);
@@ -144,10 +141,15 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u8(EPOCHS);
                 out.put_slice(list);
             }
-            Self::Acquitted(bundle, input) => {
-                out.put_u8(ACQUITTED);
+            Self::Forget(bundle, input) => {
+                out.put_u8(FORGET);
                 out.put_slice(&bundle.0);
                 out.put_u128_le(input.to_bits());
+            }
+            Self::Remember(bundle, input) => {
+                out.put_u8(REMEMBER);
+                out.put_slice(&bundle.0);
+                out.put_slice(input);
             }
             Self::Summons(bundle) => {
                 out.put_u8(SUMMONS);
@@ -159,15 +161,11 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u64_le(*order);
                 out.put_slice(signature);
             }
-            Self::Disputed(Dispute { bundle, by, outvoted_on }) => {
+            Self::Disputed(Dispute { bundle, by }) => {
                 out.put_u8(DISPUTED);
                 out.put_slice(&bundle.0);
                 out.put_f32_le(*by);
-                out.put_u8(outvoted_on.is_some().into());
-                if let Some(Evidence { name, input }) = outvoted_on {
-                    out.put_u128_le(name.to_bits());
-                    out.put_slice(input);
-                }
+                out.put_u8(UNUSED);
             }
         }
     }
@@ -192,9 +190,9 @@ impl Decode for ToServer<Bytes> {
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
-                quiet: if version >= Version::V5 { get_duration(rest)? } else { Duration::ZERO },
-                tenant: if version >= Version::V5 { rest.try_get_u64_le()? } else { 0 },
-                priority: Priority(get_unless_unused(rest, version)?),
+                quiet: get_duration(rest)?,
+                tenant: rest.try_get_u64_le()?,
+                priority: Priority(rest.try_get_u8()?),
                 keep: if get_flag(rest)? {
                     Some(Keep {
                         tag: get_tag(rest)?,
@@ -224,7 +222,8 @@ impl Decode for ToServer<Bytes> {
             FENCE => Self::Fence(get_digest(rest)?, RecheckId(rest.try_get_u64_le()?)),
             LIFT => Self::Lift(RecheckId(rest.try_get_u64_le()?)),
             EPOCHS => Self::Epochs(std::mem::take(rest).into()),
-            ACQUITTED => Self::Acquitted(get_digest(rest)?, get_fingerprint(rest)?),
+            FORGET => Self::Forget(get_digest(rest)?, get_fingerprint(rest)?),
+            REMEMBER => Self::Remember(get_digest(rest)?, std::mem::take(rest).into()),
             SUMMONS => Self::Summons(get_digest(rest)?),
             RECALL => {
                 let mut recall = Recall::unsigned(get_digest(rest)?);
@@ -232,18 +231,10 @@ impl Decode for ToServer<Bytes> {
                 rest.try_copy_to_slice(&mut recall.signature)?;
                 Self::Recall(recall)
             }
-            DISPUTED => Self::Disputed(Dispute {
-                bundle: get_digest(rest)?,
-                by: rest.try_get_f32_le()?,
-                outvoted_on: if get_flag(rest)? {
-                    Some(Evidence {
-                        name: get_fingerprint(rest)?,
-                        input: std::mem::take(rest).into(),
-                    })
-                } else {
-                    None
-                },
-            }),
+            DISPUTED => match (get_digest(rest)?, rest.try_get_f32_le()?, rest.try_get_u8()?) {
+                (bundle, by, UNUSED) => Self::Disputed(Dispute { bundle, by }),
+                _ => return Err(LinkError::Malformed),
+            },
             CANCEL => Self::Cancel(JobId(rest.try_get_u64_le()?)),
             _ => return Err(LinkError::Malformed),
         };
@@ -252,19 +243,8 @@ impl Decode for ToServer<Bytes> {
 }
 
 impl Encode for ToFrontend<Output> {
-    fn since(&self) -> Version {
-        match self.update {
-            Update::Class(_)
-            | Update::Rechecking(_)
-            | Update::FailedRecheck(..)
-            | Update::Granted
-            | Update::Epochs(_) => Version::V5,
-            _ => Version::V4,
-        }
-    }
-
-    fn encode(&self, version: Version, out: &mut Vec<u8>) {
-        put_load(out, version, &self.load);
+    fn encode(&self, _: Version, out: &mut Vec<u8>) {
+        put_load(out, &self.load);
         match &self.update {
             Update::Serving { lanes, bundles } => {
                 out.put_u8(SERVING);
@@ -296,8 +276,8 @@ impl Encode for ToFrontend<Output> {
                     DropReason::Busy => 0,
                     DropReason::Cancelled => 1,
                     DropReason::NotServing => 2,
-                    DropReason::Crashed if version >= Version::V5 => 7,
-                    DropReason::Lost | DropReason::Crashed => 4,
+                    DropReason::Crashed => 7,
+                    DropReason::Lost => 4,
                     DropReason::Failed => 3,
                     DropReason::Faulty => 6,
                 });
@@ -305,10 +285,6 @@ impl Encode for ToFrontend<Output> {
             Update::Tolerates(distance) => {
                 out.put_u8(TOLERATES);
                 out.put_f32_le(*distance);
-            }
-            Update::WasOutvoted(bundle) => {
-                out.put_u8(WAS_OUTVOTED);
-                out.put_slice(&bundle.0);
             }
             Update::Appeals(bundle, input) => {
                 out.put_u8(APPEALS);
@@ -345,7 +321,7 @@ impl Decode for ToFrontend<Output> {
 
     fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
-        let load = get_load(rest, version)?;
+        let load = get_load(rest)?;
         let update = match rest.try_get_u8()? {
             SERVING => Update::Serving {
                 lanes: rest.try_get_u16_le()?,
@@ -375,12 +351,11 @@ impl Decode for ToFrontend<Output> {
                     3 => DropReason::Failed,
                     4 => DropReason::Lost,
                     6 => DropReason::Faulty,
-                    7 if version >= Version::V5 => DropReason::Crashed,
+                    7 => DropReason::Crashed,
                     _ => return Err(LinkError::Malformed),
                 },
             },
             TOLERATES => Update::Tolerates(rest.try_get_f32_le()?),
-            WAS_OUTVOTED => Update::WasOutvoted(get_digest(rest)?),
             APPEALS => Update::Appeals(get_digest(rest)?, std::mem::take(rest).into()),
             CLASS => {
                 Update::Class(Class { id: rest.try_get_u64_le()?, is_bit_exact: get_flag(rest)? })
@@ -423,25 +398,21 @@ fn get_fingerprint(rest: &mut &[u8]) -> Result<Fingerprint, LinkError> {
     Ok(Fingerprint::from_bits(rest.try_get_u128_le()?))
 }
 
-fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
+fn put_load(out: &mut Vec<u8>, load: &Load) {
     out.put_u16_le(load.others);
     out.put_u8(load.busy_percent);
     out.put_u8(load.extra_percent);
-    if version >= Version::V5 {
-        let Cores { reports_changes, would_stop } = load.cores.unwrap_or_default();
-        let flags = [
-            load.takes_reservations,
-            load.cores.is_some(),
-            reports_changes,
-            would_stop.is_some(),
-            load.holds_ours,
-            load.has_backend,
-        ];
-        out.put_u8(flags.iter().rfold(0, |bits, &flag| bits << 1 | u8::from(flag)));
-        would_stop.into_iter().for_each(|age| put_duration(out, age));
-    } else {
-        out.put_u8(UNUSED);
-    }
+    let Cores { reports_changes, would_stop } = load.cores.unwrap_or_default();
+    let flags = [
+        load.takes_reservations,
+        load.cores.is_some(),
+        reports_changes,
+        would_stop.is_some(),
+        load.holds_ours,
+        load.has_backend,
+    ];
+    out.put_u8(flags.iter().rfold(0, |bits, &flag| bits << 1 | u8::from(flag)));
+    would_stop.into_iter().for_each(|age| put_duration(out, age));
     out.put_i8(load.crowding_percent);
     out.put_u8(load.opening.is_some().into());
     if let Some(Opening { wait, room, is_batch }) = load.opening {
@@ -451,10 +422,10 @@ fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
     }
 }
 
-fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
+fn get_load(rest: &mut &[u8]) -> Result<Load, LinkError> {
     let others = rest.try_get_u16_le()?;
     let (busy_percent, extra_percent) = (rest.try_get_u8()?, rest.try_get_u8()?);
-    let bits = get_unless_unused(rest, version)?;
+    let bits = rest.try_get_u8()?;
     let [takes_reservations, is_on_cores, reports_changes, stops, holds_ours, has_backend] =
         [1, 2, 4, 8, 16, 32].map(|bit| bits & bit != 0);
     if bits >= 64 || !is_on_cores && (reports_changes || stops) {
@@ -487,12 +458,6 @@ fn put_duration(out: &mut Vec<u8>, duration: Duration) {
 
 fn get_duration(rest: &mut &[u8]) -> Result<Duration, LinkError> {
     Ok(Duration::from_nanos(rest.try_get_u64_le()?))
-}
-
-/// A byte that version 4 leaves unused.
-fn get_unless_unused(rest: &mut &[u8], version: Version) -> Result<u8, LinkError> {
-    let byte = rest.try_get_u8()?;
-    (version >= Version::V5 || byte == UNUSED).then_some(byte).ok_or(LinkError::Malformed)
 }
 
 fn get_flag(rest: &mut &[u8]) -> Result<bool, LinkError> {

@@ -5,8 +5,8 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use tailcut_core::protocol::{
-    Class, Dispute, DropReason, Evidence, JobId, Recall, Recheck, RecheckId, Tag, ToFrontend,
-    ToServer, Update, Version,
+    Class, Dispute, DropReason, JobId, Recall, Recheck, RecheckId, Tag, ToFrontend, ToServer,
+    Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -20,8 +20,8 @@ const OUTPUT: &str = "01000000 07 0000803f";
 const CANCEL: &str = "02 0700000000000000";
 const HEARTBEAT: &str = "LOAD  06";
 const LOAD: &str = "0100 02 03 00 fc 01 0500000000000000 0600 01";
-const OFFER_4: &str = "0400 00 00  06";
 const OFFER_5: &str = "0500 00 00  06";
+const OFFER_6: &str = "0600 00 00  06";
 const BUNDLE: Digest = Digest([0xab; 32]);
 
 fn hex(text: &str) -> Vec<u8> {
@@ -31,22 +31,22 @@ fn hex(text: &str) -> Vec<u8> {
     (0..digits.len()).step_by(2).map(byte).collect()
 }
 
-/// Decodes version 4's bytes, and checks that they encode as they were.
+/// Decodes version 5's bytes, and checks that they encode as they were.
 fn old<M: Decode + Encode>(text: &str) -> M {
-    let (message, mut again) = (M::decode(Version::V4, &hex(text)).unwrap(), Vec::new());
-    message.encode(Version::V4, &mut again);
+    let (message, mut again) = (M::decode(Version::V5, &hex(text)).unwrap(), Vec::new());
+    message.encode(Version::V5, &mut again);
     assert_eq!(again, hex(text));
     message
 }
 
 #[test]
-fn requests_keep_their_version_4_bytes() {
+fn requests_keep_their_version_5_bytes() {
     let times = "0100000000000000 0200000000000000 0300000000000000";
     let run = |role, tail| match old(&format!("01 0700000000000000 DIGEST {role} {times} {tail}")) {
         Request::Run(job) => job,
         other => panic!("{other:?}"),
     };
-    let job = run("00", "00 00 00 00 0809");
+    let job = run("00", "00 00 SEVEN 00 00 0809");
     assert_eq!((job.id, job.bundle, job.role), (JobId(7), Digest([0xab; 32]), Role::Model));
     assert_eq!(
         (job.sent_at.as_nanos(), job.start_by.as_nanos(), job.patience.as_nanos()),
@@ -57,7 +57,7 @@ fn requests_keep_their_version_4_bytes() {
     let job = run(
         "04",
         &format!(
-            "01 01 0400000000000000 00 01 {} 0500000000000000 0600000000000000 0809",
+            "01 01 0400000000000000 SEVEN 09 01 {} 0500000000000000 0600000000000000 0809",
             "cd".repeat(16)
         ),
     );
@@ -67,10 +67,11 @@ fn requests_keep_their_version_4_bytes() {
     assert_eq!((job.heartbeat.unwrap().as_nanos(), &job.input[..]), (4, &[8, 9][..]));
     assert_eq!(old::<Request>(CANCEL), ToServer::Cancel(JobId(7)));
     assert_eq!(job.keep.unwrap().owner, 6);
+    assert_eq!((job.quiet.as_nanos(), job.tenant, job.priority.0), (7, 0, 9));
 }
 
 #[test]
-fn replies_keep_their_version_4_bytes() {
+fn replies_keep_their_version_5_bytes() {
     let Reply { load, update, .. } = old(SERVING);
     assert_eq!((load.others, load.busy_percent, load.extra_percent), (1, 2, 3));
     assert!(matches!(update, Update::Serving { lanes: 4, bundles, .. }
@@ -82,27 +83,22 @@ fn replies_keep_their_version_4_bytes() {
         if output[..] == [1.0] && (queued.as_nanos(), ran.as_nanos()) == (5, 6))
     );
 
-    use DropReason::{Busy, Cancelled, Failed, Faulty, Lost, NotServing};
-    for (byte, reason) in
-        [(0, Busy), (1, Cancelled), (2, NotServing), (3, Failed), (4, Lost), (6, Faulty)]
-    {
+    use DropReason::{Busy, Cancelled, Crashed, Failed, Faulty, Lost, NotServing};
+    for (byte, reason) in [
+        (0, Busy),
+        (1, Cancelled),
+        (2, NotServing),
+        (3, Failed),
+        (4, Lost),
+        (6, Faulty),
+        (7, Crashed),
+    ] {
         let dropped: Reply = old(&format!("LOAD  05 0700000000000000 0{byte}"));
         assert!(
             matches!(dropped.update, Update::Dropped { job: JobId(7), why, .. } if why == reason)
         );
     }
     old::<Reply>(HEARTBEAT);
-}
-
-#[test]
-fn an_older_frontend_hears_of_a_crashed_job_as_lost() {
-    let dropped =
-        |why| Reply { load: Default::default(), update: Update::Dropped { job: JobId(7), why } };
-    for (version, why) in [(Version::V4, DropReason::Lost), (Version::V5, DropReason::Crashed)] {
-        let mut bytes = Vec::new();
-        dropped(DropReason::Crashed).encode(version, &mut bytes);
-        assert_eq!(Reply::decode(version, &bytes).unwrap(), dropped(why));
-    }
 }
 
 /// Checks that each message has these bytes, from version `since` on, and is in no version before.
@@ -124,18 +120,15 @@ fn output() -> Output {
 }
 
 #[test]
-fn the_other_messages_keep_their_version_4_bytes() {
+fn the_other_messages_keep_their_version_5_bytes() {
     let (name, tag) = (Fingerprint::from_bits(7), Tag(7u128.to_le_bytes()));
-    let dispute = |outvoted_on| Request::Disputed(Dispute { bundle: BUNDLE, by: 1.0, outvoted_on });
     let recall = Recall { bundle: BUNDLE, order: 2, signature: [0xab; 64] };
-    let evidence = Evidence { name, input: [8, 9].into() };
     pin(
-        Version::V4,
+        Version::V5,
         &[
             ("14 SEVEN", Request::Collect(tag)),
-            ("1e DIGEST 0000803f 00", dispute(None)),
-            ("1e DIGEST 0000803f 01 SEVEN 0809", dispute(Some(evidence))),
-            ("21 DIGEST SEVEN", Request::Acquitted(BUNDLE, name)),
+            ("1e DIGEST 0000803f 00", Request::Disputed(Dispute { bundle: BUNDLE, by: 1.0 })),
+            ("21 DIGEST SEVEN", Request::Forget(BUNDLE, name)),
             ("22 DIGEST", Request::Summons(BUNDLE)),
             ("28 DIGEST 0200000000000000 DIGEST DIGEST", Request::Recall(recall)),
         ],
@@ -144,7 +137,7 @@ fn the_other_messages_keep_their_version_4_bytes() {
     let done = Update::Done { job: JobId(7), bundle: BUNDLE, output: output(), queued, ran };
     let collected = |found| reply(Update::Collected { tag, found });
     pin(
-        Version::V4,
+        Version::V5,
         &[
             (
                 "LOAD  0f 0700000000000000 DIGEST 0000000000000000 0000000000000000 OUTPUT",
@@ -153,14 +146,13 @@ fn the_other_messages_keep_their_version_4_bytes() {
             ("LOAD  15 SEVEN 00", collected(None)),
             ("LOAD  15 SEVEN 01 DIGEST 01 OUTPUT", collected(Some((BUNDLE, output())))),
             ("LOAD  1f 0000803f", reply(Update::Tolerates(1.0))),
-            ("LOAD  20 DIGEST", reply(Update::WasOutvoted(BUNDLE))),
             ("LOAD  23 DIGEST 0809", reply(Update::Appeals(BUNDLE, [8, 9].into()))),
         ],
     );
 }
 
 #[test]
-fn the_new_messages_keep_their_version_5_bytes() {
+fn those_about_rechecks_keep_their_version_5_bytes() {
     let id = RecheckId(3);
     let recheck = Recheck { id, bundle: BUNDLE, input: [8, 9].into(), agreed: output() };
     pin(
@@ -182,6 +174,11 @@ fn the_new_messages_keep_their_version_5_bytes() {
             ("LOAD  3c 0809", reply(Update::Epochs([8, 9].into()))),
         ],
     );
+}
+
+#[test]
+fn only_version_6_has_a_server_remember_an_input() {
+    pin(Version::V6, &[("24 DIGEST 0809", Request::Remember(BUNDLE, [8, 9].into()))]);
 }
 
 fn reply(update: Update<Output>) -> Reply {
@@ -238,21 +235,21 @@ fn converse<M: Decode>(
 }
 
 #[test]
-fn a_frontend_speaks_version_4_to_a_server_of_the_previous_release() {
-    let script = || said(3, &[OFFER_4, SERVING]);
+fn a_frontend_speaks_version_5_to_a_server_of_the_previous_release() {
+    let script = || said(4, &[OFFER_5, SERVING]);
     let (heard, wrote) =
         converse::<Reply>(Link::dialled, script(), old::<Request>(CANCEL)).unwrap();
-    assert_eq!((heard, wrote), (vec![old(SERVING)], said(4, &[CANCEL])));
+    assert_eq!((heard, wrote), (vec![old(SERVING)], said(5, &[CANCEL])));
     let (_, wrote) =
-        converse::<Reply>(Link::dialled, script(), Request::Lift(RecheckId(3))).unwrap();
-    assert_eq!(wrote, said(4, &[]));
+        converse::<Reply>(Link::dialled, script(), Request::Remember(BUNDLE, [].into())).unwrap();
+    assert_eq!(wrote, said(5, &[]));
 }
 
 #[test]
-fn a_server_speaks_version_4_to_a_frontend_of_the_previous_release() {
-    let wrote = |reply| converse::<Request>(Link::accepted, said(4, &[]), reply).unwrap().1;
-    assert_eq!(wrote(old(SERVING)), said(4, &[OFFER_5, SERVING]));
-    assert_eq!(wrote(reply(Update::Rechecking(BUNDLE))), said(4, &[OFFER_5]));
+fn a_server_speaks_version_5_to_a_frontend_of_the_previous_release() {
+    let (_, wrote) =
+        converse::<Request>(Link::accepted, said(5, &[]), old::<Reply>(SERVING)).unwrap();
+    assert_eq!(wrote, said(5, &[OFFER_6, SERVING]));
 }
 
 #[test]
@@ -267,9 +264,9 @@ fn a_peer_with_no_version_in_common_is_told_apart() {
     let ends = [
         converse::<Reply>(Link::dialled, said(98, &["6300 00 00  06"]), old::<Request>(CANCEL))
             .err(),
-        converse::<Reply>(Link::dialled, said(2, &["0300 00 00  06"]), old::<Request>(CANCEL))
+        converse::<Reply>(Link::dialled, said(3, &["0400 00 00  06"]), old::<Request>(CANCEL))
             .err(),
-        converse::<Request>(Link::accepted, said(3, &[]), old::<Reply>(HEARTBEAT)).err(),
+        converse::<Request>(Link::accepted, said(4, &[]), old::<Reply>(HEARTBEAT)).err(),
     ];
     for end in ends {
         assert!(end.unwrap().to_string().contains("one release at a time"));

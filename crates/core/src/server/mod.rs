@@ -232,6 +232,9 @@ impl<I, O: Clone> Server<I, O> {
                 message:
                     ToServer::Disputed(_)
                     | ToServer::Recheck(_)
+                    | ToServer::Remember(..)
+                    | ToServer::Forget(..)
+                    | ToServer::Summons(_)
                     | ToServer::Fence(..)
                     | ToServer::Lift(_)
                     | ToServer::Epochs(_)
@@ -243,7 +246,6 @@ impl<I, O: Clone> Server<I, O> {
                 self.bundles = bundles;
                 self.announce_to_all(now);
             }
-            Event::Message { message: ToServer::Acquitted(..) | ToServer::Summons(_), .. } => {}
             Event::Rechecks(rechecks) => self.rechecks = rechecks,
             Event::Tick => self.tick(now),
         }

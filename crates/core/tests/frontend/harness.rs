@@ -98,6 +98,18 @@ impl Code for Multiply {
         Fingerprint::new((*input as u64) << 8 | u64::from(self.version))
     }
 
+    fn nudge(&self, input: &i64, number: u64) -> i64 {
+        input + [1, -1][number as usize % 2]
+    }
+
+    fn to_bytes(&self, input: &i64) -> Arc<[u8]> {
+        input.to_le_bytes().into()
+    }
+
+    fn to_input(&self, bytes: &[u8]) -> Option<i64> {
+        bytes.try_into().ok().map(i64::from_le_bytes)
+    }
+
     fn encode(&self, _: SizeId, members: &[i64]) -> i64 {
         members.iter().sum()
     }
@@ -154,14 +166,14 @@ pub struct Harness {
     /// The servers that refuse every connection.
     pub dead: Vec<usize>,
     pub reloaded: Vec<usize>,
-    /// What each server declares. One that has none speaks version 4.
+    /// What each server declares.
     pub classes: Vec<Option<Class>>,
     /// Each time that a server was told so.
     pub contradicted: Vec<usize>,
     /// Those that have withdrawn the first version, until [`end_reloads`](Self::end_reloads).
     pub reloading: BTreeSet<usize>,
-    /// The version 4 servers that have not been acquitted.
-    pub outvoted: BTreeSet<usize>,
+    /// The disputed inputs that each server keeps.
+    pub remembered: BTreeSet<(usize, i64)>,
     pub fenced: BTreeMap<usize, RecheckId>,
     pub failed: Vec<FailedRecheck>,
     /// The rechecks that have not ended.
@@ -219,7 +231,7 @@ impl Harness {
             classes: Vec::new(),
             contradicted: Vec::new(),
             reloading: BTreeSet::new(),
-            outvoted: BTreeSet::new(),
+            remembered: BTreeSet::new(),
             fenced: BTreeMap::new(),
             failed: Vec::new(),
             accused: Vec::new(),
@@ -298,9 +310,8 @@ impl Harness {
         let offered = &self.versions[usize::from(is_reloading || fence.is_some())..];
         let updates = [
             class.map(Update::Class),
-            (is_reloading && class.is_some()).then_some(Update::Rechecking(first)),
+            is_reloading.then_some(Update::Rechecking(first)),
             fence.map(|&id| Update::FailedRecheck(first, id)),
-            self.outvoted.contains(&server).then_some(Update::WasOutvoted(first)),
             Some(Update::Serving {
                 lanes: LANES,
                 bundles: offered.iter().map(|it| it.digest()).collect(),
@@ -328,7 +339,7 @@ impl Harness {
     /// It forgets all that it was told.
     pub fn restart(&mut self, server: usize) {
         self.reloading.remove(&server);
-        self.outvoted.remove(&server);
+        self.remembered.retain(|it| it.0 != server);
         self.fenced.remove(&server);
         self.handle(Event::LinkDown(self.link_to(server)));
     }
@@ -348,17 +359,27 @@ impl Harness {
 
     /// Does what a server would with a message about its outputs.
     fn heed(&mut self, server: usize, message: ToServer<i64>) {
+        let code = self.versions[0].clone();
         match message {
-            ToServer::Disputed(it) if it.outvoted_on.is_none() => {
-                return self.reloaded.push(server);
-            }
-            ToServer::Disputed(_) | ToServer::Recheck(_) => {
+            ToServer::Disputed(_) => return self.reloaded.push(server),
+            ToServer::Recheck(_) => {
                 self.contradicted.push(server);
                 self.reloading.insert(server);
-                self.outvoted.extend(matches!(message, ToServer::Disputed(_)).then_some(server));
             }
-            ToServer::Acquitted(..) => _ = self.outvoted.remove(&server),
-            _ if self.classes.get(server).is_none_or(Option::is_none) => return,
+            ToServer::Remember(_, input) => {
+                return self.remembered.extend(code.to_input(&input).map(|it| (server, it)));
+            }
+            ToServer::Forget(_, name) => {
+                return self
+                    .remembered
+                    .retain(|it| (it.0, code.fingerprint(&it.1)) != (server, name));
+            }
+            ToServer::Summons(bundle) => {
+                for (_, input) in self.remembered.clone().iter().filter(|it| it.0 == server) {
+                    self.tell(self.link_to(server), Update::Appeals(bundle, code.to_bytes(input)));
+                }
+                return;
+            }
             ToServer::Fence(bundle, id) if bundle == self.versions[0].digest() => {
                 self.fenced.insert(server, id);
             }

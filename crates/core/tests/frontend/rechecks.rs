@@ -15,7 +15,7 @@ use crate::harness::{Harness, Multiply, Outcome, Sent, ring_of};
 
 const CPU: Class = Class { id: 1, is_bit_exact: true };
 const GPU: Class = Class { id: 2, is_bit_exact: false };
-/// The previous release declares none.
+/// Simulated servers declare none.
 const CLASSES: [Option<Class>; 2] = [Some(CPU), None];
 const ODD: usize = 2;
 
@@ -183,11 +183,6 @@ fn a_recheck_goes_on_at_an_idle_frontend_though_its_job_is_turned_away() {
 fn another_frontend_keeps_it_out_on_the_stores_word_or_on_its_own() {
     let h = &mut fleet(5, None);
     h.handle(Event::Suspects(contradicted(5, None, ODD).0.shared));
-    assert_eq!(serve(h, 200, is_odd), right_from(4));
-
-    let h = &mut fleet(5, None);
-    h.outvoted.insert(ODD);
-    h.offer(h.link_to(ODD));
     assert_eq!(serve(h, 200, is_odd), right_from(4));
 
     let h = &mut fleet(5, Some(CPU));
@@ -454,12 +449,65 @@ fn known_issue_a_majority_that_is_wrong_alike_costs_no_sound_server() {
     assert!(!h.contradicted.contains(&ODD), "the sound one was contradicted");
 }
 
+/// The odd server is alone in its class. The others are in one, or each in its own.
+fn fleets_with_a_lone_server() -> [Harness; 2] {
+    let fleet = |ids: [u64; 4]| fleet_of(Policy::Plain, &ids.map(|id| Some(Class { id, ..CPU })));
+    [[1, 1, 2, 1], [0, 1, 2, 3]].map(fleet)
+}
+
 #[test]
-#[should_panic(expected = "it was never compared")]
-fn known_issue_a_wrong_server_that_is_alone_in_its_class_is_found() {
-    let h = &mut fleet_of(Policy::Plain, &[Some(CPU), Some(CPU), Some(GPU), Some(CPU)]);
-    serve(h, 2000, is_odd);
-    assert_eq!(serve(h, 100, is_odd).doubled, 0, "it was never compared");
+fn a_wrong_server_that_is_alone_in_its_class_is_found() {
+    for h in &mut fleets_with_a_lone_server() {
+        serve(h, 2000, is_odd);
+        assert_eq!((serve(h, 100, is_odd), h.failed.len()), (right_from(3), 1));
+        assert_eq!(h.contradicted, [ODD]);
+    }
+}
+
+#[test]
+fn it_serves_again_if_a_fresh_load_mends_it() {
+    for h in &mut fleets_with_a_lone_server() {
+        while h.accused.is_empty() {
+            serve(h, 1, is_odd);
+            assert!(h.outcomes.len() < 2000, "it was never found");
+        }
+        serve(h, 500, |_, _| false);
+        assert_eq!(serve(h, 100, |_, _| false), right_from(4));
+        assert!(h.accused.is_empty() && h.remembered.is_empty());
+    }
+}
+
+#[test]
+fn near_ties_that_its_class_decides_otherwise_cost_it_nothing() {
+    const TIE: i64 = 5000;
+    for (mut h, way) in fleets_with_a_lone_server().into_iter().zip([1, -1]) {
+        for client in 0..5000 {
+            h.query_with(client, |query| query.input = TIE);
+            end_jobs(&mut h, &mut |server, it| way * (it - TIE) + i64::from(server == ODD) > 0);
+        }
+        assert!(h.frontend.status().stats.checks.agreed > 70);
+        assert!(h.reloaded.is_empty() && h.contradicted.is_empty());
+    }
+}
+
+/// A frontend that takes over from one which stopped during a tie. Only `keeper` still has the input.
+fn successor_in_a_tie(keeper: usize) -> Harness {
+    let mut first = fleet(4, Some(CPU));
+    serve(&mut first, 2000, |server, _| server < 2);
+    assert_eq!(first.accused.len(), 4);
+    let mut h = fleet(5, Some(CPU));
+    h.remembered = first.remembered.into_iter().filter(|it| it.0 == keeper).collect();
+    list_with(&mut h, &[0, 1, 2, 3, 4], Fences { accused: first.accused, ..Fences::default() });
+    h
+}
+
+#[test]
+fn another_frontend_settles_a_tie_if_any_server_still_has_its_input() {
+    for keeper in 0..4 {
+        let (h, is_wrong) = (&mut successor_in_a_tie(keeper), |server, _| server < 2);
+        assert_eq!(serve(h, 1000, is_wrong).doubled, 0);
+        assert_eq!((serve(h, 100, is_wrong), h.failed.len()), (right_from(3), 2));
+    }
 }
 
 #[test]

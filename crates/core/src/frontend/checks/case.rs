@@ -23,13 +23,14 @@ pub struct Case<C: Code> {
     /// With those that gave no output.
     pub asked: Vec<ServerId>,
     pub lost: usize,
-    class: Option<Class>,
+    /// Of the servers that may be asked, or `None` for any.
+    pub class: Option<Class>,
 }
 
 impl<C: Code> Case<C> {
     pub fn new(code: Arc<C>, role: Role, input: C::Input, first: (Witness, C::Output)) -> Self {
-        let (asked, answers) = (vec![first.0.server], vec![first]);
-        Self { role, asked, answers, ..Self::vote(code, input, None) }
+        let (class, asked, answers) = (first.0.numerics.class, vec![first.0.server], vec![first]);
+        Self { role, asked, answers, ..Self::vote(code, input, class) }
     }
 
     /// One in which no earlier output counts, as its server may have come back at another address.
@@ -42,8 +43,10 @@ impl<C: Code> Case<C> {
         self.answers[0].0
     }
 
-    pub fn class(&self) -> Option<Class> {
-        self.class.or_else(|| self.answers.iter().find_map(|(witness, _)| witness.numerics.class))
+    /// Rounding cannot explain that, as it may a difference between classes.
+    pub fn differs_from_its_class(&self, (server, own): &(Witness, C::Output)) -> bool {
+        let mut class = self.answers.iter().filter(|it| it.0.numerics.is_of(server.numerics.class));
+        class.any(|it| !self.code.is_same(self.role, &it.1, own))
     }
 
     pub fn may_be_harmful(&self) -> bool {

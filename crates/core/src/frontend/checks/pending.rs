@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::case::Case;
 use crate::frontend::servers::{Culprit, FailedRecheck, ServerInfo, Verdict, Witness};
 use crate::numerics::Numerics;
-use crate::protocol::{JobId, LinkId, RecheckId};
-use crate::{Code, Digest, Time};
+use crate::protocol::{Class, JobId, LinkId, RecheckId};
+use crate::{Code, Fingerprint, Time};
 
 /// It runs the input this many times, since it may be wrong only now and then.
 const RUNS: u32 = 100;
@@ -25,11 +25,14 @@ const STORED_WITHIN: Duration = Duration::from_secs(2);
 pub struct Pending<C: Code> {
     pub record: FailedRecheck,
     pub input: C::Input,
+    pub fingerprint: Fingerprint,
     /// The output that was disputed, if we saw it.
     pub own: Option<C::Output>,
     /// What most of its class give, once a vote has shown that.
     pub agreed: Option<C::Output>,
     pub numerics: Numerics,
+    /// The class whose votes count for it, or `None` for any.
+    pub voters: Option<Class>,
     /// A new link may lead to a new process, so the stage holds for this one only.
     link: LinkId,
     stage: Stage,
@@ -77,17 +80,20 @@ impl<C: Code> Pending<C> {
     pub fn new(
         (id, verdict): (RecheckId, Verdict),
         (server, witness): (ServerInfo, Witness),
-        (bundle, input): (Digest, C::Input),
+        (code, input): (&C, C::Input),
         own: Option<C::Output>,
         now: Time,
     ) -> Self {
+        let bundle = code.digest();
         Self {
+            fingerprint: code.fingerprint(&input),
             record: FailedRecheck { id, server, bundle, verdict, witnesses: Vec::new() },
             input,
             stage: if own.is_some() { Stage::Wrong } else { Stage::Unproven { right: 0 } },
             own,
             agreed: None,
             numerics: witness.numerics,
+            voters: witness.numerics.class,
             link: witness.link,
             job: None,
             // So an upkeep follows, which dials the server if we have no link to it.
@@ -98,7 +104,7 @@ impl<C: Code> Pending<C> {
         }
     }
 
-    /// For a server that hands back its input, which it got with the order to reload.
+    /// For a server that another recheck has ordered to reload.
     pub fn has_reloaded(&mut self) {
         self.stage = Stage::Reloading;
     }
@@ -111,7 +117,7 @@ impl<C: Code> Pending<C> {
     pub fn awaits(&self, case: &Case<C>) -> bool {
         self.agreed.is_none()
             && self.record.bundle == case.code.digest()
-            && self.numerics.is_of(case.class())
+            && self.voters == case.class
             && self.input == case.input
     }
 
@@ -127,7 +133,11 @@ impl<C: Code> Pending<C> {
         }
         // An upgrade changes its class, and mends no machine.
         if !server.numerics.is_of(std::mem::replace(&mut self.numerics, server.numerics).class) {
-            (self.own, self.agreed) = (None, None);
+            (self.own, self.agreed, self.voters) = (None, None, server.numerics.class);
+        }
+        // One fresh load serves all of its rechecks. A second would count as another fault.
+        if is_rechecking && self.agreed.is_none() {
+            self.has_reloaded();
         }
         let is_bit_exact = server.numerics.class.is_none_or(|class| class.is_bit_exact);
         match self.stage {

@@ -2,6 +2,10 @@
 //!
 //! Known answers cannot show that a server is wrong only on other inputs. If the two outputs differ,
 //! both servers are [rechecked](super::rechecks).
+//!
+//! A server that is alone in its class is compared with one of another. Those round differently, and a
+//! model can magnify that, as in a near tie. It then magnifies a small change in the input too, so the
+//! second server first runs some [nudged](Code::nudge) copies.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -11,7 +15,7 @@ use rand_pcg::Pcg32;
 use rustc_hash::FxHashMap;
 
 use super::case::Case;
-use crate::frontend::api::Finding;
+use crate::frontend::api::{Finding, Tenant};
 use crate::frontend::context::Context;
 use crate::frontend::servers::Witness;
 use crate::frontend::status::Checks;
@@ -27,10 +31,15 @@ const MOST_REPEATS: usize = 200;
 const MOST_UNCHECKED: u32 = 1000;
 /// To stop a shorter job would cost a query more than to wait for it.
 const WORTH_STOPPING: Duration = Duration::from_millis(5);
+const NUDGES: u64 = 16;
+/// Sound classes may be this many times as far apart as a nudge moves the output.
+const IN_NUDGES: f32 = 2.0;
 
 pub struct SpotChecks<C: Code> {
     /// By the job that will give the second output.
     pending: FxHashMap<JobId, Case<C>>,
+    /// Those whose classes differ, by the job that runs the next nudge, and with its number.
+    nudged: FxHashMap<JobId, (Case<C>, u64)>,
     turns: FxHashMap<Digest, Turn<C>>,
     rng: Pcg32,
     pub checks: Checks,
@@ -45,8 +54,8 @@ struct Turn<C: Code> {
 
 impl<C: Code> SpotChecks<C> {
     pub fn new(seed: u64) -> Self {
-        let (pending, turns, checks) = Default::default();
-        Self { pending, turns, rng: Pcg32::seed_from_u64(!seed), checks }
+        let (pending, nudged, turns, checks) = Default::default();
+        Self { pending, nudged, turns, rng: Pcg32::seed_from_u64(!seed), checks }
     }
 
     /// Counts a job that `first` has answered, and now and then has another server run it again.
@@ -70,9 +79,9 @@ impl<C: Code> SpotChecks<C> {
         turn.due_in = self.rng.random_range(JOBS_PER_CHECK);
         let dropped =
             turn.dropped.take().filter(|it| cx.servers.witness(it.first().link).is_some());
-        let Witness { server, numerics, .. } = dropped.as_ref().map_or(first, Case::first);
-        if let (_, Some(link)) = cx.servers.peers(bundle, numerics.class, &[server], &mut self.rng)
-        {
+        let first = dropped.as_ref().map_or(first, Case::first);
+        let class = cx.servers.class_to_compare(first, bundle);
+        if let (_, Some(link)) = cx.servers.peers(bundle, class, &[first.server], &mut self.rng) {
             let timing = cx.versions.get(bundle).and_then(|it| it.latency.measured(Role::Model));
             let mut priority = Priority::BACKGROUND;
             let is_quick = timing.is_none_or(|it| it.turn < WORTH_STOPPING);
@@ -87,7 +96,7 @@ impl<C: Code> SpotChecks<C> {
         self.turns.retain(|&it, _| it == bundle || cx.versions.get(it).is_some());
     }
 
-    /// A server of another class runs the input too, as a probe, but its output is not compared.
+    /// Any server runs the input, as a probe, though its output may not be one to compare.
     pub fn ask<T>(
         &mut self,
         cx: &mut Context<C, T>,
@@ -96,7 +105,10 @@ impl<C: Code> SpotChecks<C> {
         now: Time,
     ) {
         let job = case.ask(cx, (link, priority), now);
-        let is_peer = cx.servers.witness(link).is_some_and(|it| it.numerics.is_of(case.class()));
+        if case.role == Role::Model {
+            case.class = cx.servers.class_to_compare(case.first(), case.code.digest());
+        }
+        let is_peer = cx.servers.witness(link).is_some_and(|it| it.numerics.is_of(case.class));
         if is_peer && !case.code.is_random(case.role) {
             self.pending.insert(job, case);
         }
@@ -111,35 +123,52 @@ impl<C: Code> SpotChecks<C> {
     pub(super) fn compare<T>(
         &mut self,
         cx: &mut Context<C, T>,
-        job: JobId,
-        link: LinkId,
+        (link, job): (LinkId, JobId),
         output: &C::Output,
+        now: Time,
     ) -> Option<Case<C>> {
-        let (mut case, witness) = (self.pending.remove(&job)?, cx.servers.witness(link)?);
-        self.turns.entry(case.code.digest()).and_modify(|it| it.unchecked = 0);
-        let (first, theirs) = case.answers[0].clone();
-        if case.code.is_same(case.role, &theirs, output) {
+        let (case, nudges) = match self.nudged.remove(&job) {
+            Some((case, nudge)) => (case, nudge + 1),
+            None => {
+                let mut case = self.pending.remove(&job)?;
+                case.answers.push((cx.servers.witness(link)?, output.clone()));
+                (case, 0)
+            }
+        };
+        let (code, bundle) = (&case.code, case.code.digest());
+        self.turns.entry(bundle).and_modify(|it| it.unchecked = 0);
+        let ((first, theirs), (second, own)) = (&case.answers[0], &case.answers[1]);
+        let by = code.distance(theirs, own);
+        let tolerate = [first, second].map(|it| by <= it.numerics.tolerance);
+        let is_one_class = first.numerics.is_of(second.numerics.class);
+        let is_rounding = tolerate.contains(&true) || by <= IN_NUDGES * code.distance(own, output);
+        if code.is_same(case.role, theirs, own) || !is_one_class && is_rounding {
             self.checks.agreed += 1;
             return None;
         }
+        if !is_one_class && nudges < NUDGES {
+            let input = (code.nudge(&case.input, nudges), Tenant::default());
+            let job = cx.launch_check((link, Priority::LIVE), (bundle, Role::Model), input, now);
+            self.nudged.insert(job, (case, nudges));
+            return None;
+        }
         self.checks.differed += 1;
-        case.answers.push((witness, output.clone()));
-        case.report(cx, Finding::Differed, &[first.server, witness.server]);
-        let (bundle, by) = (case.code.digest(), case.code.distance(&theirs, output));
+        case.report(cx, Finding::Differed, &[first.server, second.server]);
         // A reconstruction is approximate anyway, so no server leaves over its parity model.
-        let is_tolerated = by <= first.numerics.tolerance.min(witness.numerics.tolerance);
-        if !case.role.is_parity() && !is_tolerated {
+        if !case.role.is_parity() && tolerate.contains(&false) {
             return Some(case);
         }
         for link in [first.link, link] {
-            cx.send(link, ToServer::Disputed(Dispute { bundle, by, outvoted_on: None }));
+            cx.send(link, ToServer::Disputed(Dispute { bundle, by }));
         }
         None
     }
 
     /// The same for a job that gave no output. If it `is_lost`, its input may be to blame.
     pub(super) fn skip(&mut self, job: JobId, is_lost: bool) {
-        let Some(mut case) = self.pending.remove(&job) else { return };
+        let nudged = self.nudged.remove(&job).map(|it| it.0);
+        let Some(mut case) = nudged.or_else(|| self.pending.remove(&job)) else { return };
+        case.answers.truncate(1);
         let Some(turn) = self.turns.get_mut(&case.code.digest()) else { return };
         turn.due_in = turn.due_in.min(JOBS_TO_REPEAT);
         if !is_lost && turn.dropped.is_none() && case.asked.len() < MOST_REPEATS {

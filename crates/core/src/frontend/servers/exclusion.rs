@@ -144,8 +144,26 @@ impl Servers {
         Some(Witness { link: id, server: link.server_id, numerics: link.numerics })
     }
 
-    fn of_class(&self, class: Option<Class>) -> impl Iterator<Item = &Link> {
-        self.links.iter().filter(move |link| link.is_up() && link.numerics.is_of(class))
+    pub fn offering(&self, bundle: Digest) -> Vec<LinkId> {
+        let links = self.links.iter().filter(|it| it.is_up() && it.offered.contains(&bundle));
+        links.map(|it| it.id).collect()
+    }
+
+    /// The servers of the class that serve the bundle, or would if they were not disputed.
+    fn voters(&self, bundle: Digest, class: Option<Class>) -> impl Iterator<Item = &Link> {
+        let is_avoided = move |it: &Link| {
+            it.notices.disputed.contains(&bundle)
+                && it.offered.contains(&bundle)
+                && !self.excluded.contains(&it.culprit(bundle))
+        };
+        let of_class = self.links.iter().filter(move |it| it.is_up() && it.numerics.is_of(class));
+        of_class.filter(move |it| it.serves(bundle) || is_avoided(it))
+    }
+
+    /// A server is compared with its own class, or with any if it is alone in that.
+    pub fn class_to_compare(&self, own: Witness, bundle: Digest) -> Option<Class> {
+        let class = own.numerics.class;
+        class.filter(|_| self.voters(bundle, class).any(|it| it.server_id != own.server))
     }
 
     /// How many more servers of the class serve the bundle, and one of them that is not silent. It is
@@ -157,14 +175,7 @@ impl Servers {
         but: &[ServerId],
         rng: &mut impl Rng,
     ) -> (usize, Option<LinkId>) {
-        let is_avoided = |it: &Link| {
-            it.notices.disputed.contains(&bundle)
-                && it.offered.contains(&bundle)
-                && !self.excluded.contains(&it.culprit(bundle))
-        };
-        let has_a_vote =
-            |it: &&Link| (it.serves(bundle) || is_avoided(it)) && !but.contains(&it.server_id);
-        let peers = || self.of_class(class).filter(has_a_vote);
+        let peers = || self.voters(bundle, class).filter(|it| !but.contains(&it.server_id));
         let healthy = || peers().filter(|it| !it.is_suspect());
         let near = healthy().filter(|it| it.remote.is_none()).choose(rng);
         let one = near

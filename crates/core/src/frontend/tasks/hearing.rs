@@ -24,9 +24,7 @@ impl<C: Code, T> Tasks<C, T> {
                     self.upkeep(now);
                 }
             }
-            Update::Rechecking(bundle) | Update::WasOutvoted(bundle) => {
-                self.cx.servers.note_contradicted(link, bundle, None)
-            }
+            Update::Rechecking(bundle) => self.cx.servers.note_contradicted(link, bundle, None),
             Update::FailedRecheck(bundle, id) => {
                 self.cx.servers.note_contradicted(link, bundle, Some(id));
                 if let Some(server) = self.cx.servers.info(link).cloned() {
@@ -68,7 +66,7 @@ impl<C: Code, T> Tasks<C, T> {
             }
             Update::Granted => self.take_grant(link, now),
             Update::Appeals(bundle, input) => {
-                self.checks.rechecks.adopt(&mut self.cx, (link, bundle), &input, now)
+                self.checks.rechecks.adopt(&mut self.cx, bundle, &input, now)
             }
             Update::Heartbeat | Update::Collected { .. } | Update::Epochs(_) => {}
         }

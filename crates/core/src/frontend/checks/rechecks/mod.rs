@@ -18,8 +18,8 @@ use super::sides::Sides;
 use crate::frontend::api::{Action, Tenant};
 use crate::frontend::context::Context;
 use crate::frontend::servers::{Culprit, FailedRecheck, Fences, Verdict};
-use crate::protocol::{Dispute, Evidence, JobId, LinkId, Priority, Recheck, RecheckId, ToServer};
-use crate::{Code, Digest, Role, Time};
+use crate::protocol::{JobId, LinkId, Priority, Recheck, RecheckId, ToServer};
+use crate::{Code, Digest, Fingerprint, Role, Time};
 
 /// Of rechecks under way, and of those that have ended. Beyond this only the store has the oldest.
 const MOST_REMEMBERED: usize = 64;
@@ -37,6 +37,8 @@ pub struct Rechecks<C: Code> {
     reported: Vec<FailedRecheck>,
     /// When to ask for the input of each that another frontend began.
     orphans: FxHashMap<RecheckId, Time>,
+    /// The inputs of our own, and the servers that keep each for us.
+    copies: FxHashMap<(Digest, Fingerprint), Vec<LinkId>>,
     pub sides: Sides,
     /// Those that other frontends keep out.
     pub heard: Vec<Culprit>,
@@ -49,7 +51,7 @@ pub struct Rechecks<C: Code> {
 impl<C: Code> Rechecks<C> {
     pub fn new() -> Self {
         let (pending, votes, failed, cleared, reported, orphans) = Default::default();
-        let (sides, heard, doubted, unsettled) = Default::default();
+        let (copies, sides, heard, doubted, unsettled) = Default::default();
         Self {
             pending,
             votes,
@@ -57,6 +59,7 @@ impl<C: Code> Rechecks<C> {
             cleared,
             reported,
             orphans,
+            copies,
             sides,
             heard,
             doubted,
@@ -117,11 +120,7 @@ impl<C: Code> Rechecks<C> {
         }
     }
 
-    fn clear<T>(&mut self, cx: &mut Context<C, T>, code: &C, pending: Pending<C>) {
-        if let Some((server, ..)) = cx.servers.state_of(pending.culprit()) {
-            let input = code.fingerprint(&pending.input);
-            cx.send(server.link, ToServer::Acquitted(code.digest(), input));
-        }
+    fn clear(&mut self, pending: Pending<C>) {
         push_bounded(
             &mut self.cleared,
             FailedRecheck { verdict: Verdict::Cleared, ..pending.record },
@@ -157,6 +156,7 @@ impl<C: Code> Rechecks<C> {
         self.pending.retain(|it| is_open(&it.record));
         self.pending.iter_mut().for_each(|it| _ = it.retry_at.take_if(|at| *at <= now));
         self.step(cx, now);
+        self.hand_out_inputs(cx);
         self.ask_for_orphans(cx, now);
         cx.servers.seek(self.pending.iter().map(|it| it.culprit().server).collect());
         for (link, message) in cx.servers.fence_messages() {
@@ -211,7 +211,7 @@ impl<C: Code> Rechecks<C> {
                 self.pending.push(pending);
                 continue;
             };
-            let (link, class) = (state.0.link, state.0.numerics.class);
+            let (link, class) = (state.0.link, cx.servers.class_to_compare(state.0, bundle));
             let run = |cx: &mut Context<C, T>, link, input: &C::Input| {
                 cx.launch_check(
                     (link, Priority::LIVE),
@@ -223,7 +223,10 @@ impl<C: Code> Rechecks<C> {
             match pending.step(state, is_stored, now) {
                 Step::Wait => {}
                 Step::Vote if self.votes.values().chain(&votes).any(|it| pending.awaits(it)) => {}
-                Step::Vote => votes.push(Case::vote(code, pending.input.clone(), class)),
+                Step::Vote => {
+                    pending.voters = class;
+                    votes.push(Case::vote(code, pending.input.clone(), class));
+                }
                 Step::Tell => cx.send(link, order_to_reload(&*code, &pending)),
                 Step::Run => pending.job = Some(run(cx, link, &pending.input)),
                 Step::RunOnAWitness => {
@@ -235,7 +238,7 @@ impl<C: Code> Rechecks<C> {
                     }
                 }
                 Step::Passed => {
-                    self.clear(cx, &code, pending);
+                    self.clear(pending);
                     continue;
                 }
                 Step::Failed => {
@@ -255,13 +258,7 @@ fn order_to_reload<C: Code>(code: &C, pending: &Pending<C>) -> ToServer<C::Input
     let FailedRecheck { id, bundle, .. } = pending.record;
     let input = code.to_bytes(&pending.input);
     let agreed = pending.agreed.as_ref().expect("it has been outvoted");
-    if pending.numerics.class.is_some() {
-        return ToServer::Recheck(Recheck { id, bundle, input, agreed: code.to_output(agreed) });
-    }
-    // A version 4 server reloads when it is outvoted, and says so until it is acquitted.
-    let by = pending.own.as_ref().map_or(f32::INFINITY, |own| code.distance(own, agreed));
-    let outvoted_on = Some(Evidence { name: code.fingerprint(&pending.input), input });
-    ToServer::Disputed(Dispute { bundle, by, outvoted_on })
+    ToServer::Recheck(Recheck { id, bundle, input, agreed: code.to_output(agreed) })
 }
 
 fn push_bounded<T>(list: &mut Vec<T>, item: T) {

@@ -1,7 +1,8 @@
 //! Which of two servers that differ is right.
 //!
-//! More servers of the class run the input, one at a time, until one output has a lead that the rest
-//! could not close. If none has, all that answered stay disputed, and the vote is taken again later.
+//! More servers of the class run the input, or of any class if the first is alone in its own. They do
+//! so one at a time, until one output has a lead that the rest could not close.
+//! If none has, all that answered stay disputed, and the vote is taken again later.
 
 use rand::Rng;
 
@@ -47,7 +48,7 @@ impl<C: Code> Rechecks<C> {
     /// Ends a vote, or else asks one more server.
     pub(super) fn pursue<T>(&mut self, cx: &mut Context<C, T>, mut case: Case<C>, now: Time) {
         let bundle = case.code.digest();
-        let (unasked, next) = cx.servers.peers(bundle, case.class(), &case.asked, &mut cx.rng);
+        let (unasked, next) = cx.servers.peers(bundle, case.class, &case.asked, &mut cx.rng);
         // One that is left alone in a dispute is no majority.
         let is_credible = |output: &&C::Output| {
             let is_disputed = |server| self.sides.is_disputed(Culprit { server, bundle });
@@ -61,8 +62,8 @@ impl<C: Code> Rechecks<C> {
             return;
         }
         let differ = case.answers.iter().any(|it| case.giving(&it.1).count() < case.answers.len());
-        if differ {
-            case.answers.iter().for_each(|answer| self.dispute(cx, &case, answer, now));
+        for answer in case.answers.iter().filter(|it| case.differs_from_its_class(it)) {
+            self.dispute(cx, &case, answer, now);
         }
         self.unsettled += 1;
         let mut is_news = false;
@@ -78,7 +79,9 @@ impl<C: Code> Rechecks<C> {
 
     fn settle<T>(&mut self, cx: &mut Context<C, T>, case: &Case<C>, agreed: &C::Output, now: Time) {
         for answer @ (witness, output) in &case.answers {
-            if !witness.numerics.allows(&*case.code, output, agreed) {
+            if !witness.numerics.allows(&*case.code, output, agreed)
+                && case.differs_from_its_class(answer)
+            {
                 self.dispute(cx, case, answer, now);
             }
         }
@@ -86,7 +89,7 @@ impl<C: Code> Rechecks<C> {
             match pending.own.as_ref().map(|own| pending.numerics.allows(&*case.code, own, agreed))
             {
                 Some(true) => {
-                    self.clear(cx, &case.code, pending);
+                    self.clear(pending);
                     continue;
                 }
                 Some(false) => {
@@ -126,17 +129,16 @@ impl<C: Code> Rechecks<C> {
         }
         let id = RecheckId::new(cx.rng.random(), code.fingerprint(input));
         let by = case.answers.iter().map(|it| code.distance(own, &it.1)).fold(0.0, f32::max);
-        cx.send(witness.link, ToServer::Disputed(Dispute { bundle, by, outvoted_on: None }));
+        cx.send(witness.link, ToServer::Disputed(Dispute { bundle, by }));
 
         let mut alike = case.giving(own).filter_map(|it| self.verdict_in(case, it));
         let verdict = alike.find(|it| matches!(it, Verdict::Disputed { .. }));
         let verdict = verdict.unwrap_or_else(|| Verdict::Disputed { side: cx.rng.random() });
         drop(alike);
         cx.versions.get_or_add(code);
-        let (input, own) = ((bundle, code.detach(input)), Some(own.clone()));
-        push_bounded(
-            &mut self.pending,
-            Pending::new((id, verdict), (info, *witness), input, own, now),
-        );
+        let (input, own) = ((&**code, code.detach(input)), Some(own.clone()));
+        let mut pending = Pending::new((id, verdict), (info, *witness), input, own, now);
+        pending.voters = case.class;
+        push_bounded(&mut self.pending, pending);
     }
 }
