@@ -20,6 +20,7 @@ import containers
 from bit_flips import flip, flip_in
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, Oracle, copy_of, frozen, wait_until
+from machine_pauses import MachinePauses
 from monitoring import metric
 from nodes import ANY_PORT
 from processes import cpu_s, is_alive, named, read, signal_all, with_descendants
@@ -317,11 +318,12 @@ def flood(nodes, images, kinds: list[int], deadline_ms: int, queries: int) -> tu
     servers = [buggy_server(nodes, f"--rack={it}", lanes=1 + it % 2) for it in range(4)]
     options = {"policy": "auto", "deadline_ms": deadline_ms, "flags": [f"--tokens={tokens}"]}
     fleets, is_over = [nodes.frontend(**options) for _ in range(3)], Event()
+    machine = MachinePauses(nodes)
 
     def ask(fleet, token: str, image) -> str:
         headers = {"authorization": f"Bearer {token * 48}"}
         code, body = request(fleet, INFER, json.dumps(json_request(image)), headers)
-        return "answered" if code == 200 else body["reason"]
+        return "answered" if code == 200 else f"{body['reason']} ({body.get('cause')})"
 
     def attack(fleet):
         while kinds and not is_over.wait(0.02):
@@ -329,7 +331,12 @@ def flood(nodes, images, kinds: list[int], deadline_ms: int, queries: int) -> tu
 
     def use(index: int) -> str:
         time.sleep(max(0, began + index / 200 - time.monotonic()))
-        return ask(fleets[index % 3], "g", images[index % len(images), None])
+        query, sent = (fleets[index % 3], "g", images[index % len(images), None]), time.monotonic()
+        outcome = ask(*query)
+        # Nothing can answer while the machine is away, so that query says nothing of the flood.
+        if outcome != "answered" and machine.longest_since(sent) > 0.6 * deadline_ms / 1000:
+            return ask(*query)
+        return outcome
 
     with ThreadPoolExecutor(24) as attackers, ThreadPoolExecutor(64) as users:
         began = time.monotonic()

@@ -114,16 +114,20 @@ impl Lanes {
     }
 
     /// Its job may hang, so it yields from now on. But one at a time `may_finish`, or no slow input
-    /// would ever be answered, and no hanging one quarantined. Returns its tenant.
-    pub fn note_overrun(&mut self, lane: usize, may_finish: bool, now: Time) -> Option<u64> {
+    /// would ever be answered, and no hanging one quarantined.
+    pub fn note_overrun(&mut self, lane: usize, may_finish: bool, now: Time) {
         let is_first = self.slots.iter().flatten().all(|it| !it.has_overrun || it.job.yields());
-        let running = self.slots.get_mut(lane)?.as_mut()?;
+        let Some(Some(running)) = self.slots.get_mut(lane) else { return };
         running.has_overrun = true;
         if !(is_first && may_finish || running.job.yields()) {
             running.job.demote();
             self.busy.change(-1, now);
         }
-        Some(running.job.tenant)
+    }
+
+    /// The tenant of each running job that has overrun.
+    pub fn overrunning(&self) -> impl Iterator<Item = u64> {
+        self.slots.iter().flatten().filter(|it| it.has_overrun).map(|it| it.job.tenant)
     }
 
     /// Makes a tenant's running jobs yield.

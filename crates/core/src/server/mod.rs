@@ -307,7 +307,7 @@ impl<I, O: Clone> Server<I, O> {
         if self.tenants.admit(&job, now) {
             self.demote_debtors(now);
         }
-        let standing = self.tenants.standing(job.tenant, now);
+        let standing = self.tenants.standing(job.tenant, &self.lanes, now);
         if standing != Standing::Good {
             job.priority = job.priority.max(Priority::PATIENT);
         }
@@ -387,14 +387,9 @@ impl<I, O: Clone> Server<I, O> {
         }
     }
 
-    /// It may be the first of a flood, so all of its tenant's jobs yield from now on.
+    /// It may be the first of a flood, so all of its tenant's jobs yield until it ends.
     fn overran(&mut self, lane: usize, now: Time) {
-        let Some(tenant) =
-            self.lanes.note_overrun(lane, now >= self.wary_until || !self.is_on_cores, now)
-        else {
-            return;
-        };
-        self.tenants.charge(tenant, Duration::ZERO, self.lanes.count(), now);
+        self.lanes.note_overrun(lane, now >= self.wary_until || !self.is_on_cores, now);
         self.demote_debtors(now);
         if self.is_on_cores && self.yields(lane) {
             self.stop_for_queries();
@@ -407,7 +402,7 @@ impl<I, O: Clone> Server<I, O> {
         if !self.is_on_cores {
             return;
         }
-        for tenant in self.tenants.debtors(now) {
+        for tenant in self.tenants.debtors(&self.lanes, now) {
             self.lanes.demote(tenant, now);
             self.queue
                 .iter_mut()

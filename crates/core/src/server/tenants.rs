@@ -1,10 +1,12 @@
 //! What each tenant has lately cost this server in crashes and hangs (journal 1621).
 //!
-//! After one, a tenant's jobs yield to all others for a while. Past its share of lane time, they are
-//! turned away. Neither would protect anyone on a server that has one tenant, so neither applies there.
+//! While one of its jobs may be hanging, and for a while after a loss, a tenant's jobs yield to all
+//! others. Past its share of lane time, they are turned away. Neither would protect anyone on a server
+//! that has one tenant, so neither applies there.
 
 use std::time::Duration;
 
+use super::lanes::Lanes;
 use crate::Time;
 use crate::protocol::Job;
 
@@ -44,17 +46,19 @@ impl Tenants {
         self.are_several(now) && !were_several
     }
 
-    pub fn standing(&self, tenant: u64, now: Time) -> Standing {
-        match self.debts.iter().find(|it| it.0 == tenant && self.are_several(now)) {
+    pub fn standing(&self, tenant: u64, lanes: &Lanes, now: Time) -> Standing {
+        match self.debts.iter().find(|it| it.0 == tenant) {
+            _ if !self.are_several(now) => Standing::Good,
             Some(&(_, paid_at)) if paid_at > now + WINDOW => Standing::Refused,
             Some(&(_, paid_at)) if paid_at + WINDOW > now => Standing::Yields,
+            _ if lanes.overrunning().any(|it| it == tenant) => Standing::Yields,
             _ => Standing::Good,
         }
     }
 
-    pub fn debtors(&self, now: Time) -> Vec<u64> {
-        let tenants = self.debts.iter().map(|it| it.0);
-        tenants.filter(|&it| self.standing(it, now) != Standing::Good).collect()
+    pub fn debtors(&self, lanes: &Lanes, now: Time) -> Vec<u64> {
+        let tenants = self.debts.iter().map(|it| it.0).chain(lanes.overrunning());
+        tenants.filter(|&it| self.standing(it, lanes, now) != Standing::Good).collect()
     }
 
     fn are_several(&self, now: Time) -> bool {

@@ -121,3 +121,16 @@ fn a_server_that_has_gone_idle_says_so() {
     let Some(Action::Send { message, .. }) = server.poll_action(at(2_000)) else { panic!() };
     assert_eq!(message.load.busy_percent, 0);
 }
+
+#[test]
+fn a_slow_job_that_gives_an_output_leaves_its_tenant_ahead_of_one_whose_jobs_hang() {
+    let server = &mut after(GOOD);
+    tell(server, finished(), 20);
+    send(server, GOOD, 2, 20);
+    tell(server, Event::Overran { lane: 0 }, 70);
+    tell(server, finished(), 80);
+
+    assert_eq!(send(server, BAD, 3, 100), ["start 3"]);
+    tell(server, Event::Overran { lane: 0 }, 150);
+    assert_eq!(send(server, GOOD, 4, 160), ["stop lane 0"]);
+}
