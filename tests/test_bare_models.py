@@ -14,6 +14,7 @@ import variants
 from clients import Triton, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT
 from linear_bundle import MEAN, STD, Linear, random_pixels
+from open_bugs import final_check, open_bug
 from tailcut.client import Client
 from tailcut.train import Unusable
 from tailcut.train.model import Model
@@ -132,6 +133,32 @@ def test_a_taggers_bare_logits_are_not_taken_for_a_classifiers(nodes, tmp_path):
     nodes.run("deploy", model, "--version=3")
     refused = nodes.run("rollout", "start", "3", "--hold-s=0", check=False)
     assert refused.returncode and "`--form tag-logits`" in refused.stderr
+
+
+@pytest.mark.parametrize(
+    ("classes", "level", "is_in_doubt"), [(10, -3, True), (10, 0.2, False), (1000, -9, False)]
+)
+def test_timms_configuration_does_not_show_a_tagger_to_be_a_classifier(
+    tmp_path, classes, level, is_in_doubt
+):
+    ending = [
+        constant("weights", np.zeros((10, classes), np.float32)),
+        constant("bias", np.linspace(level - 4, level + 4, classes, dtype=np.float32)),
+        node("Gemm", ["raw", "weights", "bias"], ["logits"]),
+    ]
+    recipe = {"input_size": [1, 28, 28], "crop_pct": 1, "mean": [0.5], "std": [0.5]}
+    config = {"architecture": "resnet18", "num_classes": classes, "pretrained_cfg": recipe}
+    (tmp_path / "config.json").write_text(json.dumps(config))
+    model = Model(ending_in(tmp_path / "m.onnx", ending, ["logits"]))
+    assert model.form.may_be_tags == is_in_doubt
+
+
+@open_bug("timm's configuration has no field for it, and its logits lie as a classifier's do")
+def test_nor_does_it_if_half_of_the_tags_are_likely(tmp_path):
+    config = {"architecture": "resnet18", "pretrained_cfg": {"input_size": [3, 12, 12]}}
+    (tmp_path / "config.json").write_text(json.dumps(config))
+    form = Model(write_tagger(tmp_path / "m.onnx", "Identity")).form
+    final_check(form.may_be_tags or form.is_tags, form)
 
 
 def test_a_bare_version_of_a_classifier_keeps_its_probabilities(nodes):

@@ -250,7 +250,9 @@ def test_a_model_served_in_int8_takes_the_place_of_the_original(photos, tmp_path
     original = Model(export(tmp_path, network), **SCALING)
     report = build(original.path, photos, serve="int8")
     served = Model(report.bundle / "model.onnx", **SCALING)
-    assert b"QuantizeLinear" in served.bytes and served.form == original.form
+    assert b"QuantizeLinear" in served.bytes and served.form.name == original.form.name
+    manifest = json.loads((report.bundle / "manifest.json").read_text())
+    assert manifest["output"] == original.outputs.spec(None)["output"]
     assert (served.input_name, served.output_name) == (original.input_name, original.output_name)
     pixels, _ = Images(photos, original.image_shape).read(np.arange(120))
     found, expected = (x.form.probabilities(x.run(pixels)) for x in (served, original))

@@ -65,11 +65,19 @@ pub fn read(
     let (scores, doubt) = match choose(graph, &samples, flags, head) {
         Ok(Some((name, form))) => {
             let is_shown = flags.form.is_some()
-                || head.is_some()
+                || head.is_some_and(|it| {
+                    it != Head::Presumed || !form::look_like_tags(&samples[name])
+                })
                 || form::proven(graph, name) != Meaning::Unclear
                 || form::cancel_out(&samples[name]);
             // Without photos there is neither `/classify` nor training, so nothing depends on it.
             let may_be_tags = form == Form::Logits && !is_shown && !input.tensors_only;
+            if form == Form::Logits && head == Some(Head::Presumed) && !may_be_tags {
+                notes.push(format!(
+                    "like timm, taking `{name}` as a classifier's logits; if a photo can have several \
+                     tags, pass `--form tag-logits`"
+                ));
+            }
             let scores = checked(graph, name, &samples[name], form, flags.threshold)?;
             (OutputSpec { may_be_tags, ..scores }, None)
         }
@@ -196,7 +204,9 @@ fn meaning(graph: &Graph, name: &str, rows: &[Vec<f32>], head: Option<Head>) -> 
             || guess == Meaning::Scores(Form::Logits));
     match (head, guess) {
         (Some(Head::Regression), _) => Meaning::Embedding,
-        (Some(Head::Classes), _) if is_raw && rows[0].len() > 1 => Meaning::Scores(Form::Logits),
+        (Some(Head::Classes | Head::Presumed), _) if is_raw && rows[0].len() > 1 => {
+            Meaning::Scores(Form::Logits)
+        }
         (Some(Head::Tags), _) if is_raw => Meaning::Scores(Form::TagLogits),
         (Some(Head::Tags), Meaning::Scores(form)) if !form.is_tags() => Meaning::Unclear,
         _ => guess,

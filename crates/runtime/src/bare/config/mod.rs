@@ -44,6 +44,8 @@ pub struct Config {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Head {
     Classes,
+    /// Its library takes every model for a classifier, though taggers are saved with it too.
+    Presumed,
     Tags,
     Regression,
 }
@@ -93,7 +95,7 @@ impl Config {
         };
         let labels = ["label_names", "id2label"].into_iter().find(|field| model.has(field));
         let labels = labels.map(|field| (model.name(field), model.values[field].clone()));
-        let head = transformers::head(&model).or(timm::fields(&model).map(|_| Ok(Head::Classes)));
+        let head = transformers::head(&model).or(timm::head(&model).map(Ok));
         Ok(Self { labels, head, ..config })
     }
 

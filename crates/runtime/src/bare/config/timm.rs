@@ -3,7 +3,7 @@
 use serde_json::json;
 use tailcut_bundle::manifest::Resize;
 
-use super::{Config, Fields, Geometry};
+use super::{Config, Fields, Geometry, Head};
 
 /// The part that describes photos, if the file is timm's. Early ones have no part of its own.
 pub fn fields(file: &Fields) -> Option<Fields> {
@@ -11,6 +11,16 @@ pub fn fields(file: &Fields) -> Option<Fields> {
         return Some(Fields { values: file.values["pretrained_cfg"].clone(), ..file.clone() });
     }
     (file.has("architecture") && file.has("input_size")).then(|| file.clone())
+}
+
+/// timm tells ImageNet's sets of classes by their sizes, and has no field that marks a tagger.
+pub fn head(file: &Fields) -> Option<Head> {
+    let classes =
+        file.values["num_classes"].as_u64().or(fields(file)?.values["num_classes"].as_u64());
+    Some(match classes {
+        Some(1000 | 1001 | 11_221 | 11_821 | 21_841..=21_843) => Head::Classes,
+        _ => Head::Presumed,
+    })
 }
 
 pub fn read(fields: &Fields) -> Config {
