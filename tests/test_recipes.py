@@ -90,6 +90,8 @@ DETR = processor("Detr", size={"shortest_edge": 800, "longest_edge": 1333})
         (processor("DeiT", size=256, resample=2), {}, recipe("squeeze", 256, "bilinear", "down")),
         (processor("Siglip"), {}, recipe("squeeze", 224, "bicubic", "down") | HALVES),
         (processor("ViT", do_normalize=False), {}, {"mean": [0], "std": [255]}),
+        (processor("ViT", do_normalize=None), {}, {"mean": [0], "std": [255]}),
+        (processor("ViT", do_normalize=None, do_rescale=None), {}, {"mean": [0], "std": [1]}),
         (processor("MobileViT", size=256, crop_size=224), {}, {"channels": "bgr", "std": [255]}),
         (processor("MobileViT", size=256, crop_size=224, do_normalize=True), {}, {"std": [255]}),
         (processor("ViT", do_flip_channel_order=True), {}, {"channels": "rgb"}),

@@ -144,12 +144,18 @@ impl Processor {
         let parts = ["ImageProcessor", "FeatureExtractor"].map(|word| name.split_once(word));
         let class = parts.into_iter().flatten().next().map_or(name, |(class, _)| class);
         let defaults = defaults_of(class).ok_or_else(|| file.unsupported(field))?;
-        let fields = file.or(defaults).or(json!({
+        let mut fields = file.or(defaults).or(json!({
             "do_resize": true, "size": 224, "default_to_square": true, "resample": 2,
             "do_center_crop": false, "crop_size": 224,
             "do_rescale": true, "rescale_factor": 1.0 / 255.0,
             "do_normalize": true, "image_mean": 0.5, "image_std": 0.5,
         }));
+        // transformers keeps a switch that is null, and Python takes that for false.
+        for (field, value) in file.values.as_object().into_iter().flatten() {
+            if field.starts_with("do_") && value.is_null() {
+                fields.values[field] = false.into();
+            }
+        }
         Ok(Self { class: class.into(), fields })
     }
 
