@@ -2,6 +2,8 @@
 
 import asyncio
 import io
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -88,3 +90,17 @@ def test_tags_and_an_embedding_come_by_the_deadline_or_are_refused(nodes, tmp_pa
         assert (client.embed(PHOTO).embedding == np.float32(embedded["embedding"])).all()
         with frozen(*fleet.pids("frontends")), pytest.raises(Refused):
             client.classify(PHOTO, deadline=0.2)
+
+
+@pytest.mark.parametrize("kind", ["GIF", "PNG", "JPEG"])
+def test_calls_may_share_an_image_that_has_only_been_opened(kind):
+    class SlowDisk(io.BytesIO):
+        def read(self, *size):
+            time.sleep(0.001)
+            return super().read(*size)
+
+    pixels = np.random.default_rng(0).integers(0, 256, (200, 200), np.uint8)
+    Image.fromarray(pixels).save(file := io.BytesIO(), kind)
+    image = Image.open(SlowDisk(file.getvalue()))
+    with ThreadPoolExecutor(4) as pool:
+        assert set(pool.map(file_of, [image] * 4)) == {file_of(Image.open(file))}

@@ -4,6 +4,7 @@ import io
 import json
 import os
 import struct
+import threading
 import zlib
 from dataclasses import dataclass
 from pathlib import Path
@@ -26,6 +27,17 @@ ORIENTATION = 0x112
 USUAL_MOST_BYTES = (16 << 20) - 1024
 MOST_WEBP_SIDE = 16_383
 
+_reading: list[threading.Lock] = []
+"""Pillow reads an image's file when it is first used, which two threads must not do at once."""
+
+
+def _renew_locks() -> None:
+    _reading[:] = (threading.Lock() for _ in range(251))
+
+
+_renew_locks()
+os.register_at_fork(after_in_child=_renew_locks)
+
 
 def file_of(photo: Photo) -> bytes:
     if isinstance(photo, bytes | bytearray | memoryview):
@@ -34,7 +46,8 @@ def file_of(photo: Photo) -> bytes:
         return Path(photo).read_bytes()
     if not hasattr(photo, "getexif"):
         raise BadRequest("bad_input", "pass a photo's path, its file's bytes, or a PIL image")
-    return _unread_jpeg(photo) or _encoded(photo)
+    with _reading[id(photo) % len(_reading)]:
+        return _unread_jpeg(photo) or _encoded(photo)
 
 
 def _unread_jpeg(image: "Image") -> bytes | None:
