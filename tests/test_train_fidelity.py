@@ -11,6 +11,7 @@ import pytest
 import torch
 
 from fleets import TAILCUT
+from open_bugs import final_check, open_bug
 from tailcut.train import Unusable
 from tailcut.train.balance import Classes
 from tailcut.train.derived import learning
@@ -50,6 +51,22 @@ def test_common_classes_do_not_make_up_for_a_rare_one_that_is_erased():
     classes, is_random = Classes(Form("logits"), np.eye(9)[given]), np.ones(len(given), bool)
     assert classes.uncommon_kept(np.eye(9)[given], is_random) > 0.99
     assert classes.uncommon_kept(np.eye(9)[given % 8], is_random) < 0.3
+
+
+UNMEASURED = open_bug("nothing shows what becomes of a class with no photo")
+
+
+@pytest.mark.parametrize(
+    ("classes", "rare"), [(3, 1), (3, 0), (30, 1), pytest.param(30, 0, marks=UNMEASURED)]
+)
+def test_nor_for_one_that_has_too_few_photos_to_be_judged_alone(classes, rare):
+    given = np.repeat(np.arange(3), [120, 120, rare])
+    scores, is_random = 9 * np.eye(classes), np.ones(len(given), bool)
+    sure, unsure = (Classes(Form("logits"), scores[given] / it) for it in (1, 20))
+    if rare:
+        assert sure.uncommon_kept(scores[given], is_random) > 0.9
+        assert unsure.uncommon_kept(scores[given % 2], is_random) > 0.75
+    final_check((kept := sure.uncommon_kept(scores[given % 2], is_random)) < 0.3, kept)
 
 
 def test_a_killed_worker_ends_the_run_and_the_next_one_carries_on(

@@ -14,6 +14,15 @@ from .forms import Form
 ENOUGH = 10
 """A class counts in full once it has this many photos. With fewer, its figures are mostly noise."""
 
+RARE = 20
+"""A class is rare if another is this many times as common."""
+
+FEW_CLASSES = 8
+"""Of more than these, ordinary traffic lacks some."""
+
+SURE = 0.5
+"""With this gap to another answer, a photo is no borderline case."""
+
 DEVIATIONS = 1.96
 """To each side, for 95% confidence."""
 
@@ -33,6 +42,7 @@ class Classes:
         self.given = np.column_stack([tags, ~tags.any(1)]) if form.is_tags else tags
         """[photos, classes]"""
         self.counts = self.given.sum(0)
+        self._scores = scores
 
     @property
     def weights(self) -> np.ndarray:
@@ -57,7 +67,28 @@ class Classes:
         rare = np.flatnonzero((counts > 0) & (usual < usual[self.counts > 0].mean() / 2))
         # Among many classes, some would look bad by chance.
         deviations = NormalDist().inv_cdf(1 - 0.025 / max(len(rare), 1))
-        return float(min([mean, *(interval(kept[x], counts[x], deviations)[1] for x in rare)]))
+        each = (interval(kept[x], counts[x], deviations)[1] for x in rare)
+        return float(min([mean, self._scarce_kept(rebuilt), *each]))
+
+    @property
+    def unseen(self) -> np.ndarray:
+        """The classes that have no photo, among enough photos to show that they are rare."""
+        return np.flatnonzero((self._is_scarce & (self.counts == 0))[: self._scores.shape[-1]])
+
+    @property
+    def _is_scarce(self) -> np.ndarray:
+        """For each class, whether it is rare, and has too few photos to be judged alone."""
+        return (self.counts < ENOUGH) & (RARE * (self.counts + 1) < self.counts.max())
+
+    def _scarce_kept(self, rebuilt: np.ndarray) -> float:
+        """Those get no benefit of the doubt. It is 0 if every clear case of theirs was lost, or if
+        one of a few classes has no photo at all."""
+        classes = self._scores.shape[-1]
+        if classes <= FEW_CLASSES and len(self.unseen):
+            return 0.0
+        is_sure = self._form.gap(self._scores).reshape(-1, 1) > SURE
+        kept = Classes(self._form, rebuilt).given[self.given & self._is_scarce & is_sure]
+        return float(kept.any() or not len(kept))
 
     def _kept(self, rebuilt: np.ndarray) -> np.ndarray:
         return (self.given & Classes(self._form, rebuilt).given).sum(0) / self.counts.clip(1)

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from numpy.typing import ArrayLike
 
-from .balance import Classes
+from .balance import RARE, Classes
 from .errors import Unusable
 from .forms import Form
 from .images import Images
@@ -20,8 +20,6 @@ MOST_IMAGES = 5000
 MOST_BYTES = 1 << 28
 ENOUGH_TO_CALIBRATE = 1000
 
-RARE = 20
-"""A class is rare if another is this many times as common."""
 ENOUGH_OF_A_RARE_CLASS = 40
 MOST_SEARCHED = 50_000
 

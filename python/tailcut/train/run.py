@@ -12,6 +12,7 @@ import numpy as np
 import onnx
 
 from . import bundle, executable, folder, normalisation, report
+from .balance import Classes
 from .codes import CODES, GRIDS, Stacked
 from .console import say
 from .cost import Stopwatch, multiply_adds
@@ -276,6 +277,12 @@ def _conclude(
             f"warning: the model quantises badly: in int8 it changes {1 - alone.agreement:.1%} of "
             "its answers even on whole photos, so no reconstruction does better than that\n"
             "hint: a request's `min_confidence` turns away the doubtful ones"
+        )
+    if len(unseen := Classes(model.form, job.held_out.exact).unseen):
+        first = labels[unseen[0]] if labels else unseen[0]
+        doubts.append(
+            f"warning: no photo was found for {len(unseen)} of the classes, such as `{first}`, so "
+            "reconstructions may erase them\nhint: add some to `--data`, or pass `--weights none`"
         )
     if images.unreadable:
         count, first = len(images.unreadable), min(images.unreadable)
