@@ -1,6 +1,9 @@
 """HEICs and AVIFs as phones and cameras lay them out get their own pixels."""
 
+import re
 import struct
+import subprocess
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -8,6 +11,7 @@ from PIL import Image, ImageOps
 
 from clients import request
 from fleets import DEMO_BUNDLE
+from tailcut.train import Unusable
 from test_heif import SIDE, heic, heif_enc, prepared  # noqa: F401
 from test_pixels import picture, saved
 
@@ -116,3 +120,44 @@ def test_a_heic_whose_picture_ends_before_its_data_is_refused(heic, tmp_path):  
     longer = data[4:] + b"what the picture lacks" * 9
     files = [container([(kind, properties, len(it).to_bytes(4) + it)]) for it in (data[4:], longer)]
     assert [row is None for row in prepared(tmp_path, files)] == [False, True]
+
+
+def test_colours_that_were_multiplied_by_alpha_are_not_darkened(tmp_path):
+    clear = SCENE.copy()
+    clear.putalpha(128)
+    assert distance(tmp_path, saved("AVIF", clear, quality=95, alpha_premultiplied=True), SCENE) < 2
+
+
+def test_tiles_that_repeat_their_grids_turn_are_turned_once(heic, tmp_path):  # noqa: F811
+    turn, (width, height) = box(b"irot", b"\2", False), SCENE.size
+    size = box(b"ispe", struct.pack(">II", width, height))
+    grid = b"grid", [size, turn], struct.pack(">2x2B2H", 0, 1, width, height)
+    halves = (SCENE.crop((left, 0, left + width // 2, height)) for left in (0, width // 2))
+    file = container([grid, *(coded(heic(it), turn) for it in halves)], [(b"dimg", 1, [2, 3])])
+    assert distance(tmp_path, file, SCENE.rotate(180)) < 2
+
+
+@pytest.mark.parametrize(("matrix", "range"), [(8, 0x80), (14, 0x80), (0, 0)])
+def test_colours_that_libheif_would_convert_wrongly_are_refused(tmp_path, matrix, range):
+    usual = saved("AVIF", SCENE, subsampling="4:4:4")
+    at = usual.index(b"colrnclx") + 12
+    odd = usual[:at] + struct.pack(">HB", matrix, range) + usual[at + 3 :]
+    assert [row is None for row in prepared(tmp_path, [usual, odd])] == [False, True]
+
+
+def test_training_stops_if_libheif_is_missing(tmp_path, monkeypatch):
+    (tmp_path / "libheif.so.1").touch()
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(tmp_path))
+    with pytest.raises(Unusable, match="`libheif1`"):
+        prepared(tmp_path, [saved("JPEG", SCENE), saved("AVIF", SCENE)])
+
+
+def test_no_avif_is_left_to_a_decoder_that_overlooks_damage(heif_enc, tmp_path, monkeypatch):  # noqa: F811
+    linked = subprocess.check_output(["ldd", heif_enc], text=True)
+    library = Path(re.search(r"libheif\S* => (\S+)", linked)[1]).read_bytes()
+    # This hides libaom, whether it is built in or a plugin.
+    (tmp_path / "libheif.so.1").write_bytes(library.replace(b"\0aom\0", b"\0odd\0"))
+    monkeypatch.setenv("LIBHEIF_PLUGIN_PATH", str(tmp_path / "none"))
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(tmp_path), prepend=":")
+    with pytest.raises(Unusable, match="libaom"):
+        prepared(tmp_path, [saved("AVIF", SCENE)])

@@ -94,6 +94,13 @@ pub enum PhotoError {
     Damaged(String),
 }
 
+impl PhotoError {
+    /// Whether another machine, or this one later, may well decode the same file.
+    pub fn is_machines_fault(&self) -> bool {
+        matches!(self, Self::NeedsLibheif(_) | Self::NoProcess(_))
+    }
+}
+
 const CUT_OFF: &str = "the file ends before the image does";
 
 fn damaged(problem: impl ToString) -> PhotoError {

@@ -50,8 +50,14 @@ pub fn header(file: &[u8]) -> Result<Header, PhotoError> {
         sizes.max_by_key(|it| u64::from(it.0) * u64::from(it.1)).unwrap_or_default();
     let has_alpha = of(b"auxC").any(|it| it.ends_with(b":alpha\0") || it.ends_with(b"auxid:1\0"));
     let encoding = if of(b"av1C").next().is_some() { Encoding::Avif } else { Encoding::Heic };
-    // The most that libheif 1.15 or 1.23 was seen to hold (journal 2134).
     let main = MainImage::of(file).unwrap_or_default();
+    if main.has_odd_colours {
+        return Err(PhotoError::Unsupported(
+            "programs disagree on this photo's colours, which are neither plain YCbCr nor RGB in \
+             the full range; save it again with the usual settings",
+        ));
+    }
+    // The most that libheif 1.15 or 1.23 was seen to hold (journal 2134).
     let planes = match (main.is_deep, main.has_quartered_colour) {
         (false, true) => 4,
         (false, false) => 6,
@@ -66,8 +72,13 @@ pub fn header(file: &[u8]) -> Result<Header, PhotoError> {
 /// How the photo itself is coded, or its first tile.
 #[derive(Default)]
 pub struct MainImage<'a> {
+    id: u64,
     pub coded_id: u64,
     pub is_grey: bool,
+    /// Its colours have been multiplied by its alpha.
+    pub is_premultiplied: bool,
+    /// libheif would convert them as if they were of another kind.
+    has_odd_colours: bool,
     /// The bytes whose first bit says that it uses the full range of values: its own, then its tile's.
     pub range_flags: Vec<&'a u8>,
     is_deep: bool,
@@ -90,9 +101,34 @@ impl<'a> MainImage<'a> {
                 _ => None,
             })?;
         let colours = properties.iter().filter(|it| it.0 == b"colr" && it.1.starts_with(b"nclx"));
-        let range_flags = colours.filter_map(|it| it.1.get(10)).collect();
-        let has_tiles = tile.is_some();
-        Some(Self { coded_id, is_grey, range_flags, is_deep, has_quartered_colour, has_tiles })
+        let range_flags = colours.clone().filter_map(|it| it.1.get(10)).collect();
+        // The matrices are numbered in ITU-T H.273.
+        let is_odd = |it: [u8; 3]| matches!(it, [0, 0, ..0x80] | [0, 8 | 10 | 11 | 13..=17, _]);
+        let has_odd_colours = !is_grey && colours.filter_map(|it| bytes_at(it.1, 8)).any(is_odd);
+        Some(Self {
+            id,
+            coded_id,
+            is_grey,
+            is_premultiplied: references(file).any(|it| it.name == b"prem" && it.from == id),
+            has_odd_colours,
+            range_flags,
+            is_deep,
+            has_quartered_colour,
+            has_tiles: tile.is_some(),
+        })
+    }
+
+    /// The indices by which its tiles, and its alpha's, repeat the turn or crop of the whole photo.
+    pub fn repeated_transformations(&self, file: &'a [u8]) -> Vec<&'a [u8]> {
+        let layers = references(file).filter(|it| it.name == b"auxl" && it.to == self.id);
+        let grids: HashSet<_> = layers.map(|it| it.from).chain([self.id]).collect();
+        let parts = references(file)
+            .filter(|it| it.name == b"dimg" && it.count > 1 && grids.contains(&it.from));
+        let tiles: HashSet<_> = parts.flat_map(Reference::targets).collect();
+        let mut own = properties_of(file, self.id).unwrap_or_default();
+        own.retain(|it| matches!(it.0, b"irot" | b"imir" | b"clap"));
+        let theirs = associations(file, |id| tiles.contains(&id), tiles.len()).unwrap_or_default();
+        theirs.into_iter().filter(|it| own.contains(&it.1)).map(|it| it.0).collect()
     }
 }
 
@@ -102,6 +138,15 @@ pub struct Reference<'a> {
     pub count: u64,
     from: u64,
     to: u64,
+    /// The others' ids, and the bytes in each.
+    more: (&'a [u8], u8),
+}
+
+impl Reference<'_> {
+    fn targets(self) -> impl Iterator<Item = u64> {
+        let (mut rest, bytes) = self.more;
+        iter::once(self.to).chain(iter::from_fn(move || number(&mut rest, bytes)))
+    }
 }
 
 pub fn references(file: &[u8]) -> impl Iterator<Item = Reference<'_>> {
@@ -110,24 +155,44 @@ pub fn references(file: &[u8]) -> impl Iterator<Item = Reference<'_>> {
     boxes(list).filter_map(move |(name, content)| {
         let (rest, id) = (&mut content?, id_bytes(version[0]));
         let (from, count) = (number(rest, id)?, number(rest, 2)?);
-        Some(Reference { name, from, count, to: number(rest, id)? })
+        Some(Reference { name, from, count, to: number(rest, id)?, more: (rest, id) })
     })
 }
 
-/// The name and content of each.
-fn properties_of(file: &[u8], item: u64) -> Option<Vec<(&[u8], &[u8])>> {
+/// Its name and content.
+type Property<'a> = (&'a [u8], &'a [u8]);
+
+fn properties_of(file: &[u8], item: u64) -> Option<Vec<Property<'_>>> {
+    Some(associations(file, |id| id == item, 1)?.into_iter().map(|it| it.1).collect())
+}
+
+/// The properties of so many wanted `items`, each with the bytes of the index that names it.
+fn associations(
+    file: &[u8],
+    is_wanted: impl Fn(u64) -> bool,
+    mut items: usize,
+) -> Option<Vec<(&[u8], Property<'_>)>> {
     let parts = content_of(meta(file)?, b"iprp")?;
     let all = Vec::from_iter(boxes(content_of(parts, b"ipco")?));
     let rest = &mut content_of(parts, b"ipma")?;
     let [version, _, _, flags] = *rest.split_off(..4)?.first_chunk()?;
     let (index_bytes, mask) = if flags & 1 == 0 { (1, 0x7f) } else { (2, 0x7fff) };
+    let mut found = Vec::new();
     for _ in 0..number(rest, 4)?.min(MOST_PARTS as u64) {
         let (id, count) = (number(rest, id_bytes(version))?, number(rest, 1)? as usize);
-        let mut indices = rest.split_off(..count * usize::from(index_bytes))?;
-        if id == item {
-            let indices = iter::from_fn(|| number(&mut indices, index_bytes));
-            let own = indices.filter_map(|index| all.get((index as usize & mask).checked_sub(1)?));
-            return own.map(|&(name, content)| Some((name, content?))).collect();
+        let indices = rest.split_off(..count * usize::from(index_bytes))?;
+        if !is_wanted(id) {
+            continue;
+        }
+        for bytes in indices.chunks(index_bytes.into()) {
+            let index = number(&mut { bytes }, index_bytes)? as usize & mask;
+            if let Some(&(name, content)) = index.checked_sub(1).and_then(|at| all.get(at)) {
+                found.push((bytes, (name, content?)));
+            }
+        }
+        items -= 1;
+        if items == 0 {
+            return Some(found);
         }
     }
     None

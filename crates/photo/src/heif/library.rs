@@ -16,6 +16,10 @@ const SECURITY_LIMIT: c_int = 1000;
 const RGB: c_int = 1;
 /// Both the form of three bytes to a pixel, and its only channel.
 const INTERLEAVED: c_int = 10;
+const INTERLEAVED_WITH_ALPHA: c_int = 11;
+const AV1: c_int = 4;
+/// It checks that a stream ends where its last block does, and dav1d does not.
+const STRICT_DECODER: &CStr = c"aom";
 
 type Object = *mut c_void;
 
@@ -53,6 +57,7 @@ impl Status {
 }
 
 pub struct Library {
+    has_strict_decoder: bool,
     new_context: unsafe extern "C" fn() -> Object,
     read: unsafe extern "C" fn(Object, *const u8, usize, *const c_void) -> Status,
     primary: unsafe extern "C" fn(Object, *mut Object) -> Status,
@@ -74,6 +79,7 @@ impl Library {
                 init(null());
             }
             Ok(Self {
+                has_strict_decoder: has_strict_decoder(library).unwrap_or(false),
                 new_context: *library.get("heif_context_alloc")?,
                 read: *library.get("heif_context_read_from_memory_without_copy")?,
                 primary: *library.get("heif_context_get_primary_image_handle")?,
@@ -89,20 +95,30 @@ impl Library {
     }
 
     /// The file's main image, upright and in 8 bits.
-    pub fn decode(&self, file: &[u8], is_avif: bool) -> Result<RgbImage, PhotoError> {
+    pub fn decode(
+        &self,
+        file: &[u8],
+        is_avif: bool,
+        is_premultiplied: bool,
+    ) -> Result<RgbImage, PhotoError> {
+        if is_avif && !self.has_strict_decoder {
+            let why = "only libheif 1.15 or later with libaom shows whether an AVIF is damaged";
+            return Err(PhotoError::NeedsLibheif(why.into()));
+        }
+        let (form, depth) =
+            if is_premultiplied { (INTERLEAVED_WITH_ALPHA, 4) } else { (INTERLEAVED, 3) };
         let (mut handle, mut image, mut stride) = (null_mut(), null_mut(), 0);
         // SAFETY: each object comes from a call that succeeded, and `file` outlives their use. The
-        // plane has `height` rows, `stride` bytes apart, each with three bytes for a pixel.
+        // plane has `height` rows, `stride` bytes apart, each with `depth` bytes for a pixel.
         unsafe {
             let context = (self.new_context)();
             (self.read)(context, file.as_ptr(), file.len(), null()).check()?;
             (self.primary)(context, &mut handle).check()?;
             let options = (self.new_options)();
             if is_avif && (*options).version >= 4 {
-                // It checks that a stream ends where its last block does, and dav1d does not.
-                (*options).decoder = c"aom".as_ptr();
+                (*options).decoder = STRICT_DECODER.as_ptr();
             }
-            (self.decode)(handle, &mut image, RGB, INTERLEAVED, options).check()?;
+            (self.decode)(handle, &mut image, RGB, form, options).check()?;
             let [width, height] = self.sides.map(|side| side(image, INTERLEAVED).max(0) as usize);
             let plane = (self.plane)(image, INTERLEAVED, &mut stride);
             if plane.is_null() || width * height == 0 {
@@ -110,12 +126,35 @@ impl Library {
             }
             let mut pixels = Vec::with_capacity(3 * width * height);
             for row in 0..height {
-                pixels.extend(std::slice::from_raw_parts(
-                    plane.add(row * stride as usize),
-                    3 * width,
-                ));
+                let row =
+                    std::slice::from_raw_parts(plane.add(row * stride as usize), depth * width);
+                match is_premultiplied {
+                    true => pixels.extend(row.as_chunks().0.iter().flat_map(divided_by_alpha)),
+                    false => pixels.extend(row),
+                }
             }
             Ok(RgbImage::from_raw(width as u32, height as u32, pixels).expect("they fill it"))
         }
+    }
+}
+
+fn divided_by_alpha(&[red, green, blue, alpha]: &[u8; 4]) -> [u8; 3] {
+    let alpha = u16::from(alpha);
+    let divided = |value| (255 * u16::from(value) + alpha / 2).checked_div(alpha).unwrap_or(0);
+    [red, green, blue].map(|value| divided(value).min(255) as u8)
+}
+
+/// Fails for a release that lets no decoder be chosen.
+fn has_strict_decoder(library: &libloading::Library) -> Result<bool, libloading::Error> {
+    let mut decoders = [null_mut(); 16];
+    // SAFETY: these are the signatures in `heif.h`. The first fills no more places than it is given.
+    unsafe {
+        let list: unsafe extern "C" fn(c_int, *mut Object, c_int) -> c_int =
+            *library.get("heif_get_decoder_descriptors")?;
+        let name: unsafe extern "C" fn(Object) -> *const c_char =
+            *library.get("heif_decoder_descriptor_get_id_name")?;
+        let count = list(AV1, decoders.as_mut_ptr(), decoders.len() as c_int);
+        let mut names = decoders.into_iter().take(count as usize).map(|it| name(it));
+        Ok(names.any(|it| !it.is_null() && CStr::from_ptr(it) == STRICT_DECODER))
     }
 }

@@ -57,7 +57,11 @@ impl<'a> Decoder<'a> {
         };
         // libheif leaves greys in a limited range as they are, so we stretch those.
         let mended = mended(file, &main, has_full_range || main.is_grey);
-        let mut image = library.decode(&mended, header(file)?.encoding == Encoding::Avif)?;
+        let mut image = library.decode(
+            &mended,
+            header(file)?.encoding == Encoding::Avif,
+            main.is_premultiplied,
+        )?;
         if main.is_grey && !has_full_range {
             let stretched = |grey: u8| (u16::from(grey.clamp(16, 235) - 16) * 255 + 109) / 219;
             image.iter_mut().for_each(|grey| *grey = stretched(*grey) as u8);
@@ -70,11 +74,15 @@ impl<'a> Decoder<'a> {
 }
 
 /// The file as libheif is to read it.
-fn mended(file: &[u8], main: &MainImage, has_full_range: bool) -> Vec<u8> {
+fn mended<'a>(file: &'a [u8], main: &MainImage<'a>, has_full_range: bool) -> Vec<u8> {
     let mut copy = file.to_vec();
     let place = |byte: &u8| std::ptr::from_ref(byte).addr() - file.as_ptr().addr();
     for flags in &main.range_flags {
         copy[place(flags)] = if has_full_range { FULL_RANGE } else { 0 };
+    }
+    // Some encoders write these, and libheif would then turn each tile as well.
+    for index in main.repeated_transformations(file) {
+        copy[place(&index[0])..][..index.len()].fill(0);
     }
     // Old releases refuse a gain map or EXIF that is for two images, as from iOS 18 on. We need neither.
     for reference in boxes::references(file).filter(|it| it.count > 1 && it.name != b"dimg") {

@@ -3,9 +3,9 @@
 
 use std::fs;
 use std::io::{self, Read, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use tailcut_bundle::manifest::InputSpec;
@@ -72,6 +72,17 @@ fn from_json<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
     serde_json::from_str(text)
 }
 
+/// `None` if the file is at fault. Skipping those that this machine cannot decode would skew the data.
+fn read_photo(path: &Path, input: &InputSpec) -> Result<Option<Vec<u8>>> {
+    let Ok(file) = fs::read(path) else { return Ok(None) };
+    match Photo::open(&file, input).and_then(Photo::decode) {
+        Err(error) if error.is_machines_fault() => {
+            bail!("cannot read `{}`: {error}", path.display())
+        }
+        row => Ok(row.ok().map(Vec::from)),
+    }
+}
+
 impl Step {
     pub fn run(self) -> Result<()> {
         let mut out = io::stdout().lock();
@@ -102,8 +113,8 @@ impl Step {
             }
             Self::ReadPhotos { files, input } => {
                 input.validate().map_err(|problem| anyhow!(problem))?;
-                let row = |path| Photo::open(&fs::read(path).ok()?, &input).ok()?.decode().ok();
-                for row in files.into_iter().map(row) {
+                for path in files {
+                    let row = read_photo(&path, &input)?;
                     out.write_all(&[row.is_some().into()])?;
                     out.write_all(&row.unwrap_or_default())?;
                 }
