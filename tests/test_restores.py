@@ -1,7 +1,9 @@
 """A store that comes back with another history, under nodes that kept running."""
 
 import json
+import os
 import shutil
+import signal
 import time
 from contextlib import contextmanager, nullcontext
 
@@ -10,7 +12,6 @@ import pytest
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, copy_of, frozen, wait_until
 from monitoring import is_ready
-from open_bugs import final_check, open_bug
 from test_cut_off import island
 from test_lost_stores import classifier, wait_for_nodes_to_follow, wipe_unseen
 from test_withdrawals import answer, cut_off
@@ -151,7 +152,6 @@ def test_status_says_how_to_bring_back_a_model_whose_removal_the_store_has_lost(
     wait_until(lambda: answer(fleet, images[:1]) == "2", "the nodes to follow")
 
 
-@open_bug("any later order makes up for it in the store's count")
 def test_a_lost_order_holds_though_another_comes_before_the_nodes_look(nodes, images):
     @contextmanager
     def another_order(*pids):
@@ -164,15 +164,79 @@ def test_a_lost_order_holds_though_another_comes_before_the_nodes_look(nodes, im
     wait_until(lambda: answer(fleet, images[:1]) in {"1", "2"}, "an answer")
     logs = [it.read_text() for it in nodes.folder.glob("node-*.log")]
     seen = answer(fleet, images[:1])
-    final_check(seen == "1" and all("has lost orders" in it for it in logs), seen)
+    assert seen == "1" and all("has lost orders" in it for it in logs)
 
 
-@open_bug("only the nodes that were running remember the order")
+def wait_until_noticed(nodes, count=2):
+    def noticed():
+        return nodes.run("status", "--json").stdout.count('"foreign"')
+
+    wait_until(lambda: noticed() == count, "the nodes to read the store")
+
+
+@pytest.mark.parametrize(
+    "later", [["deploy", SECOND], ["rollout", "start", "1", "--manual", "--detach"]]
+)
+def test_nor_does_a_later_order_on_the_same_model_bring_back_what_was_undeployed(
+    nodes, images, later
+):
+    @contextmanager
+    def another_order(*pids):
+        with frozen(*pids):
+            yield
+            nodes.run(*later)
+
+    _, fleet = lose_an_order(nodes, ["undeploy", "fashion", "--force"], another_order)
+    wait_until_noticed(nodes)
+    assert answer(fleet, images[:1]) in {"unavailable", "unknown_model"}
+
+
 def test_a_lost_order_holds_for_nodes_that_start_afterwards(nodes, images):
-    lose_an_order(nodes, ["rollout", "rollback"])
+    server, fleet = lose_an_order(nodes, ["rollout", "rollback"])
+    wait_until_noticed(nodes)
     nodes.server().ready()
-    seen = answer(nodes.frontend(), images[:1])
-    final_check(seen != "2", seen)
+    assert answer(nodes.frontend(), images[:1]) == "1"
+    for pid in [server.process.pid, *fleet.pids("frontends")]:
+        os.kill(pid, signal.SIGTERM)
+    wait_until_noticed(nodes)
+    assert answer(fleet := nodes.frontend(), images[:1]) == "1"
+    nodes.run("rollout", "rollback")
+    nodes.run("rollout", "start", "2", "--hold-s=1")
+    assert answer(fleet, images[:1]) == "2"
+
+
+def test_a_lost_removal_holds_for_them_too_until_the_model_is_deployed_again(nodes, images):
+    _, old = lose_an_order(nodes, ["undeploy", "fashion", "--force"])
+    wait_until_noticed(nodes)
+    nodes.server().ready()
+    assert answer(new := nodes.frontend(), images[:1]) in {"unavailable", "unknown_model"}
+    nodes.run("deploy", DEMO_BUNDLE)
+    for fleet in [old, new]:
+        wait_until(lambda it=fleet: answer(it, images[:1]) == "1", "the version that was deployed")
+
+
+def test_lost_settings_hold_until_they_are_given_again(nodes):
+    order = ["configure", "fashion", "--default-min-confidence=0.9"]
+    lose_an_order(nodes, order)
+    wait_until_noticed(nodes)
+    nodes.run(*order)
+    wait_until_noticed(nodes, count=0)
+
+
+def test_a_restore_is_followed_though_etcd_holds_several_elections(nodes, images):
+    etcd = nodes.enter_context(Etcd(nodes.folder))
+    nodes.environment["TAILCUT_STORE"] = etcd.address
+    nodes.run("deploy", DEMO_BUNDLE, f"--bundle-store={nodes.folder}/bundles")
+    (server := nodes.server()).ready()
+    fleet = nodes.frontend()
+    etcd.pass_revisions(30)
+    etcd.back_up()
+    nodes.run("undeploy", "fashion", "--force")
+    with frozen(server.process.pid, *fleet.pids("frontends")):
+        etcd.lose_data()
+        etcd.__exit__()
+        etcd.start()
+    wait_until(lambda: answer(fleet, images[:1]) == "1", "the backup's model")
 
 
 def test_one_server_that_follows_a_refilled_store_stops_no_other(nodes, images):

@@ -186,7 +186,7 @@ pub async fn deploy_to(
     let version =
         Version { digest, stored_in, group_size: code.k, tensors, offers, exact_only, answers };
     loop {
-        let transaction = read_and_check(store, bundle).await?;
+        let mut transaction = read_and_check(store, bundle).await?;
         let first = || Model::new(name, version_name, version.clone());
         let mut model = transaction.model()?.unwrap_or_else(first);
         if !model.versions.contains_key(version_name) {
@@ -197,6 +197,11 @@ pub async fn deploy_to(
         // A place that another `deploy` has named meanwhile beats one that we only remembered.
         if bundle_store.is_some() || as_read.is_some_and(|it| it.stored_in == entry.stored_in) {
             *entry = Version { answers, ..version.clone() };
+        }
+        // To the nodes this is the model's first version, so it is the one that serves.
+        if transaction.lost.as_ref().is_some_and(|it| it.model.is_none()) {
+            transaction.settle();
+            model = model.settled(version_name, None);
         }
         if let Some(model) = transaction.write_model(model).await? {
             return Ok(model);

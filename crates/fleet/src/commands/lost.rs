@@ -2,7 +2,7 @@
 //!
 //! A record's first version serves at once, so it must be the one that the nodes serve already.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tailcut_bundle::{Bundle, Manifest};
 
 use crate::records::{Model, Plan, Report, Transaction};
@@ -69,7 +69,22 @@ pub async fn rejoin(
     ensure!(is_theirs || !plan.has_trial(), warning);
     let settle = |transaction: &mut Transaction| {
         let model = transaction.existing_model()?;
+        transaction.settle();
         model.version(version).map(|_| model.settled(version, None))
     };
     Model::transact(store, name, settle).await.map(drop)
+}
+
+/// Before a rollback, if nodes do not follow the record. They would take none of its steps, so it is
+/// only stored, if it ends on the version that they serve.
+pub async fn roll_back_again(store: &dyn Store, fleet: &[Report], model: &Model) -> Result<()> {
+    let Some(warning) = warnings::foreign(model, fleet) else { return Ok(()) };
+    let finish = |transaction: &mut Transaction| {
+        let model = transaction.existing_model()?.roll_back(0).ok().and_then(|it| it.rolled_back());
+        let theirs = transaction.lost.as_ref().and_then(|it| it.model.as_ref());
+        model
+            .filter(|it| theirs.is_some_and(|theirs| theirs.current == it.current))
+            .context(warning.clone())
+    };
+    Model::transact(store, &model.name, finish).await.map(drop)
 }

@@ -269,6 +269,9 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
             make_way(store, &name, version, &fleet).await?;
         }
     }
+    if let Order::Rollback(_) = order {
+        lost::roll_back_again(store, &fleet, &before).await?;
+    }
     if order.needs_agreement() && mirror_of(&before).is_some() {
         (before, fleet) = ask_for_counts(store, &name).await?;
         check_agreement(&before, &fleet)?;
@@ -279,7 +282,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
         let now = transaction.existing_model()?;
         if let Order::Start(start) = order {
             if start.version == now.current && !start.plan().has_trial() {
-                transaction.metadata.impose(&name);
+                transaction.impose();
             }
             if let Some(identity) = start.identity() {
                 transaction.metadata.remember_order(&name, &identity);

@@ -54,12 +54,18 @@ pub async fn follow_store(
         if next.asked_at < pushed.heard_at {
             next.pushed = pushed;
         }
+        let lost_orders = next.lost_orders.clone();
         view.send_if_modified(|view| {
             let old = std::mem::replace(view, next);
             std::mem::take(&mut is_new) || old.pushed != view.pushed
         });
         context.has_read.notify_one();
         publish(&declared, bundles.into());
+        if let Err(error) =
+            lost_orders.report(&*session.store, session.me.kind, &replica.snapshot).await
+        {
+            tracing::warn!("cannot tell other nodes of the lost orders yet: {error:#}");
+        }
         replica.wait().await;
     }
 }

@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 use super::lost_orders::LostOrders;
 use crate::records::{
-    Confirmed, Contents, Epoch, Model, Number, Placement, Settings, StoreId, StoreKey, Terms,
-    Version,
+    Confirmed, Contents, Epoch, Model, Number, Order, Placement, Settings, StoreId, StoreKey,
+    Terms, Version,
 };
 
 #[derive(Clone, Default)]
@@ -32,8 +32,9 @@ pub struct View {
     terms: BTreeMap<String, Terms>,
     /// The models that are wholly as that reading had them.
     current: BTreeSet<String>,
-    /// As in [`Confirmed`].
+    /// These two are as in [`Confirmed`].
     declined: BTreeSet<String>,
+    may_lack_orders: bool,
     pub pushed: Pushed,
     /// The last that the store had.
     pub key: Option<StoreKey>,
@@ -42,7 +43,7 @@ pub struct View {
     origins: BTreeMap<String, Option<StoreId>>,
     /// Each model with each store that it has ever come from. Such a store is back only by a restore.
     former_origins: BTreeSet<(String, StoreId)>,
-    lost_orders: LostOrders,
+    pub lost_orders: LostOrders,
     /// The digests of those of our versions whose names this store gives to other bundles.
     renamed: BTreeSet<String>,
     /// The model for requests that name none.
@@ -112,6 +113,7 @@ impl View {
         Confirmed {
             models: self.current.clone(),
             declined: self.declined.clone(),
+            may_lack_orders: self.may_lack_orders,
             at: self.asked_at.map(Instant::into_std),
         }
     }
@@ -140,7 +142,11 @@ impl View {
         {
             self.terms.insert(name.clone(), Terms { number: self.number, ..Terms::default() });
         }
-        self.terms.extend(self.lost_orders.undeployed());
+        for (name, order) in self.lost_orders.undeployed() {
+            let known = before.get(&name).map(|it| it.number).unwrap_or_default();
+            let number = known.max(Number { order, steps: 0 });
+            self.terms.insert(name, Terms { number, ..Terms::default() });
+        }
     }
 
     pub fn adopt(&mut self, fresh: &Contents) {
@@ -148,7 +154,13 @@ impl View {
         self.store = fresh.key.as_ref().map(StoreKey::id);
         self.key = fresh.key.clone().or(self.key.take());
         self.number = fresh.epoch().number;
-        self.lost_orders.follow(&self.terms, fresh);
+        self.may_lack_orders = fresh.election.is_some_and(|it| it.may_have_lost_writes());
+        for Order { name, model, settings, .. } in self.lost_orders.follow(&self.models, fresh) {
+            self.models.remove(&name);
+            self.models.extend(model.map(|it| (name.clone(), it)));
+            self.origins.insert(name.clone(), self.store);
+            self.settings.insert(name, settings);
+        }
 
         self.models.retain(|name, _| !fresh.was_undeployed(name) || self.lost_orders.concern(name));
         self.origins.retain(|name, _| self.models.contains_key(name));
@@ -172,6 +184,7 @@ impl View {
             let is_lost = !fresh.models.contains_key(name) || fresh.damage.contains_key(name);
             self.models.contains_key(name)
                 && (self.is_foreign(name) && fresh.has_record(name)
+                    || self.lost_orders.concern(name)
                     || is_lost && fresh.settings.get(name).is_none_or(|it| it.epoch == 0))
         });
         self.settings.extend(kept);

@@ -7,6 +7,7 @@ use anyhow::{Result, bail};
 use super::epoch::{Epoch, Number, Terms};
 use super::metadata::Metadata;
 use super::model::Model;
+use super::order::{History, LostOrder, Order, SignedOrder};
 use super::settings::Settings;
 use super::store_key::StoreKey;
 use crate::store::{Election, Snapshot, Store};
@@ -26,6 +27,10 @@ pub(crate) struct Contents {
     /// A store has none until a command has written to it.
     pub key: Option<StoreKey>,
     pub election: Option<Election>,
+    /// By model, its latest order. A folder has none.
+    pub orders: BTreeMap<String, SignedOrder>,
+    /// Those that nodes have reported, if they are in force.
+    pub lost: Vec<LostOrder>,
 }
 
 impl Contents {
@@ -56,7 +61,30 @@ impl Contents {
         all.unranked = unranked.cloned().collect();
         all.metadata.rank_all(&mut all.models);
         all.models.values_mut().for_each(|model| all.metadata.restore_answers(model));
+        let orders = snapshot.metadata.iter().filter_map(|(key, json)| {
+            Some((key.strip_prefix(SignedOrder::KEYS)?.into(), SignedOrder::parse(json)?))
+        });
+        all.orders = orders.collect();
+        let reported = snapshot.lost.values().filter_map(|json| serde_json::from_str(json).ok());
+        all.lost = reported.filter(|it| all.vouches_for(it)).collect();
         all
+    }
+
+    pub fn history_of(&self, model: &str) -> History {
+        self.orders.get(model).and_then(SignedOrder::read).map(|it| it.history).unwrap_or_default()
+    }
+
+    /// Whether this store once confirmed the order, and has forgotten it with no restore.
+    pub fn has_lost(&self, order: &Order) -> bool {
+        self.key.as_ref().is_some_and(|key| key.id() == order.store)
+            && self.election.is_some_and(|now| now.follows(order.election))
+            && !self.history_of(&order.name).supersedes(&order.history)
+    }
+
+    /// Whether a node's report is of an order that an administrator gave, and the store has lost.
+    pub fn vouches_for(&self, LostOrder { signed, .. }: &LostOrder) -> bool {
+        signed.read().is_some_and(|it| self.has_lost(&it))
+            && self.key.as_ref().is_some_and(|key| signed.is_signed_by(key))
     }
 
     pub fn epoch(&self) -> Epoch {

@@ -25,6 +25,8 @@ use super::settings::Defaults;
 pub const GRACE: Duration = Duration::from_secs(2);
 /// How long a [quorum](crate::processes::Quorum) of servers stands in for a frontend's lease.
 pub(crate) const VOTE_TERM: Duration = Duration::from_secs(10);
+/// How long a server has to report an order that it knows of and the store lacks.
+const TIME_TO_REPORT: Duration = Duration::from_secs(10);
 const ALL_TRAFFIC: u32 = 1_000_000;
 /// The share of a version that answers only the requests which name it.
 const BY_NAME: u32 = 1;
@@ -117,6 +119,8 @@ pub(crate) struct Confirmed {
     pub at: Option<Instant>,
     /// Those of which that reading had a record that the frontend does not follow.
     pub declined: BTreeSet<String>,
+    /// The store may have lost orders that no node has reported yet.
+    pub may_lack_orders: bool,
 }
 
 /// How far a process has followed the store. Servers send theirs on every link.
@@ -172,9 +176,12 @@ impl Announcement {
         })
     }
 
-    /// Whether its terms for the model are from a reading that it asked for after that time.
-    pub(crate) fn has_read(&self, model: &str, since: Instant) -> bool {
-        self.confirmed.at > Some(since) && self.confirmed.models.contains(model)
+    /// Whether its own reading of the model overrules the terms that it has known of `since` then.
+    pub(crate) fn has_read(&self, model: &str, theirs: Option<&Terms>, since: Instant) -> bool {
+        let may_be_lost = self.confirmed.may_lack_orders
+            && theirs.is_some_and(|it| it.number.order > self.epoch.number.order);
+        self.confirmed.at > Some(since + TIME_TO_REPORT * u32::from(may_be_lost))
+            && self.confirmed.models.contains(model)
     }
 
     pub fn encode_for(&self, peer: Option<SocketAddr>) -> Arc<[u8]> {
@@ -223,7 +230,7 @@ impl Announcement {
     fn keeps_to(&self, server: &Self, since: Instant, digest: &str) -> bool {
         self.epoch.models.iter().all(|(name, ours)| {
             !ours.shares.contains_key(digest)
-                || self.has_read(name, since)
+                || self.has_read(name, server.epoch.models.get(name), since)
                 || match server.epoch.models.get(name) {
                     Some(theirs) => theirs.allow(ours, digest),
                     None => self.epoch.number >= server.epoch.number,
@@ -296,6 +303,20 @@ mod tests {
             let is_allowed = |own| terms(ordered, 2).allow(&terms(own, 1), &BUNDLE.to_string());
             assert!(!is_allowed(before) && is_allowed(ordered), "{ordered:?}");
         }
+    }
+
+    #[test]
+    fn a_server_has_time_to_report_an_order_that_the_store_may_have_lost() {
+        let (server, since) = (at(6, None, 0.0), Instant::now());
+        let may_use = |may_lack_orders, after| {
+            let (models, read_at) = (["m".into()].into(), Some(since + after));
+            let confirmed =
+                Confirmed { models, at: read_at, may_lack_orders, ..Confirmed::default() };
+            Announcement { confirmed, ..at(5, Some(1), 0.0) }.may_use(&server, since, BUNDLE)
+        };
+        assert!(
+            may_use(false, GRACE) && !may_use(true, GRACE) && may_use(true, 2 * TIME_TO_REPORT)
+        );
     }
 
     #[test]

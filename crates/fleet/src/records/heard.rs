@@ -27,7 +27,7 @@ impl HeardTerms {
 
     /// The store has the last word on whatever we heard before we read it.
     pub fn forget_settled(&mut self, ours: &Announcement) {
-        self.0.retain(|name, (_, since)| !ours.has_read(name, *since));
+        self.0.retain(|name, (theirs, since)| !ours.has_read(name, Some(theirs), *since));
     }
 
     pub fn allow(&self, ours: &Announcement, bundle: Digest) -> bool {

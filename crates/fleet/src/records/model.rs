@@ -202,6 +202,11 @@ impl Model {
         }
     }
 
+    /// The other end of the rollout.
+    pub fn other_live(&self, version: &str) -> Option<&str> {
+        self.live_by_name().map(|(name, _)| name.as_str()).find(|name| *name != version)
+    }
+
     pub fn is_live(&self, version: &str) -> bool {
         self.current == version || self.rollout.as_ref().is_some_and(|it| it.to == version)
     }

@@ -71,7 +71,7 @@ impl StoreKey {
         *order >= self.order && self.has_signed(&text(*bundle, *order), signature)
     }
 
-    fn has_signed(&self, text: &[u8], signature: &[u8]) -> bool {
+    pub(super) fn has_signed(&self, text: &[u8], signature: &[u8]) -> bool {
         UnparsedPublicKey::new(&ED25519, &self.public).verify(text, signature).is_ok()
     }
 }
@@ -82,6 +82,10 @@ pub struct Signer {
 }
 
 impl Signer {
+    pub(super) fn signature_of(&self, text: &[u8]) -> impl AsRef<[u8]> + use<> {
+        self.keys.sign(text)
+    }
+
     pub(crate) fn sign(&self, epoch: &Epoch) -> Result<Arc<[u8]>> {
         let json = serde_json::to_vec(epoch)?;
         Ok([self.keys.sign(&json).as_ref(), &json].concat().into())

@@ -9,10 +9,11 @@ use super::checksum::Checksum;
 use super::contents::{Contents, settings_of};
 use super::metadata::Metadata;
 use super::model::Model;
+use super::order::{History, LostOrder, Order, SignedOrder};
 use super::report::Report;
 use super::settings::Settings;
 use super::store_key::StoreKey;
-use crate::store::{Entry, Section, Store};
+use crate::store::{Election, Entry, Section, Store};
 
 pub(crate) struct Transaction<'a> {
     store: &'a dyn Store,
@@ -25,15 +26,24 @@ pub(crate) struct Transaction<'a> {
     model: Option<Model>,
     settings: Option<Settings>,
     pub metadata: Metadata,
-    /// As in [`Contents`].
+    /// These three are as in [`Contents`].
     blocked: Option<String>,
+    election: Option<Election>,
+    history: History,
+    /// The outcome of the latest order on the model that the store has lost.
+    pub lost: Option<Order>,
+    /// This order says what is to serve, whatever came before it.
+    settles: bool,
 }
 
 impl<'a> Transaction<'a> {
     pub async fn of(store: &'a dyn Store, name: &'a str) -> Result<Self> {
         let mut stored = store.snapshot().await?;
-        let Contents { mut models, mut settings, mut metadata, blocked, .. } =
-            Contents::of(&stored);
+        let contents = Contents::of(&stored);
+        let history = contents.history_of(name);
+        let Contents { mut models, mut settings, mut metadata, blocked, election, lost, .. } =
+            contents;
+        let lost = lost.iter().filter_map(LostOrder::outcome).filter(|it| it.name == name);
         // An `undeploy` that is killed on a folder may leave this behind.
         if !stored.models.contains_key(name) && settings.get(name).is_some_and(|it| it.undeployed) {
             metadata.forget_deployment(name);
@@ -49,7 +59,22 @@ impl<'a> Transaction<'a> {
             settings: settings.remove(name),
             metadata,
             blocked,
+            election,
+            history,
+            lost: lost.max_by_key(|it| it.history.latest()),
+            settles: false,
         })
+    }
+
+    /// Has the nodes follow what this writes, though they keep to an order that the store has lost.
+    pub fn settle(&mut self) {
+        self.settles = true;
+    }
+
+    /// Likewise, and also if they have the model from another store.
+    pub fn impose(&mut self) {
+        self.settle();
+        self.metadata.impose(self.name);
     }
 
     /// Whether the model has a record, even one that cannot be read.
@@ -111,8 +136,9 @@ impl<'a> Transaction<'a> {
         let mut settings = self.settings().unwrap_or_default();
         let is_back = !self.exists() && std::mem::take(&mut settings.undeployed);
         if is_back {
-            self.metadata.impose(self.name);
+            self.impose();
         }
+        self.settles |= !self.exists();
         // A model has this key from the start, so that its loss can be told. It gains its checksum too.
         let is_new = !self.exists() && !self.has_settings();
         let is_due =
@@ -127,23 +153,25 @@ impl<'a> Transaction<'a> {
         if is_new {
             writes.reverse();
         }
-        Ok(self.write(&writes).await?.then_some(model))
+        Ok(self.write(&writes, Some(&model), &settings).await?.then_some(model))
     }
 
     /// Likewise.
     pub async fn write_settings(mut self, mut settings: Settings) -> Result<Option<Settings>> {
         let json = self.revise(&mut settings)?;
-        Ok(self.write(&[(Section::Settings, self.name, Some(&json))]).await?.then_some(settings))
+        let writes = [(Section::Settings, self.name, Some(&*json))];
+        Ok(self.write(&writes, self.model.as_ref(), &settings).await?.then_some(settings))
     }
 
     /// Removes the model's record, if it has one, and leaves it these settings.
     pub async fn remove_model(mut self, mut settings: Settings) -> Result<bool> {
+        self.settle();
         self.metadata.forget_deployment(self.name);
         let json = self.revise(&mut settings)?;
         // The record goes first, or the model would be served without its settings for a moment.
         let removal = self.exists().then_some((Section::Models, self.name, None));
         let writes = removal.into_iter().chain([(Section::Settings, self.name, Some(&*json))]);
-        self.write(&Vec::from_iter(writes)).await
+        self.write(&Vec::from_iter(writes), None, &settings).await
     }
 
     fn revise(&mut self, settings: &mut Settings) -> Result<String> {
@@ -152,7 +180,39 @@ impl<'a> Transaction<'a> {
         settings.to_json()
     }
 
-    async fn write(&self, writes: &[Entry<'_>]) -> Result<bool> {
+    /// The stored form of the [`Order`] that leaves this model and these settings, if the store is etcd.
+    fn sign(
+        &self,
+        key: &StoreKey,
+        model: Option<&Model>,
+        settings: &Settings,
+    ) -> Result<Option<String>> {
+        let Some(election) = self.election else { return Ok(None) };
+        let model = model.map(|it| {
+            let live = it.live_by_name().map(|(name, version)| (name.clone(), version.clone()));
+            Model { versions: live.collect(), earlier: Vec::new(), ..it.clone() }
+        });
+        let settings = Settings { retired: [].into(), ..settings.clone() };
+        let is_given_again = self.lost.as_ref().is_some_and(|lost| {
+            let digests = |it: &Model| Vec::from_iter(it.live().map(|it| it.digest.clone()));
+            lost.model.as_ref().map(digests) == model.as_ref().map(digests)
+                && (lost.settings.defaults, &lost.settings.placement)
+                    == (settings.defaults, &settings.placement)
+        });
+        let history = self.history.clone().then(key.order, self.settles || is_given_again);
+        let order =
+            Order { store: key.id(), election, name: self.name.into(), history, model, settings };
+        let signed = SignedOrder::new(&order, &key.signer(self.store.admin_token())?)?;
+        Checksum::FIELD.write(&signed).map(Some)
+    }
+
+    /// Makes the `writes`, which leave this `model` and these `settings`.
+    async fn write(
+        &self,
+        writes: &[Entry<'_>],
+        model: Option<&Model>,
+        settings: &Settings,
+    ) -> Result<bool> {
         if let Some(why) = &self.blocked {
             bail!("{why}");
         }
@@ -165,6 +225,8 @@ impl<'a> Transaction<'a> {
         let json = Checksum::ENTRY.write(&self.metadata)?;
         let last = StoreKey::parse(self.stored_key.as_ref());
         let key = StoreKey::for_next_order(last, self.store.admin_token())?;
+        let (order, order_key) =
+            (self.sign(&key, model, settings)?, [SignedOrder::KEYS, self.name].concat());
         let key = Checksum::FIELD.write(&key)?;
         // A model's rank changes only once it has come or gone, in case this is killed on a folder.
         // Every node would be sent it, so it is left out if it has not changed.
@@ -172,6 +234,7 @@ impl<'a> Transaction<'a> {
         let metadata = &*Vec::from_iter((!read.contains(&metadata)).then_some(metadata));
         let has_record = writes.iter().any(|(section, ..)| *section == Section::Models);
         let mut writes = if has_record { [writes, metadata] } else { [metadata, writes] }.concat();
+        writes.extend(order.as_deref().map(|json| (Section::Metadata, &*order_key, Some(json))));
         // This changes every time, so no reading that began before the last write still holds.
         writes.push((Section::Metadata, StoreKey::KEY, Some(&key)));
         self.store.write_if(&read, &writes).await

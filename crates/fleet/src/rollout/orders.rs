@@ -166,6 +166,13 @@ impl Model {
         Ok(self)
     }
 
+    /// As it will be once the rollback under way has ended.
+    pub(crate) fn rolled_back(&self) -> Option<Self> {
+        let version = self.withdrawn()?;
+        let outcome = Outcome::RolledBack { version: version.into(), reason: ON_REQUEST.into() };
+        Some(self.settled(self.other_live(version)?, Some(outcome)))
+    }
+
     /// The version that takes over if this live one is undeployed: the other end of the rollout, else
     /// the one that served before, else the only one that may, if it is untried. It never guesses.
     pub fn successor(&self, version: &str) -> Option<&str> {

@@ -107,12 +107,13 @@ impl Etcd {
         snapshot: &mut Snapshot,
         since: Option<i64>,
     ) -> Result<Option<bool>> {
-        let roots = Snapshot::SECTIONS.map(|section| self.key(section, ""));
         let options =
             GetOptions::new().with_prefix().with_min_mod_revision(since.map_or(0, |it| it + 1));
-        let gets = roots.clone().map(|root| (root, options.clone()));
+        let roots = Snapshot::SECTIONS.map(|section| self.key(section, ""));
+        let gets = roots.iter().map(|root| (root.clone(), options.clone()));
+        let gets = gets.chain(self.lost_keys().map(|it| (it, GetOptions::new().with_prefix())));
         let generation = self.generation.load(Relaxed);
-        let (replies, header) = self.get_each(&gets).await?;
+        let (replies, header) = self.get_each(&Vec::from_iter(gets)).await?;
         let revision = header.revision();
         let read = roots
             .iter()
@@ -130,7 +131,14 @@ impl Etcd {
         {
             return Ok(None);
         }
-        let mut has_changed = false;
+        let was_restored = match since.and(snapshot.election) {
+            Some(known) => known.was_restored,
+            None => self.connection.was_restored().await?,
+        };
+        let reports = self.key(Section::Reports, "");
+        let lost = replies[roots.len()..].iter().flat_map(GetResponse::kvs);
+        let lost = lost.map(|it| entry(&reports, it)).collect();
+        let mut has_changed = std::mem::replace(&mut snapshot.lost, lost) != snapshot.lost;
         let Snapshot { models, settings, metadata, .. } = snapshot;
         for (old, new) in [models, settings, metadata].into_iter().zip(read) {
             has_changed |= if since.is_some() { !new.is_empty() } else { *old != new };
@@ -138,9 +146,13 @@ impl Etcd {
             old.extend(new);
         }
         snapshot.revision = Some((generation, revision));
-        snapshot.election =
-            Some(Election { cluster: header.cluster_id(), term: header.raft_term() });
+        let (cluster, term) = (header.cluster_id(), header.raft_term());
+        snapshot.election = Some(Election { cluster, term, was_restored });
         Ok(Some(has_changed))
+    }
+
+    fn lost_keys(&self) -> [String; 2] {
+        Snapshot::LOST_KEYS.map(|start| self.key(Section::Reports, start))
     }
 
     async fn follow_keys(
@@ -170,7 +182,7 @@ impl Etcd {
 
     async fn follow_changes(&self, changes: &watch::Sender<u64>) -> Result<()> {
         let roots = Snapshot::SECTIONS.map(|section| self.key(section, ""));
-        let mut watch = self.connection.watch(&roots).await?;
+        let mut watch = self.connection.watch(&[&roots[..], &self.lost_keys()].concat()).await?;
         let generation = self.generation.fetch_add(1, Relaxed) + 1;
         loop {
             changes.send_replace(generation);

@@ -137,6 +137,18 @@ impl Connection {
         matches!(reply, Ok(Err(Error::GRpcStatus(it))) if it.message().contains("space exceeded"))
     }
 
+    /// As in [`Election`](super::Election).
+    pub async fn was_restored(&self) -> Result<Option<bool>> {
+        self.call(|mut client| async move {
+            match client.status().await {
+                Ok(it) => Ok(it.header().map(|header| header.revision() as u64 > it.raft_index())),
+                Err(Error::GRpcStatus(status)) if is_forbidden(&status) => Ok(None),
+                Err(error) => Err(error),
+            }
+        })
+        .await
+    }
+
     async fn connect(&self, endpoint: &str) -> Result<Client, Error> {
         let mut options = ConnectOptions::new()
             .with_connect_timeout(CALL_TIMEOUT)
