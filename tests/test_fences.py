@@ -306,6 +306,20 @@ def test_a_fleet_on_one_machine_loses_only_the_wrong_server(nodes, deployed):
     assert all(set(ask_until_it_serves(server, frontend)) == RIGHT for server in sound)
 
 
+def test_so_it_does_when_that_is_replaced_under_another_name(nodes, deployed):
+    wrong = start(nodes, "node", Meddler(by=99), "--name=pod-a")
+    for _ in range(4):
+        start(nodes, "node")
+    frontend = nodes.frontend()
+    ask_until(lambda: fences(nodes), "a fence", frontend)
+    stop(wrong)
+    wait_for_links(frontend, 4)
+    heir = start(nodes, "node", Meddler(by=99), "--name=pod-c")
+    wait_for_links(frontend, 5)
+    assert set(ask(frontend, times=10)) == RIGHT and runs(heir) == 0
+    assert set(ask_until_it_serves(start(nodes, "node", None, "--name=pod-b"), frontend)) == RIGHT
+
+
 @pytest.mark.parametrize("fault", [Misreader, lambda: Meddler(by=99)], ids=["seen", "unseen"])
 def test_every_frontend_keeps_it_out_while_the_store_is_down(nodes, images, fault):
     etcd = nodes.enter_context(Etcd(nodes.folder))

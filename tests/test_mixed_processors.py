@@ -1,31 +1,55 @@
 """One version gives one exact answer, though the fleet's processors round differently in int8."""
 
+import signal
+
 import numpy as np
 import pytest
 
 import processors
 from fleets import DEMO_BUNDLE, wait_until
 from test_known_answers import in_int8, scores, server_on
-from wrong_servers import frontend_metric, runs, wait_for_links
+from wrong_servers import runs, wait_for_links
 
 
 def distinct_answers(frontend, images) -> int:
     return len({np.float32(scores(frontend, images[:100])).tobytes() for _ in range(10)})
 
 
-def test_only_the_commonest_kind_serves_a_model_in_int8(nodes, images):
+def mixed_fleet(nodes, images):
     nodes.run("deploy", in_int8(nodes.folder / "fashion.onnx", images))
     common = [server_on(nodes, processors.SSE) for _ in range(2)]
     rare = server_on(nodes, processors.AVX2, "--name=rare")
     assert all(server.ready() for server in [*common, rare])
     wait_for_links(frontend := nodes.frontend(), 3)
-    assert scores(frontend, images[:1]) and distinct_answers(frontend, images) == 1
-    assert runs(rare) == 0
+    return common, rare, frontend
+
+
+def test_only_the_commonest_kind_serves_a_model_in_int8_even_while_it_is_lost(nodes, images):
+    common, rare, frontend = mixed_fleet(nodes, images)
+    assert (first := scores(frontend, images[:1])) and distinct_answers(frontend, images) == 1
 
     for server in common:
         server.process.kill()
-    wait_until(lambda: scores(frontend, images[:1]), "the kind that is left to serve")
-    assert frontend_metric(frontend, "tailcut_servers") == 3, "it waited to forget the dead"
+    wait_until(lambda: "servers 1" in nodes.run("status").stdout, "their leases to end")
+    both = [frontend, nodes.frontend()]
+    wait_for_links(both[1], 1)
+    assert not any(scores(it, images[:1]) for it in both * 5)
+
+    server_on(nodes, processors.SSE)
+    for it in both:
+        assert wait_until(lambda it=it: scores(it, images[:1]), "its kind to serve") == first
+    assert runs(rare) == 0
+
+
+@pytest.mark.parametrize("order", ["drain", "add"])
+def test_an_operator_can_move_it_to_another_kind(nodes, images, order):
+    common, rare, frontend = mixed_fleet(nodes, images)
+    for server in common:
+        server.process.send_signal(signal.SIGTERM if order == "drain" else signal.SIGKILL)
+    if order == "add":
+        for _ in range(2):
+            server_on(nodes, processors.AVX2)
+    wait_until(lambda: scores(frontend, images[:100]) and runs(rare), "the other kind to serve")
 
 
 @pytest.mark.parametrize("is_int8", [False, True], ids=["floats", "int8 with a tolerance"])

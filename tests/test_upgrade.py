@@ -113,6 +113,15 @@ def test_a_mended_server_of_the_previous_release_needs_no_accuser(nodes, previou
     assert set(ask_until_it_serves(mended, second)) == {"right"} and not fences(nodes)
 
 
+def test_the_previous_release_can_lift_a_fence(nodes, previous):
+    nodes.run("deploy", DEMO_BUNDLE)
+    mended, _ = start(nodes, "bad", meddler := Meddler(by=99)), start_sound(nodes, 4)
+    ask_until(lambda: fences(nodes), "a fence", frontend := nodes.frontend())
+    meddler.by = 0
+    nodes.run("unfence", "bad", program=previous)
+    assert set(ask_until_it_serves(mended, frontend)) == {"right"} and not fences(nodes)
+
+
 def test_status_names_the_release_of_each_node(nodes, previous):
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.server("--name=fresh").ready()

@@ -51,12 +51,12 @@ services:
       - bundles:/var/lib/tailcut/bundles
       - ${BUNDLES:-../../demo/bundles}:/bundles:ro
 
-  # Each is its own rack, since a server's rack is its host unless it is told otherwise.
-  server-1: { <<: *server, command: "server --advertise server-1:7000" }
-  server-2: { <<: *server, command: "server --advertise server-2:7000" }
-  server-3: { <<: *server, command: "server --advertise server-3:7000" }
-  server-4: { <<: *server, command: "server --advertise server-4:7000" }
-  server-5: { <<: *server, command: "server --advertise server-5:7000" }
+  # Each is its own rack and machine, which its host name stands for. A fence goes by that name.
+  server-1: { <<: *server, hostname: server-1, command: "server --advertise server-1:7000" }
+  server-2: { <<: *server, hostname: server-2, command: "server --advertise server-2:7000" }
+  server-3: { <<: *server, hostname: server-3, command: "server --advertise server-3:7000" }
+  server-4: { <<: *server, hostname: server-4, command: "server --advertise server-4:7000" }
+  server-5: { <<: *server, hostname: server-5, command: "server --advertise server-5:7000" }
 
   frontend-1:
     <<: *frontend

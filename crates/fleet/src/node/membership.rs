@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use super::cleanup::Peers;
 use super::context::{Context, publish};
+use super::processors::{self, Choices};
 use super::roster::Roster;
 use super::{cleanup, ring, suspects};
 use crate::records::Kind;
@@ -37,12 +38,15 @@ pub async fn follow(context: Arc<Context>) {
     tokio::spawn(vital(drive_rollouts(context.clone())));
     tokio::spawn(vital(suspects::follow(context.clone(), tell_fences)));
     tokio::spawn(vital(suspects::record_failures(context.clone(), fences.clone(), peers)));
+    let (tell_choices, to_record) = watch::channel(Default::default());
+    tokio::spawn(vital(processors::record(context.clone(), to_record)));
 
     // No ring is given out before the fences and the members are known.
     let Ok(()) = fences.changed().await else { return };
     let mut directory = Directory::open(session.clone()).await;
     let (mut roster, mut cell) = (Roster::default(), String::new());
     let (mut routed, mut calls, mut placements) = (None, JoinSet::new(), Default::default());
+    let mut chosen_for = Default::default();
     let mut unlike = BTreeSet::<String>::new();
     loop {
         tokio::select! {
@@ -77,7 +81,18 @@ pub async fn follow(context: Arc<Context>) {
         let others = roster.members(Kind::Frontend).filter(|other| other.name != me.name);
         let frontends = Vec::from_iter(others.chain([me]).cloned());
         let (servers, known) = (roster.servers(), fences.borrow_and_update().clone());
-        let fenced = known.map(|it| it.whole.apply(&servers)).unwrap_or_default();
+        let known = known.unwrap_or_default();
+        let fenced = known.whole.apply(&servers);
+        let (mut choices, stored): (Choices, _) = tell_choices.borrow().clone();
+        choices.merge(&stored, &known.choices);
+        // Frontends that see other members would otherwise overrule each other without end.
+        let (inputs, drained) = ((servers.clone(), placements.clone()), roster.take_drained());
+        if inputs != chosen_for {
+            placements.choose(&mut choices, &cell, &servers, &drained);
+            chosen_for = inputs;
+        }
+        let chosen = choices.of_cell(&cell);
+        publish(&tell_choices, (choices, known.choices));
         tell_peers.send_replace(Peers {
             routed: servers.clone(),
             servers: roster.registered(Kind::Server).cloned().collect(),
@@ -85,17 +100,18 @@ pub async fn follow(context: Arc<Context>) {
         });
         let quorum = context.quorum.borrow().next(&me.name, &tell_peers.borrow().servers);
         publish(&context.quorum, quorum);
-        let view = (servers, frontends, placements.clone(), fenced);
+        let view = (servers, frontends, placements.clone(), fenced, chosen);
         if routed.as_ref() != Some(&view) {
-            host.route(ring::build(&view.0, &view.1, &view.2).with_fences(view.3.clone()));
-            let names =
-                view.2.unlike(&view.0).flat_map(|it| it.1).map(|it| it.0.name.clone()).collect();
+            host.route(ring::build(&view.0, &view.1, &view.2, &view.4).with_fences(view.3.clone()));
+            let barred = view.0.iter().filter(|it| view.4.values().any(|choice| choice.bars(it)));
+            let names = barred.map(|it| it.name.clone()).collect();
             let known = std::mem::replace(&mut unlike, names);
             for server in unlike.difference(&known) {
                 tracing::warn!(
                     server,
-                    "its processor is not of the commonest kind, so it gets no queries for models in \
-                     8 or 16 bits; give it `--tolerance` if its other scores will do"
+                    "another kind of processor was the commonest, so it gets no queries for a model in \
+                     8 or 16 bits, even if those servers are lost; give it `--tolerance` if its other \
+                     scores will do"
                 );
             }
             context.has_ring.send_replace(true);

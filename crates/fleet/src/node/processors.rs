@@ -1,40 +1,140 @@
 //! One kind of processor for each model that computes in 8 or 16 bits.
 //!
 //! Sound processors of two kinds give such a model scores that are up to 0.18 apart, and both cannot be
-//! exact. Every frontend chooses from the same members, and so chooses alike.
+//! exact. The commonest kind is chosen, and the store keeps that choice. It is made again when servers
+//! are added or drained, and never because some were lost.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tailcut_core::Digest;
+use tokio::sync::watch;
+
+use super::context::Context;
 use crate::records::Member;
+use crate::records::checksum::Checksum;
+use crate::store::{Section, Store};
+
+/// It is among the suspects, where frontends may write.
+pub const KEY: &str = "processors";
+const MOST_REMEMBERED: usize = 1024;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// What the runtime chooses its integer kernels by. Unlike a numeric class, no upgrade changes it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Kind<'a> {
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Kind {
     has_vnni: bool,
     has_avx2: bool,
-    architecture: &'a str,
-    provider: &'a str,
+    architecture: String,
+    provider: String,
 }
 
-impl<'a> Kind<'a> {
+impl Kind {
     /// `None` if the server does not say, or its operator has allowed differences.
-    fn of(server: &'a Member) -> Option<Self> {
+    fn of(server: &Member) -> Option<Self> {
         let class = server.class.as_deref().filter(|it| !it.contains("; tolerance "))?;
         let (architecture, sets) = class.split(';').next()?.split_once(' ')?;
         let mut devices = class.rsplit("; ").filter_map(|it| it.split_once(" x"));
         let (provider, _) = devices.find(|(_, threads)| threads.parse::<u16>().is_ok())?;
         let [has_vnni, has_avx2] = ["vnni", "avx2"].map(|set| sets.contains(set));
+        let [architecture, provider] = [architecture, provider].map(str::to_owned);
         Some(Self { has_vnni, has_avx2, architecture, provider })
     }
 }
 
-/// Those of a model's servers that are not of the commonest kind, with how many kinds go before theirs.
-pub fn minority<'a>(servers: Vec<&'a Member>) -> Vec<(&'a Member, usize)> {
-    let mut counts = BTreeMap::<Kind<'a>, usize>::new();
-    for kind in servers.iter().filter_map(|it| Kind::of(it)) {
-        *counts.entry(kind).or_default() += 1;
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Choice {
+    kind: Kind,
+    /// How many servers the next commonest kind had.
+    runner_up: usize,
+}
+
+impl Choice {
+    /// Chooses among a model's `servers`, unless the `last` choice stands.
+    pub fn new(servers: &[&Member], last: Option<&Self>, drained: &[Member]) -> Option<Self> {
+        let mut counts = BTreeMap::<Kind, usize>::new();
+        for kind in servers.iter().filter_map(|it| Kind::of(it)) {
+            *counts.entry(kind).or_default() += 1;
+        }
+        let runner_up = |to: &Kind| counts.iter().filter(|it| it.0 != to).map(|it| *it.1).max();
+        let is_chosen = |kind: &Kind| last.is_some_and(|it| it.kind == *kind);
+        let was_drained = drained.iter().filter_map(Kind::of).any(|it| is_chosen(&it));
+        if !was_drained && last.is_some_and(|it| runner_up(&it.kind) <= Some(it.runner_up)) {
+            return last.cloned();
+        }
+        let (kind, _) = counts.iter().max_by_key(|&(kind, count)| (count, is_chosen(kind)))?;
+        Some(Self { kind: kind.clone(), runner_up: runner_up(kind).unwrap_or(0) })
     }
-    let rank = |own| counts.iter().filter(|&(&kind, &n)| (n, kind) > (counts[&own], own)).count();
-    let ranked = servers.into_iter().filter_map(|it| Some((it, rank(Kind::of(it)?))));
-    ranked.filter(|it| it.1 > 0).collect()
+
+    pub fn bars(&self, server: &Member) -> bool {
+        Kind::of(server).is_some_and(|it| it != self.kind)
+    }
+}
+
+/// Each is for one cell and bundle. The oldest is first.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Choices {
+    choices: Vec<((String, Digest), Choice)>,
+}
+
+impl Choices {
+    /// A damaged value holds none, and running frontends write theirs again.
+    pub fn parse(json: Option<&String>) -> Self {
+        json.and_then(|json| Checksum::FIELD.read(json)).unwrap_or_default()
+    }
+
+    pub fn of_cell(&self, cell: &str) -> BTreeMap<Digest, Choice> {
+        let own = self.choices.iter().filter(|it| it.0.0 == cell);
+        own.map(|it| (it.0.1, it.1.clone())).collect()
+    }
+
+    pub fn set(&mut self, key: (String, Digest), choice: Choice) {
+        match self.choices.iter_mut().find(|it| it.0 == key) {
+            Some(entry) => entry.1 = choice,
+            // With only one kind there is no choice to keep.
+            None if choice.runner_up == 0 => {}
+            None => self.choices.push((key, choice)),
+        }
+        self.choices.drain(..self.choices.len().saturating_sub(MOST_REMEMBERED));
+    }
+
+    /// Takes what has changed from `old` to `new`.
+    pub fn merge(&mut self, old: &Self, new: &Self) {
+        for (key, choice) in new.choices.iter().filter(|it| !old.choices.contains(it)) {
+            self.set(key.clone(), choice.clone());
+        }
+    }
+
+    /// Writes what has changed since it was `last` written, and what the store has lost.
+    async fn write(&self, last: &Self, store: &dyn Store) -> Result<()> {
+        loop {
+            let read = store.get(Section::Suspects, KEY).await?;
+            let old = Self::parse(read.as_ref());
+            let mut new = old.clone();
+            let lost = self.choices.iter().filter(|own| old.choices.iter().all(|it| it.0 != own.0));
+            lost.for_each(|(key, choice)| new.set(key.clone(), choice.clone()));
+            new.merge(last, self);
+            let json = Checksum::FIELD.write(&new)?;
+            if new == old || store.swap(Section::Suspects, KEY, read.as_deref(), &json).await? {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// `choices` are this frontend's, and then the store's.
+pub async fn record(context: Arc<Context>, mut choices: watch::Receiver<(Choices, Choices)>) {
+    let mut written = Choices::default();
+    while choices.changed().await.is_ok() {
+        let (own, stored) = choices.borrow_and_update().clone();
+        if own == stored || own.write(&written, &*context.session.store).await.is_ok() {
+            written = own;
+        } else {
+            tokio::time::sleep(RETRY_AFTER).await;
+            choices.mark_changed();
+        }
+    }
 }

@@ -1,11 +1,11 @@
 //! Turns the members that a frontend knows into the ring that its core routes by.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tailcut_core::Digest;
 use tailcut_core::frontend::{Ring, ServerId, ServerInfo};
 
-use super::processors;
+use super::processors::{Choice, Choices};
 use crate::records::{Member, Placement};
 
 #[derive(Clone, Default, PartialEq)]
@@ -19,13 +19,21 @@ pub struct Placements {
 }
 
 impl Placements {
-    /// For each bundle, its servers whose [kind of processor](processors) does not serve it.
-    pub fn unlike<'a>(
+    /// Gives each bundle its [kind of processor](super::processors), if it needs one.
+    pub fn choose(
         &self,
-        servers: &'a [Member],
-    ) -> impl Iterator<Item = (Digest, Vec<(&'a Member, usize)>)> {
-        let minority = |own| processors::minority(holders(servers, own).collect());
-        self.coarse.iter().map(move |(bundle, own)| (*bundle, minority(own)))
+        choices: &mut Choices,
+        cell: &str,
+        servers: &[Member],
+        drained: &[Member],
+    ) {
+        let last = choices.of_cell(cell);
+        for (bundle, own) in &self.coarse {
+            let holders = Vec::from_iter(holders(servers, own));
+            if let Some(choice) = Choice::new(&holders, last.get(bundle), drained) {
+                choices.set((cell.to_owned(), *bundle), choice);
+            }
+        }
     }
 }
 
@@ -34,19 +42,28 @@ fn holders<'a>(servers: &'a [Member], own: &[Placement]) -> impl Iterator<Item =
 }
 
 /// This frontend is among the `frontends`, once.
-pub fn build(servers: &[Member], frontends: &[Member], placements: &Placements) -> Ring {
+pub fn build(
+    servers: &[Member],
+    frontends: &[Member],
+    placements: &Placements,
+    choices: &BTreeMap<Digest, Choice>,
+) -> Ring {
     let names = frontends.iter().map(|frontend| (*frontend.name).into());
     let ring = Ring::new(servers.iter().map(server_info).collect(), names.collect());
     let zoned = frontends.iter().filter(|frontend| !frontend.zone.is_empty());
     let ring = ring.with_zones(zoned.map(|it| ((*it.name).into(), (*it.zone).into())).collect());
     let machine = |it: &Member| Some((ServerId::of(&it.address), it.machine.clone()?));
     let ring = ring.with_machines(servers.iter().filter_map(machine).collect());
-    let ids = |list: Vec<(&Member, usize)>| {
-        list.iter().map(|&(it, rank)| (ServerId::of(&it.address), rank)).collect()
+    let barred = |choice: &Choice| {
+        Vec::from_iter(
+            servers.iter().filter(|it| choice.bars(it)).map(|it| ServerId::of(&it.address)),
+        )
     };
-    let unlike = placements.unlike(servers).map(|(bundle, list)| (bundle, ids(list)));
+    let known = placements.coarse.iter().map(|it| it.0).chain(choices.keys().copied());
+    let unlike = known.map(|bundle| (bundle, choices.get(&bundle).map(barred).unwrap_or_default()));
+    let otherwise = Choice::new(&Vec::from_iter(servers), None, &[]);
     let ring =
-        ring.with_unlike(unlike.collect(), ids(processors::minority(servers.iter().collect())));
+        ring.with_unlike(unlike.collect(), otherwise.as_ref().map(barred).unwrap_or_default());
     if placements.all.iter().all(Placement::is_everywhere) {
         return ring;
     }

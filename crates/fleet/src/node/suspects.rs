@@ -8,6 +8,7 @@ use tokio::sync::watch;
 
 use super::cleanup::Peers;
 use super::context::{Context, publish};
+use super::processors::{self, Choices};
 use crate::records::{FenceList, Lifts};
 use crate::store::Section;
 
@@ -18,6 +19,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub struct Known {
     stored: FenceList,
     pub whole: FenceList,
+    /// They lie beside it.
+    pub choices: Choices,
 }
 
 /// `known` is `None` until the store has been read, and its list is whole.
@@ -41,7 +44,8 @@ pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) 
             let mut whole = stored.clone();
             whole.lift(&Lifts::parse(lifts.borrow_and_update().get(Lifts::KEY)));
             last.iter().for_each(|it| whole.restore(&it.whole));
-            publish(&known, Some(Known { stored, whole }));
+            let choices = Choices::parse(view.get(processors::KEY));
+            publish(&known, Some(Known { stored, whole, choices }));
         }
         news = tokio::select! { it = changes.changed() => it, it = lifts.changed() => it };
     }
@@ -57,10 +61,11 @@ pub async fn record_failures(
     loop {
         let (failures, mut is_lacking) = (failed.borrow_and_update().clone(), false);
         let lists = known.borrow_and_update().clone();
-        if let Some(Known { stored, whole }) = lists {
+        if let Some(Known { stored, whole, .. }) = lists {
             let Peers { routed, servers, .. } = peers.borrow_and_update().clone();
             let record = |list: &mut FenceList| {
                 list.restore(&whole);
+                list.name_heirs(&routed);
                 failures.iter().for_each(|it| list.record(it, &routed, servers.len()))
             };
             let mut wanted = whole.clone();

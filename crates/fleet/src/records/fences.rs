@@ -43,6 +43,12 @@ pub struct Fence {
     pub machine: Option<String>,
     /// If not, the machine had too many of the fleet's servers, and only the one is kept out.
     pub whole_machine: bool,
+    /// Then these were the machine's other servers. Release 0.4 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    neighbours: Option<Vec<String>>,
+    /// The newcomer there that took the failed server's place, as a pod does under a new name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    heir: Option<String>,
     /// How many servers it kept out at first.
     pub servers: usize,
     /// The fleet had no room for a fence, so this holds only for the bundles that the server got wrong.
@@ -71,7 +77,16 @@ impl Fence {
         let is_there = self.is_machine_of(member);
         let is_elsewhere = !is_there && self.machine.is_some() && member.machine.is_some();
         let is_named = member.name == self.server || member.address == self.address;
-        self.whole_machine && is_there || is_named && !is_elsewhere
+        let is_heir = self.heir.as_ref() == Some(&member.name);
+        (self.whole_machine || is_heir) && is_there || is_named && !is_elsewhere
+    }
+
+    fn name_heir(&mut self, fleet: &[Member]) {
+        let Some(neighbours) = &self.neighbours else { return };
+        let new = fleet.iter().find(|it| self.is_machine_of(it) && !neighbours.contains(&it.name));
+        if let Some(new) = new.filter(|_| !fleet.iter().any(|it| self.covers(it))) {
+            self.heir = Some(new.name.clone());
+        }
     }
 
     fn failures_against(&self, member: &Member) -> impl Iterator<Item = &Failure> {
@@ -124,7 +139,7 @@ impl FenceList {
             let old = Self::parse(&entries)?;
             let mut new = old.clone();
             // They are written first, so these are no older than the list.
-            new.lift(&Lifts::read(store).await?);
+            new.lift(&Lifts::with_claims(store, &old.lifted).await?);
             let result = change(&mut new);
             let (read, json) = (entries.get(KEY).map(String::as_str), Checksum::FIELD.write(&new)?);
             if new == old || store.swap(Section::Suspects, KEY, read, &json).await? {
@@ -147,6 +162,10 @@ impl FenceList {
                 (room, fence.suspension) = (left, false);
             }
         }
+    }
+
+    pub fn name_heirs(&mut self, fleet: &[Member]) {
+        self.fences.iter_mut().for_each(|it| it.name_heir(fleet));
     }
 
     fn failures(&self) -> impl Iterator<Item = &Failure> {
@@ -234,12 +253,17 @@ impl FenceList {
             address: failed.server.address.to_string(),
             machine: member.map(|it| machine(it).to_owned()),
             whole_machine: member.is_some(),
+            neighbours: None,
+            heir: None,
             servers: 1,
             suspension: false,
             failures: vec![failure],
         };
         let (room, on_machine) = (self.room(fleet, registered), fence.size(fleet));
         fence.whole_machine &= on_machine <= room.max(1) && on_machine < fleet.len();
+        let others = fleet.iter().filter(|it| fence.is_machine_of(it) && !fence.covers(it));
+        fence.neighbours =
+            (!fence.whole_machine).then(|| others.map(|it| it.name.clone()).collect());
         fence.servers = fence.size(fleet);
         fence.suspension = fence.servers > room;
         self.fences.push(fence);
@@ -282,7 +306,8 @@ impl FenceList {
     /// Says which of the `fleet`'s servers are kept out.
     pub fn apply(&self, fleet: &[Member]) -> Fences {
         let mut servers = Vec::new();
-        for fence in &self.fences {
+        for mut fence in self.fences.iter().cloned() {
+            fence.name_heir(fleet);
             for member in fleet {
                 servers.extend(fence.failures_against(member).map(|failure| FencedServer {
                     id: failure.id,

@@ -1,7 +1,7 @@
 //! What the store's keys hold, and what follows from that alone.
 
 pub mod cells;
-mod checksum;
+pub(crate) mod checksum;
 mod contents;
 mod epoch;
 mod fences;

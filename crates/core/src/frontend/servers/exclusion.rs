@@ -31,11 +31,8 @@ impl Servers {
         for link in &self.links {
             excluded.extend(link.notices.current.iter().map(|it| link.culprit(it.0)));
             let offered = link.offered.iter().map(|&bundle| link.culprit(bundle));
-            excluded.extend(offered.filter(|&it| self.fences().against(it).is_some()));
+            excluded.extend(offered.filter(|&it| self.is_barred(it)));
         }
-        let offered =
-            self.links.iter().flat_map(|link| link.offered.iter().map(|&it| link.culprit(it)));
-        excluded.extend(Vec::from_iter(offered.filter(|&it| self.is_outranked(it, &excluded))));
         let new = excluded.difference(&self.excluded).map(|it| it.bundle).collect();
         if excluded != self.excluded {
             self.excluded = excluded;
@@ -67,19 +64,11 @@ impl Servers {
     }
 
     pub fn is_excluded(&self, culprit: Culprit) -> bool {
-        self.excluded.contains(&culprit) || self.fences().against(culprit).is_some()
+        self.excluded.contains(&culprit) || self.is_barred(culprit)
     }
 
-    /// Whether a commoner kind of processor can serve the bundle, or is still being dialled.
-    fn is_outranked(&self, own: Culprit, excluded: &FxHashSet<Culprit>) -> bool {
-        let rank = self.ring.rank_of_kind(own);
-        let outranks = |link: &Link| {
-            let other = link.culprit(own.bundle);
-            (link.is_opening() || link.state == State::Up && link.offered.contains(&own.bundle))
-                && !excluded.contains(&other)
-                && self.ring.rank_of_kind(other) < rank
-        };
-        rank > 0 && self.links.iter().any(outranks)
+    fn is_barred(&self, culprit: Culprit) -> bool {
+        self.fences().against(culprit).is_some() || self.ring.is_unlike(culprit)
     }
 
     pub fn is_link_excluded(&self, id: LinkId, bundle: Digest) -> bool {

@@ -56,8 +56,8 @@ pub struct Ring {
     /// The bundles that are placed on some servers only, each with those servers' names.
     pub(super) homes: Vec<(Digest, BTreeSet<Arc<str>>)>,
     pub(super) fences: Fences,
-    unlike: BTreeMap<Digest, Vec<(ServerId, usize)>>,
-    unlike_otherwise: Vec<(ServerId, usize)>,
+    unlike: BTreeMap<Digest, Vec<ServerId>>,
+    unlike_otherwise: Vec<ServerId>,
     machines: Vec<(ServerId, String)>,
 }
 
@@ -105,19 +105,18 @@ impl Ring {
         Self { fences, ..self }
     }
 
-    /// Ranks the sound servers that give other outputs for a bundle than most, whose rank is 0.
+    /// Names the sound servers that give other outputs for a bundle than those chosen to serve it.
     /// `otherwise` holds for a bundle that is newer than this ring.
     pub fn with_unlike(
         self,
-        unlike: BTreeMap<Digest, Vec<(ServerId, usize)>>,
-        otherwise: Vec<(ServerId, usize)>,
+        unlike: BTreeMap<Digest, Vec<ServerId>>,
+        otherwise: Vec<ServerId>,
     ) -> Self {
         Self { unlike, unlike_otherwise: otherwise, ..self }
     }
 
-    pub(super) fn rank_of_kind(&self, Culprit { server, bundle }: Culprit) -> usize {
-        let unlike = self.unlike.get(&bundle).unwrap_or(&self.unlike_otherwise);
-        unlike.iter().find(|it| it.0 == server).map_or(0, |it| it.1)
+    pub(super) fn is_unlike(&self, Culprit { server, bundle }: Culprit) -> bool {
+        self.unlike.get(&bundle).unwrap_or(&self.unlike_otherwise).contains(&server)
     }
 
     pub fn with_machines(self, machines: Vec<(ServerId, String)>) -> Self {

@@ -28,6 +28,17 @@ impl Lifts {
         Ok(Self::parse(store.get(Section::Metadata, Self::KEY).await?.as_ref()))
     }
 
+    /// Release 0.4 notes its lifts only in the list of fences. They count if we may record them, as we
+    /// may wherever a frontend has an administrator's rights anyway.
+    pub async fn with_claims(store: &dyn Store, claimed: &[RecheckId]) -> Result<Self> {
+        let lifts = Self::read(store).await?;
+        let new = Vec::from_iter(claimed.iter().copied().filter(|it| !lifts.rechecks.contains(it)));
+        match new.is_empty() || Self::add(store, &new).await.is_err() {
+            true => Ok(lifts),
+            false => Self::read(store).await,
+        }
+    }
+
     pub async fn add(store: &dyn Store, ids: &[RecheckId]) -> Result<()> {
         loop {
             let read = store.get(Section::Metadata, Self::KEY).await?;

@@ -65,7 +65,9 @@ fn a_machine_with_too_many_servers_loses_only_the_one() {
     let fleet = fleet(10, 10);
     let list = after_failures(&fleet, &[3]);
     assert_eq!((fenced(&list, &fleet), fenced(&list, &fleet[3..4])), (1, 1));
-    assert_eq!(fenced(&list, &[server(77, 0)]), 0);
+    assert_eq!(fenced(&list, &fleet[..3]), 0);
+    assert_eq!(fenced(&list, &[server(3, 0), server(77, 0)]), 1);
+    assert_eq!(fenced(&list, &[server(77, 0), server(78, 0)]), 1, "one has taken its place");
 }
 
 #[test]
