@@ -11,7 +11,6 @@ from onnxruntime import InferenceSession
 from backends.stand_in import Handler, StandIn, Status
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
-from open_bugs import final_check, open_bug
 from test_self_checks import A_FEW_CHECKS_S, deploy, is_in, start_behind
 from test_wrong_backends import scores_for
 from variants import UNIT_VECTOR, ending_in
@@ -116,24 +115,56 @@ def test_a_load_that_a_second_rollout_has_overtaken_unloads_nothing(nodes, image
     assert "out of service" not in server.log.read_text()
 
 
-@open_bug("one that answers nobody cannot be told from a gateway whose worker has died")
-def test_a_backend_that_is_full_for_seconds_gets_no_input_quarantined(nodes, images):
+@pytest.mark.parametrize("servers", [1, 3])
+@pytest.mark.parametrize("code", [500, 503])
+def test_backends_that_fail_everything_for_seconds_get_no_input_quarantined(
+    nodes, images, code, servers
+):
     class Full(StandIn):
-        full_until = 0.0
-
         def scores(self, name, inputs):
-            if is_in(inputs, images[0]):
-                self.full_until = time.monotonic() + 2
-            if time.monotonic() < self.full_until:
-                raise Status(503)
+            if is_in(inputs, images[0]) and is_due.is_set():
+                is_due.clear()
+                is_full.set()
+            if is_full.is_set():
+                raise Status(code)
             return super().scores(name, inputs)
 
-    start_behind(nodes, [Full(deploy(nodes, UNIT_VECTOR))])
-    fleet = nodes.frontend(deadline_ms=3000)
-    for _ in range(8):
-        wait_until(lambda: scores_for(fleet, images[1]) is not None, "room")
+    is_due, is_full, bundle = threading.Event(), threading.Event(), deploy(nodes, UNIT_VECTOR)
+    start_behind(nodes, [Full(bundle) for _ in range(servers)])
+    fleet = nodes.frontend(policy="auto")
+
+    def is_answered():
         reason = request(fleet, INFER, json_request(images[:1]))[1].get("reason")
-        final_check(reason != "quarantined", reason)
+        assert reason != "quarantined"
+        return reason is None
+
+    # Each outage begins with that input.
+    for _ in range(3):
+        is_due.set()
+        for _ in range(8):
+            is_answered()
+            time.sleep(0.25)
+        is_due.clear()
+        is_full.clear()
+        wait_until(is_answered, "an answer")
+
+
+@pytest.mark.parametrize("servers", [1, 6])
+@pytest.mark.parametrize("code", [500, 503])
+def test_an_input_that_kills_one_worker_of_many_is_quarantined(nodes, images, code, servers):
+    class Gateway(StandIn):
+        def scores(self, name, inputs):
+            if is_in(inputs, images[0]):
+                deaths.append(self)
+                raise Status(code)
+            return super().scores(name, inputs)
+
+    deaths, bundle = [], deploy(nodes, UNIT_VECTOR)
+    start_behind(nodes, [Gateway(bundle) for _ in range(servers)])
+    fleet, query = nodes.frontend(policy="auto"), json_request(images[:1])
+    assert "quarantined" in [request(fleet, INFER, query)[1].get("reason") for _ in range(8)]
+    assert len(deaths) <= 4
+    assert scores_for(fleet, images[1]) is not None
 
 
 def test_the_query_with_which_a_backend_begins_to_fail_is_answered(nodes, images):

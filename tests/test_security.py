@@ -24,8 +24,8 @@ from secured import Secured
 from tailcut.client import BadRequest, Client
 
 EXACT = {"exact_only": True}
-# A frontend says nothing until it has heard this: a greeting, then a frame that offers version 5.
-OFFER = bytes([5, 0, 0, 0, 6])
+# A frontend says nothing until it has heard this: a greeting, then a frame that offers version 6.
+OFFER = bytes([6, 0, 0, 0, 6])
 SERVERS_OPENING = b"tailcut\x05" + struct.pack("<II", len(OFFER), zlib.crc32(OFFER)) + OFFER
 
 

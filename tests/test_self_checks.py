@@ -308,7 +308,7 @@ def test_a_backend_that_is_wrong_a_second_time_is_not_let_straight_back(nodes):
 @pytest.mark.parametrize(
     "flaw", [{"outputs": []}, {"model_name": "another"}, {"id": None}, 500, 503], ids=str
 )
-def test_no_request_takes_a_backend_out_of_service(nodes, images, oracle, flaw):
+def test_no_request_takes_a_backend_out_of_service(nodes, images, flaw):
     class Touchy(StandIn):
         hits = 0
 
@@ -323,19 +323,10 @@ def test_no_request_takes_a_backend_out_of_service(nodes, images, oracle, flaw):
     nodes.run("deploy", DEMO_BUNDLE)
     servers = start_behind(nodes, backends := [Touchy(DEMO_BUNDLE) for _ in range(6)])
     fleet = nodes.frontend(policy="resend")
-
-    def ask_for_it():
-        code, body = request(fleet, INFER, json_request(images[:1]))
-        # The server's own CPU answers what a backend has declined.
-        assert (code == 200) == isinstance(flaw, int)
-        if code == 200:
-            oracle.check_exact(images[:1], body["outputs"][0]["data"])
-            assert max(backend.hits for backend in backends) == 1
-
-    ask_for_it()
+    assert request(fleet, INFER, json_request(images[:1]))[0] != 200
     assert sum(backend.hits > 0 for backend in backends) < len(backends)
     for batch in np.split(images[1:81], 10):
-        ask_for_it()
+        assert request(fleet, INFER, json_request(images[:1]))[0] != 200
         assert request(fleet, INFER, json_request(batch))[0] == 200
     assert not any("out of service" in server.log.read_text() for server in servers)
 

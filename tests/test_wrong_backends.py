@@ -296,22 +296,34 @@ def test_a_backend_that_says_503_while_it_is_ready_stays_in_service(nodes, image
 
 def test_a_full_backend_that_says_503_and_has_no_statistics_blames_no_input(nodes, images):
     class Crowded(StandIn):
-        is_full = True
+        """It has room for one request, and its server has four lanes."""
+
+        def __init__(self, bundle):
+            super().__init__(bundle)
+            self.room = threading.Lock()
 
         def scores(self, name, inputs):
-            if self.is_full and is_in(inputs, images[0]):
+            if not self.room.acquire(blocking=False):
+                turned_away.append(is_in(inputs, images[0]))
                 raise Status(503)
+            time.sleep(0.005)
+            self.room.release()
             return super().scores(name, inputs)
 
-    bundle = deploy(nodes, UNIT_VECTOR)
-    start_behind(nodes, backends := [Crowded(bundle) for _ in range(3)])
-    fleet = nodes.frontend()
-    wait_until(lambda: scores_for(fleet, images[1]) is not None, "an answer")
-    for _ in range(10):
-        scores_for(fleet, images[0])
-    for backend in backends:
-        backend.is_full = False
-    assert request(fleet, INFER, json_request(images[:1]))[1].get("reason") != "quarantined"
+    turned_away, bundle = [], deploy(nodes, UNIT_VECTOR)
+    for backend in [nodes.enter_context(Crowded(bundle)) for _ in range(3)]:
+        nodes.server(*backend.flags, lanes=4).ready()
+    fleet = nodes.frontend(policy="auto")
+
+    def reason_for(image):
+        return request(fleet, INFER, json_request(image[None]))[1].get("reason")
+
+    def has_met_many():
+        assert "quarantined" not in list(pool.map(reason_for, images[11::-1]))
+        return sum(turned_away) >= 30
+
+    with ThreadPoolExecutor(12) as pool:
+        wait_until(has_met_many, "thirty 503s for one input")
 
 
 def test_a_gateway_that_is_always_ready_hides_no_restart_with_old_weights(nodes, images):

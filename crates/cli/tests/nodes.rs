@@ -138,6 +138,7 @@ fn job(id: u64, start_within: Duration) -> Job<Bytes> {
         patience: Duration::from_secs(3600),
         heartbeat: None,
         quiet: Duration::ZERO,
+        is_suspect: false,
         tenant: 0,
         priority: Default::default(),
         keep: None,

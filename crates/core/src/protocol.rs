@@ -209,6 +209,8 @@ pub struct Job<I> {
     pub patience: Duration,
     /// Redundant work: a parity query or a second copy. It counts against the spare capacity.
     pub extra: bool,
+    /// An earlier job failed on its input, so a backend is to be tested before it gets this one.
+    pub is_suspect: bool,
     pub priority: Priority,
     /// While it holds this job, the server stays silent for no longer than this.
     pub heartbeat: Option<Duration>,
@@ -229,6 +231,7 @@ impl<I> Job<I> {
             start_by: self.start_by,
             patience: self.patience,
             extra: self.extra,
+            is_suspect: self.is_suspect,
             priority: self.priority,
             heartbeat: self.heartbeat,
             quiet: self.quiet,
@@ -435,10 +438,11 @@ pub enum DropReason {
     NotServing,
     /// The model raised an error or gave NaN for this input.
     Failed,
-    /// This job, and no other, crashed or hung the worker process that ran it.
+    /// This job, and no other, crashed or hung the worker process that ran it. Or it was
+    /// [suspect](Job::is_suspect), and failed in a backend that had just answered another input.
     Crashed,
     /// Its backend died or hung while it had this input, and perhaps others.
     Lost,
-    /// Its backend gave no usable answer, though the model has one for this input.
+    /// Its backend gave no usable answer, which may or may not be this input's doing.
     Faulty,
 }

@@ -36,6 +36,7 @@ use crate::settings::Settings;
 struct Work {
     model: Option<Arc<Model>>,
     input: Bytes,
+    is_suspect: bool,
 }
 
 pub struct Driver {
@@ -143,10 +144,13 @@ impl Driver {
             .drain(..)
             .for_each(|lane| self.core.handle(Event::Overran { lane }, now()));
         self.jobs.outcomes.drain(..).for_each(|outcome| self.gate.finish(outcome, now()));
-        while let Some(Outcome { lane, mut result }) = self.gate.release(now()) {
+        while let Some(Outcome { lane, mut result, is_the_references }) = self.gate.release(now()) {
             // Its model may have left service while it waited.
             let model = result.as_ref().ok().and_then(|(bundle, _)| self.model(*bundle));
-            if model.is_some_and(|it| it.examiner.trouble().is_some()) {
+            if model.is_some_and(|it| match is_the_references {
+                true => it.examiner.is_accused(),
+                false => it.examiner.trouble().is_some(),
+            }) {
                 result = Err(DropReason::NotServing);
             }
             self.core.handle(Event::Finished { lane, result }, now());
@@ -365,7 +369,8 @@ impl Driver {
             ToServer::Ping => ToServer::Ping,
             ToServer::Run(job) => {
                 let model = self.models.iter().find(|model| model.can_run(&job)).cloned();
-                ToServer::Run(job.map_input(|input| Work { model, input }))
+                let is_suspect = job.is_suspect;
+                ToServer::Run(job.map_input(|input| Work { model, input, is_suspect }))
             }
         }
     }
@@ -386,9 +391,20 @@ impl Driver {
                         self.links.send(peer.0, &message);
                     }
                 }
-                Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
-                    let inference =
-                        Inference::new(lane, model, role, input, self.core.yields(lane));
+                Action::Start {
+                    lane,
+                    role,
+                    input: Work { model: Some(model), input, is_suspect },
+                    ..
+                } => {
+                    let inference = Inference::new(
+                        lane,
+                        model,
+                        role,
+                        input,
+                        self.core.yields(lane),
+                        is_suspect,
+                    );
                     self.gate.start(&inference, now());
                     self.jobs.add(inference);
                 }

@@ -12,8 +12,10 @@ use crate::probes::Probe;
 /// Why a job has no output.
 pub enum Mishap {
     Dropped(DropReason),
-    /// A backend gave no output for this input, and serves on. It may have lost one worker of several.
+    /// A backend is failing on harmless inputs, so it can tell us nothing of a suspect one.
     Declined,
+    /// A backend that was sound has failed on a suspect input.
+    FailedAgain,
     /// The model has shown itself to be wrong, and must leave service.
     Wrong(Error),
 }
@@ -21,6 +23,11 @@ pub enum Mishap {
 pub trait Engine: Send + Sync {
     /// It waits for the output, so the serving loop must not call it.
     fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap>;
+
+    /// The same, for an input that an earlier job has failed on.
+    fn run_suspect(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
+        self.run(role, input)
+    }
 
     /// How often whatever runs the jobs may have been replaced behind our back.
     fn doubts(&self) -> u64 {

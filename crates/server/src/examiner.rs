@@ -112,6 +112,10 @@ impl Examiner {
         self.shared.standing.lock().unwrap().trouble.clone()
     }
 
+    pub fn is_accused(&self) -> bool {
+        !self.shared.standing.lock().unwrap().is_clear()
+    }
+
     pub fn check_soon(&self) {
         let _ = self.wake.try_send(());
     }

@@ -121,8 +121,11 @@ impl Jobs {
             }
             !running.is_abandoned()
         });
-        self.outcomes
-            .extend(was_ours.then_some(Outcome { lane, result: Err(DropReason::Cancelled) }));
+        self.outcomes.extend(was_ours.then_some(Outcome {
+            lane,
+            result: Err(DropReason::Cancelled),
+            is_the_references: false,
+        }));
     }
 
     /// Takes the replies that have come, and gives up on workers whose time is up.

@@ -56,6 +56,7 @@ pub struct Inference {
     pub role: Role,
     pub input: Bytes,
     pub(crate) yields: bool,
+    is_suspect: bool,
     /// The engine's count as it began.
     loads: u64,
 }
@@ -64,6 +65,8 @@ pub struct Outcome {
     pub lane: usize,
     /// The bundle that ran and its output, unless it failed.
     pub result: Result<(Digest, Output), DropReason>,
+    /// Then it may leave though the backend is out of service for giving no answers.
+    pub is_the_references: bool,
 }
 
 impl Inference {
@@ -73,17 +76,20 @@ impl Inference {
         role: Role,
         input: Bytes,
         yields: bool,
+        is_suspect: bool,
     ) -> Self {
         model.used.store(true, Relaxed);
-        Self { lane, loads: model.engine.loads(), model, role, input, yields }
+        Self { lane, loads: model.engine.loads(), model, role, input, yields, is_suspect }
     }
 
     /// Runs it from start to end, on this thread.
     pub(crate) fn run(self) -> Outcome {
         let in_service = self.model.check_in_service().map_err(Mishap::Dropped);
-        let result = in_service.and_then(|()| match &self.model.reference {
-            Some(reference) if reference.declined.contains(&self.input) => Err(Mishap::Declined),
-            _ => self.model.engine.run(self.role, &self.input),
+        let is_suspect = self.is_suspect
+            || self.model.reference.as_ref().is_some_and(|it| it.suspects.contains(&self.input));
+        let result = in_service.and_then(|()| match is_suspect {
+            true => self.model.engine.run_suspect(self.role, &self.input),
+            false => self.model.engine.run(self.role, &self.input),
         });
         self.conclude(result)
     }
@@ -107,23 +113,39 @@ impl Inference {
     pub(crate) fn conclude(self, result: Result<Output, Mishap>) -> Outcome {
         let Self { lane, ref model, role, ref input, loads, .. } = self;
         let result = match (result, &model.reference) {
-            (Ok(output), Some(reference)) => reference.vet(role, input, output, &*model.engine),
-            (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) if role == Role::Model => {
-                Err(Mishap::Dropped(reference.blame(input)))
+            (Ok(output), Some(reference)) => {
+                reference.suspects.remove(input);
+                reference.vet(role, input, output, &*model.engine)
             }
+            (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) => Err(Mishap::Dropped(
+                reference.failure_on(role, input).unwrap_or(DropReason::Faulty),
+            )),
+            (Err(Mishap::FailedAgain), Some(reference)) => Err(Mishap::Dropped(
+                reference.failure_on(role, input).unwrap_or(DropReason::Crashed),
+            )),
             (Err(Mishap::Declined), Some(reference)) => {
                 model.examiner.check_soon();
-                reference.stand_in(role, input).map_err(Mishap::Dropped)
+                return Outcome {
+                    lane,
+                    result: reference.stand_in(role, input).map(|it| (model.bundle.digest(), it)),
+                    is_the_references: true,
+                };
             }
             (result, _) => result,
         };
         let result = match result {
             Ok(output) => model.check_in_service().map(|()| (model.bundle.digest(), output)),
             Err(Mishap::Dropped(why)) => {
+                if let (DropReason::Lost | DropReason::Crashed, Some(it)) = (why, &model.reference)
+                {
+                    it.suspects.insert(input);
+                }
                 model.examiner.check_soon();
                 Err(why)
             }
-            Err(Mishap::Declined) => unreachable!("a backend has a reference"),
+            Err(Mishap::Declined | Mishap::FailedAgain) => {
+                unreachable!("a backend has a reference")
+            }
             Err(Mishap::Wrong(error)) => {
                 // Every lane finds damage to shared weights, and a reload may have mended it since.
                 if !error.is::<Damaged>() || model.engine.loads() == loads {
@@ -132,6 +154,6 @@ impl Inference {
                 Err(DropReason::NotServing)
             }
         };
-        Outcome { lane, result }
+        Outcome { lane, result, is_the_references: false }
     }
 }

@@ -7,8 +7,8 @@
 //! the next load. A cheap model's answers are compared at other times too, while that takes little
 //! of a core. The examiner compares the latest of the rest, after they have left.
 
-mod declined;
 mod runners;
+mod suspects;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
@@ -21,8 +21,8 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, ROUNDING, Role};
 use tailcut_runtime::Device;
 
-use self::declined::Declined;
 use self::runners::{Runners, Turn};
+use self::suspects::Suspects;
 use crate::engine::{Engine, Mishap};
 use crate::label_budget::LabelBudget;
 use crate::priority::Priority;
@@ -60,7 +60,7 @@ pub struct Reference {
     cost: Duration,
     runners: Runners,
     record: Mutex<Record>,
-    pub declined: Declined,
+    pub suspects: Suspects,
 }
 
 #[derive(Default)]
@@ -112,7 +112,7 @@ impl Reference {
             cost,
             runners: Runners::new(runner, settings.cores().min(settings.workers())),
             record: Mutex::new(Record { labels, ..Record::default() }),
-            declined: Declined::default(),
+            suspects: Suspects::default(),
         };
         reference.doubt();
         Ok((reference, probes))
@@ -205,14 +205,17 @@ impl Reference {
         Ok(())
     }
 
-    /// Whose fault it is that the engine has failed on this query.
-    pub fn blame(&self, input: &[u8]) -> DropReason {
-        self.run(&mut self.runners.take(), input).err().unwrap_or(DropReason::Faulty)
+    /// How the model itself fails on an input that the engine has failed on, if it does.
+    pub fn failure_on(&self, role: Role, input: &[u8]) -> Option<DropReason> {
+        self.run_as(role, &mut self.runners.take(), input).err()
     }
 
-    /// Runs a job that the engine has declined.
+    /// Runs a job that the engine has declined, but only once for each input. An answer clears it at
+    /// the frontend, so one that keeps its backend down would otherwise never be quarantined.
     pub fn stand_in(&self, role: Role, input: &[u8]) -> Result<Output, DropReason> {
-        self.declined.add(input);
+        if !self.suspects.insert(input) {
+            return Err(DropReason::NotServing);
+        }
         self.run_as(role, &mut self.runners.take(), input)
     }
 

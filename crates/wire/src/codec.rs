@@ -74,7 +74,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
         }
     }
 
-    fn encode(&self, _: Version, out: &mut Vec<u8>) {
+    fn encode(&self, version: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
                 out.put_u8(RUN);
@@ -88,6 +88,9 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u64_le(job.start_by.as_nanos());
                 put_duration(out, job.patience);
                 out.put_u8(job.extra.into());
+                if version >= Version::V6 {
+                    out.put_u8(job.is_suspect.into());
+                }
                 out.put_u8(job.heartbeat.is_some().into());
                 if let Some(heartbeat) = job.heartbeat {
                     put_duration(out, heartbeat);
@@ -189,6 +192,7 @@ impl Decode for ToServer<Bytes> {
                 start_by: Time::from_nanos(rest.try_get_u64_le()?),
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
+                is_suspect: version >= Version::V6 && get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
                 quiet: get_duration(rest)?,
                 tenant: rest.try_get_u64_le()?,

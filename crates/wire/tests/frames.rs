@@ -89,6 +89,7 @@ fn request() -> impl Strategy<Value = Request> {
             sent_at: Time::from_nanos(sent_at),
             start_by: Time::from_nanos(start_by),
             extra,
+            is_suspect: id % 2 == 0,
             priority: Priority(id as u8),
             patience: heartbeat.unwrap_or_default(),
             heartbeat,

@@ -71,6 +71,23 @@ fn requests_keep_their_version_5_bytes() {
 }
 
 #[test]
+fn only_version_6_says_that_a_job_is_suspect() {
+    let zeros = |words| "0000000000000000".repeat(words);
+    for (version, flag) in [(Version::V5, ""), (Version::V6, "01")] {
+        let bytes = hex(&format!(
+            "01 {} DIGEST 00 {} 00 {flag} 00 {} 00 00 08",
+            zeros(1),
+            zeros(3),
+            zeros(2)
+        ));
+        let (message, mut again) = (Request::decode(version, &bytes).unwrap(), Vec::new());
+        message.encode(version, &mut again);
+        assert_eq!(again, bytes);
+        assert!(matches!(message, Request::Run(job) if job.is_suspect != flag.is_empty()));
+    }
+}
+
+#[test]
 fn replies_keep_their_version_5_bytes() {
     let Reply { load, update, .. } = old(SERVING);
     assert_eq!((load.others, load.busy_percent, load.extra_percent), (1, 2, 3));

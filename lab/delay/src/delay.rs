@@ -209,7 +209,10 @@ mod tests {
     fn run(delay: &mut Delay, lanes: usize) {
         (0..lanes).for_each(|lane| delay.start_job(lane, Job::Query, Time::ZERO));
         (0..lanes).for_each(|lane| {
-            delay.finish(Outcome { lane, result: Err(DropReason::Failed) }, Time::ZERO)
+            delay.finish(
+                Outcome { lane, result: Err(DropReason::Failed), is_the_references: false },
+                Time::ZERO,
+            )
         });
     }
 

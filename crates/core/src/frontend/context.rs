@@ -73,6 +73,7 @@ impl<C: Code, T> Context<C, T> {
             priority,
             heartbeat: Some(SLOWEST_HEARTBEAT),
             quiet: Duration::ZERO,
+            is_suspect: false,
             keep: None,
         };
         let timing = self.versions.get(bundle).and_then(|it| it.latency.measured(role));

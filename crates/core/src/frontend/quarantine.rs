@@ -158,6 +158,11 @@ impl Quarantine {
         self.failed.iter().any(|failed| !failed.is_empty() && failed.contains(&input()))
     }
 
+    /// See [`Job::is_suspect`](crate::protocol::Job::is_suspect).
+    pub fn needs_a_control(&self, input: Fingerprint) -> bool {
+        self.has_failed(|| input) || self.blame(input) >= CRASH
+    }
+
     /// How many inputs are being refused.
     pub fn count(&self, now: Time) -> usize {
         self.crashed.keys().filter(|&&input| self.is_quarantined(input, now)).count()
@@ -165,11 +170,12 @@ impl Quarantine {
 
     pub fn report(&mut self, input: Fingerprint, report: &Report, now: Time) {
         let Report { why, link, flight, is_one_of_few } = *report;
-        if why == DropReason::Failed {
+        if matches!(why, DropReason::Failed | DropReason::Faulty) {
             if self.failed[0].len() >= MOST_FAILED {
                 self.failed[1] = std::mem::take(&mut self.failed[0]);
             }
-            self.failed[0].extend(Some(input).filter(|it| !it.is_in_parity()));
+            self.failed[0]
+                .extend(Some(input).filter(|it| why == DropReason::Faulty || !it.is_in_parity()));
             return;
         }
         let record = self.crashed.entry(input).or_default();

@@ -38,6 +38,7 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         priority: Priority::LIVE,
         heartbeat: Some(Duration::from_millis(50)),
         quiet: Duration::ZERO,
+        is_suspect: false,
         tenant: 0,
         keep: None,
     };

@@ -1,8 +1,10 @@
 //! One bundle in the backend.
 
+mod suspects;
+
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -29,8 +31,6 @@ use crate::spare_time::{Check, SpareTime};
 const TRIES: usize = 5;
 /// A probe that finds the backend full asks again this often.
 const KNOCK_EVERY: Duration = Duration::from_millis(5);
-/// A backend that fails a request, and then answers none for this long, has gone down.
-const LONGEST_SILENCE: Duration = Duration::from_millis(200);
 /// For a model that keeps failing its probes: the first time, and then each later one.
 const UPLOAD_AGAIN_AFTER: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 const INTERNAL_ERROR: u16 = 500;
@@ -48,8 +48,8 @@ pub struct Remote {
     is_known: AtomicBool,
     /// Our uploads, and the times that nothing listened at the backend's port.
     fresh_starts: AtomicU64,
-    /// When its latest output came, and how long that had taken.
-    last_output: Mutex<(Instant, Duration)>,
+    /// A suspect input runs with no other query beside it.
+    company: RwLock<()>,
     upload_again_at: Mutex<Option<Instant>>,
 }
 
@@ -103,7 +103,7 @@ impl Remote {
             extensions: Mutex::default(),
             is_known: false.into(),
             fresh_starts: 0.into(),
-            last_output: (Instant::now(), Duration::ZERO).into(),
+            company: RwLock::default(),
             upload_again_at: Mutex::default(),
         }
     }
@@ -207,7 +207,7 @@ impl Remote {
         let may_mix = !keeps_shapes_apart && !self.backend.settings.backend.backend_never_batches;
         let inside = (may_mix && role.is_parity()).then(|| turn.model.pass.shapes().enter(role));
         let job = Job { bundle: &self.bundle, role, input, is_binary };
-        let (began, before) = (Instant::now(), turn.model.loads.begin());
+        let before = turn.model.loads.begin();
         let output = self.backend.client.infer(&mut turn.lane, may_open, &turn.model.name, &job);
         drop(inside);
         if output.as_ref().is_err_and(|error| error.is::<Crowded>()) {
@@ -225,7 +225,6 @@ impl Remote {
             _ => {}
         }
         let (output, version) = output?;
-        *self.last_output.lock().unwrap() = (Instant::now(), began.elapsed());
         turn.model.loads.note_version(version, || self.backend.client.connections.count_break())?;
         self.is_same_load(turn, before)?;
         ensure!(
@@ -323,19 +322,12 @@ impl Remote {
         Ok(())
     }
 
-    /// Whether it soon answers a probe or any other request. Its status cannot tell us, since a gateway
-    /// whose worker has died says 503, as a full backend does.
-    fn is_still_up(&self) -> bool {
-        let (began, Probe { role, input, .. }) = (Instant::now(), &self.probes[0]);
-        let until = began + LONGEST_SILENCE + 2 * self.last_output.lock().unwrap().1;
-        while Instant::now() < until {
-            if self.last_output.lock().unwrap().0 > began {
-                return true;
-            } else if self.send(&mut self.turn(*role, true), true, *role, input).is_err() {
-                thread::sleep(KNOCK_EVERY);
-            }
+    fn mishap(&self, role: Role, error: Error) -> Mishap {
+        if error.is::<Unproven>() && error.is::<Wrong>() || error.is::<Crossed>() {
+            return Mishap::Wrong(error);
         }
-        false
+        tracing::warn!(bundle = %self.bundle.digest(), ?role, "the backend failed: {error:#}");
+        Mishap::Dropped(drop_reason(&error))
     }
 
     fn model(&self, role: Role) -> &Model {
@@ -345,17 +337,12 @@ impl Remote {
 
 impl Engine for Remote {
     fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
-        self.answer(role, input).map_err(|error| {
-            if error.is::<Unproven>() && error.is::<Wrong>() || error.is::<Crossed>() {
-                return Mishap::Wrong(error);
-            }
-            tracing::warn!(bundle = %self.bundle.digest(), ?role, "the backend failed: {error:#}");
-            match drop_reason(&error) {
-                DropReason::Failed if status_of(&error) == Some(INTERNAL_ERROR) => Mishap::Declined,
-                DropReason::Lost if error.is::<Crowded>() && self.is_still_up() => Mishap::Declined,
-                why => Mishap::Dropped(why),
-            }
-        })
+        let _shared = self.company.read().unwrap();
+        self.answer(role, input).map_err(|error| self.mishap(role, error))
+    }
+
+    fn run_suspect(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
+        self.run_between_controls(role, input)
     }
 
     fn doubts(&self) -> u64 {
@@ -417,6 +404,8 @@ fn drop_reason(error: &Error) -> DropReason {
         DropReason::Busy
     } else if error.is::<Unproven>() || error.is::<Uncounted>() || !was_sent {
         DropReason::NotServing
+    } else if error.is::<Crowded>() {
+        DropReason::Faulty
     } else if is_down(error) || has_lost_a_worker(error) {
         DropReason::Lost
     } else {

@@ -191,7 +191,10 @@ impl<C: Code, T> Tasks<C, T> {
         // A backend's timeout often comes after another server's answer.
         let is_cleared =
             flight.role == Role::Model && self.any_task(id).is_some_and(|it| it.has_run);
-        if matches!(why, DropReason::Crashed | DropReason::Lost | DropReason::Failed) && !is_cleared
+        if matches!(
+            why,
+            DropReason::Crashed | DropReason::Lost | DropReason::Failed | DropReason::Faulty
+        ) && !is_cleared
         {
             let is_one_of_few = self.any_task(id).is_some_and(|it| it.copy_key.is_some());
             let report = Report { why, link, flight, is_one_of_few };

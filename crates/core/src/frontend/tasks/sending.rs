@@ -281,6 +281,9 @@ impl<C: Code, T> Tasks<C, T> {
             start_by,
             patience,
             extra,
+            is_suspect: task.isolation.is_some()
+                && !self.quarantine.is_empty()
+                && task.fingerprints(role).iter().any(|&it| self.quarantine.needs_a_control(it)),
             priority,
             heartbeat: Some(heartbeat.unwrap_or(Duration::MAX).min(SLOWEST_HEARTBEAT)),
             quiet,
