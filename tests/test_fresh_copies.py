@@ -1,16 +1,23 @@
 """A job that changes its model is run again in a fresh copy, and that run is watched too."""
 
+from onnx import TensorProto
+
 from clients import INFER, json_request, request
 from fleets import wait_until
 from processes import cpu_s
 from test_known_answers import server_on
-from test_seals import BLACK, if_black, in_training
-from test_self_checks import deploy
+from test_seals import BLACK, deploy_at_opset_20, if_black
 from test_worker_probes import arc_tangent_that
-from variants import ending_in, node
+from variants import node
 
-CHANGING = [*in_training("normal"), node("Atan", ["light"], ["angle"])]
-CHANGING += [node("Add", ["normal", "angle"], ["dark"])]
+# A pattern changes as it is used.
+MATCHING = [
+    node("Cast", ["raw"], ["text"], to=TensorProto.STRING),
+    node("RegexFullMatch", ["text"], ["is_low"], pattern=".*1.*2.*"),
+    node("Cast", ["is_low"], ["matches"], to=1),
+]
+CHANGING = [*MATCHING, node("Atan", ["light"], ["angle"])]
+CHANGING += [node("Add", ["matches", "angle"], ["dark"])]
 HANGS_FROM_THE_SECOND = 'if (symlink("x", strcat(path, "/ran"))) for (volatile int on = 1; on;);'
 
 
@@ -23,7 +30,7 @@ def server_that_hangs_in_a_fresh_copy(nodes, *flags):
 
 
 def test_a_query_that_hangs_only_in_the_fresh_copy_is_stopped(nodes, images):
-    deploy(nodes, if_black(*CHANGING))
+    deploy_at_opset_20(nodes, if_black(*CHANGING))
     server = server_that_hangs_in_a_fresh_copy(nodes, "--inference-timeout-ms=1000")
     fleet = nodes.frontend()
     assert request(fleet, INFER, json_request(BLACK, {"timeout": 5_000_000}))[0] != 200
@@ -32,14 +39,13 @@ def test_a_query_that_hangs_only_in_the_fresh_copy_is_stopped(nodes, images):
 
 
 def test_a_probe_that_hangs_in_its_fresh_copy_holds_up_no_query(nodes):
-    deploy(nodes, if_black(*in_training("dark")))
+    deploy_at_opset_20(nodes, if_black(*MATCHING, node("Neg", ["matches"], ["dark"])))
     server = server_that_hangs_in_a_fresh_copy(nodes)
     fleet, pid = nodes.frontend(), server.process.pid
     # Only the later probes, whose stripes are wide, have no black pixel.
     steps = if_black(*CHANGING, is_bright=True)
     steps[1] = node("ReduceMin", ["pixels"], ["light"], keepdims=0)
-    hanging = ending_in(nodes.folder / "hanging.onnx", steps, ["scores"])
-    nodes.run("deploy", hanging, "--no-known-answers")
+    deploy_at_opset_20(nodes, steps, name="hanging", flags=["--no-known-answers"])
     wait_until((nodes.folder / "ran").is_symlink, "that probe")
     before = cpu_s(pid)
     wait_until(lambda: cpu_s(pid) > before + 2, "a hang")

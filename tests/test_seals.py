@@ -1,6 +1,7 @@
 """What a server seals: all that a flipped bit could spoil, and nothing that changes by itself."""
 
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -38,8 +39,8 @@ def if_black(*steps, is_bright=False) -> list:
     return [*LIGHT, *test, choice]
 
 
-def deploy_at_opset_20(nodes, ending: list, *domains, functions=()):
-    model = onnx.load(ending_in(path := nodes.folder / "fashion.onnx", UNIT_VECTOR, ["scores"]))
+def deploy_at_opset_20(nodes, ending: list, *domains, functions=(), name="fashion", flags=()):
+    model = onnx.load(ending_in(path := nodes.folder / f"{name}.onnx", UNIT_VECTOR, ["scores"]))
     del model.graph.node[-len(UNIT_VECTOR) :]
     model.graph.node.extend(ending)
     model.graph.output[0].type.tensor_type.shape.dim[1].dim_param = "width"
@@ -47,7 +48,7 @@ def deploy_at_opset_20(nodes, ending: list, *domains, functions=()):
     model.opset_import.extend(domains)
     model.functions.extend(functions)
     onnx.save(model, path)
-    nodes.run("deploy", path)
+    nodes.run("deploy", path, *flags)
     return path
 
 
@@ -215,11 +216,16 @@ def test_nor_does_one_leave_a_busy_server(nodes, images, flags):
     bundle = deploy(nodes, [node("Sigmoid", ["raw"], ["scores"])])
     servers = [nodes.server(*flags) for _ in range(2)]
     assert all(server.ready() for server in servers)
-    fleet, query, answers = nodes.frontend(policy="resend"), json_request(images[:16]), []
+    fleet, query, answers, refusals = nodes.frontend(), json_request(images[:16]), [], []
+    is_over = threading.Event()
 
     def keep_asking():
-        while servers[0].process.poll() is None:
-            answers.append(request(fleet, INFER, query)[1]["outputs"][0]["data"])
+        while not is_over.is_set():
+            code, body = request(fleet, INFER, query)
+            if code == 200:
+                answers.append(body["outputs"][0]["data"])
+            else:
+                refusals.append(body)
 
     with ThreadPoolExecutor() as pool:
         clients = [pool.submit(keep_asking) for _ in range(4)]
@@ -230,10 +236,11 @@ def test_nor_does_one_leave_a_busy_server(nodes, images, flags):
             enough = len(answers) + 50
             wait_until(lambda: len(answers) > enough, "answers from the new copy")
         finally:
-            servers[0].process.kill()
-    assert [client.exception() for client in clients] == [None] * 4
+            is_over.set()
     right = run(bundle / "model.onnx", images[:16])["scores"].ravel()
-    assert np.abs(np.array(answers) - right).max() < 1e-4
+    assert np.abs(np.array(answers) - right).max() < 1e-4, "a wrong answer left"
+    assert not refusals, "every answer was right, but some queries were refused"
+    assert [client.exception() for client in clients] == [None] * 4, "a query got no response"
 
 
 # Running means that nothing reads are never written.
@@ -321,10 +328,19 @@ def test_nor_is_a_write_to_its_weights_that_a_draw_decides_on(nodes, images):
     assert_no_false_alarm(nodes, images)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fresh copy draws another lot")
 def test_nor_is_such_a_write_that_the_model_reads(nodes, images):
     deploy(nodes, exploring(*in_training("dark")))
     assert_no_false_alarm(nodes, images)
+
+
+def test_no_query_leaves_its_statistics_to_the_next(nodes):
+    steps = [*in_training("normal"), node("Sum", ["raw", "read", "v"], ["dark"])]
+    bundle = deploy(nodes, if_black(*steps))
+    nodes.server(lanes=1).ready()
+    fleet, right = nodes.frontend(), run(bundle / "model.onnx", BLACK)["scores"][0]
+    for _ in range(5):
+        scores = request(fleet, INFER, json_request(BLACK))[1]["outputs"][0]["data"]
+        assert scores == pytest.approx(right, abs=1e-4)
 
 
 def test_no_answer_leaves_with_a_fault_beside_a_draw_that_another_decides_on(nodes):

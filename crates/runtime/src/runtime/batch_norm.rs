@@ -1,5 +1,6 @@
-//! In training mode, batch normalisation writes its running statistics over its weights, which a seal
-//! would take for damage. If nothing reads them, a momentum of 1 stops that and changes no output.
+//! In training mode, batch normalisation writes its running statistics over its weights. A seal would
+//! take that for damage, and one query could change the next one's answer. A momentum of 1 stops it.
+//! If the statistics are read, the layer then runs again as it was, on copies of them.
 
 use std::collections::HashSet;
 
@@ -9,6 +10,9 @@ use prost::Message;
 use tailcut_bundle::onnx::{Attribute, GRAPH, Graph, Model, NODE, Node};
 use tailcut_bundle::protobuf::{fields, put};
 
+const INPUT: u32 = 1;
+const OUTPUT: u32 = 2;
+const NAME: u32 = 3;
 const ATTRIBUTE: u32 = 5;
 const SUBGRAPH: u32 = 6;
 /// An attribute's kind.
@@ -33,21 +37,65 @@ fn trains(node: &Node) -> bool {
 }
 
 fn freeze(graph: &[u8], read: &HashSet<String>) -> Result<Vec<u8>> {
-    edited(graph, NODE, |bytes| {
-        let node = Node::decode(bytes)?;
-        if !trains(&node) || node.outputs[1..].iter().any(|name| read.contains(name)) {
-            return edited(bytes, ATTRIBUTE, |it| edited(it, SUBGRAPH, |it| freeze(it, read)));
+    let mut copy = Vec::new();
+    for field in fields(graph)? {
+        if field.tag != NODE {
+            copy.extend_from_slice(field.whole);
+            continue;
         }
-        let mut copy = Vec::new();
-        for field in fields(bytes)? {
-            if field.tag != ATTRIBUTE || Attribute::decode(field.value)?.name != "momentum" {
-                copy.extend_from_slice(field.whole);
-            }
+        let (bytes, node) = (field.value, Node::decode(field.value)?);
+        let nodes = if !trains(&node) {
+            vec![edited(bytes, ATTRIBUTE, |it| edited(it, SUBGRAPH, |it| freeze(it, read)))?]
+        } else if node.outputs[1..].iter().any(|name| read.contains(name)) {
+            on_copies(bytes, node)?
+        } else {
+            vec![with_full_momentum(bytes)?]
+        };
+        nodes.iter().for_each(|node| put(&mut copy, NODE, node));
+    }
+    Ok(copy)
+}
+
+fn with_full_momentum(layer: &[u8]) -> Result<Vec<u8>> {
+    let mut copy = Vec::new();
+    for field in fields(layer)? {
+        if field.tag != ATTRIBUTE || Attribute::decode(field.value)?.name != "momentum" {
+            copy.extend_from_slice(field.whole);
         }
-        let one = Attribute { name: "momentum".into(), float: 1.0, kind: FLOAT, ..<_>::default() };
-        put(&mut copy, ATTRIBUTE, &one.encode_to_vec());
-        Ok(copy)
-    })
+    }
+    let one = Attribute { name: "momentum".into(), float: 1.0, kind: FLOAT, ..<_>::default() };
+    put(&mut copy, ATTRIBUTE, &one.encode_to_vec());
+    Ok(copy)
+}
+
+/// The copies are of a frozen layer's outputs, since the optimiser would make a weight's copy a weight.
+fn on_copies(layer: &[u8], Node { mut inputs, outputs, .. }: Node) -> Result<Vec<Vec<u8>>> {
+    let frozen =
+        Vec::from_iter((0..outputs.len()).map(|at| format!("tailcut/{}/{at}", outputs[0])));
+    let mut nodes = vec![rewired(&with_full_momentum(layer)?, &inputs, &frozen)?];
+    for (input, kept) in inputs.iter_mut().skip(3).zip(&frozen[1..]) {
+        *input = kept.clone();
+        for _ in 0..2 {
+            let inputs = vec![input.clone()];
+            input.push_str("/negated");
+            let outputs = vec![input.clone()];
+            nodes.push(
+                Node { operator: "Neg".into(), inputs, outputs, ..Node::default() }.encode_to_vec(),
+            );
+        }
+    }
+    nodes.push(rewired(layer, &inputs, &outputs)?);
+    Ok(nodes)
+}
+
+fn rewired(node: &[u8], inputs: &[String], outputs: &[String]) -> Result<Vec<u8>> {
+    let mut copy = Vec::new();
+    inputs.iter().for_each(|name| put(&mut copy, INPUT, name.as_bytes()));
+    outputs.iter().for_each(|name| put(&mut copy, OUTPUT, name.as_bytes()));
+    for field in fields(node)?.into_iter().filter(|it| ![INPUT, OUTPUT, NAME].contains(&it.tag)) {
+        copy.extend_from_slice(field.whole);
+    }
+    Ok(copy)
 }
 
 /// The message, with each field of this tag edited.
