@@ -18,6 +18,7 @@ from variants import constant, ending_in, node
 
 ADDING_ITS_MOST = [node("ReduceMax", ["wide"], ["most"], keepdims=0)]
 ADDING_ITS_MOST += [node("Add", ["raw", "most"], ["scores"])]
+ONE_CORE = f"--cpuset-cpus={max(os.sched_getaffinity(0))}"
 
 
 @pytest.fixture(scope="module")
@@ -29,12 +30,12 @@ def image():
     containers.run("docker", "image", "rm", name)
 
 
-def server_in_500_mib(nodes, image: str):
+def server_in_500_mib(nodes, image: str, *options):
     name, folder = f"tailcut-test-{secrets.token_hex(4)}", nodes.folder
     flags = [f"--name={name}", "--memory=500m", "--memory-swap=500m", "--network=host"]
     flags += [f"--user={os.getuid()}", f"--volume={folder}:{folder}", image, "server", "--lanes=2"]
     flags += [f"--listen={ANY_PORT}", f"--store={folder}/store", f"--cache={folder}/cache"]
-    server = nodes.start("run", *flags, program="docker")
+    server = nodes.start("run", *options, *flags, program="docker")
     nodes.callback(containers.run, "docker", "rm", "--force", name)
     return server
 
@@ -47,12 +48,16 @@ def test_a_model_whose_jobs_fit_only_one_at_a_time_is_refused(nodes, images, ima
     assert_refused(nodes, nodes.frontend(), images, "limit of 500 MiB")
 
 
+def deploy_weights(nodes, seed: int, columns: int):
+    weights = np.random.default_rng(seed).random((10, columns), np.float32)
+    steps = [constant("weights", weights), node("MatMul", ["raw", "weights"], ["wide"])]
+    model = ending_in(nodes.folder / f"m{seed}.onnx", steps + ADDING_ITS_MOST, ["scores"])
+    nodes.run("deploy", model)
+
+
 def test_models_that_fit_together_are_loaded_though_their_loads_do_not(nodes, image):
     for seed in range(4):
-        weights = np.random.default_rng(seed).random((10, 1 << 20), np.float32)
-        steps = [constant("weights", weights), node("MatMul", ["raw", "weights"], ["wide"])]
-        model = ending_in(nodes.folder / f"m{seed}.onnx", steps + ADDING_ITS_MOST, ["scores"])
-        nodes.run("deploy", model)
+        deploy_weights(nodes, seed, 1 << 20)
     log = server_in_500_mib(nodes, image).log.read_text
     wait_until(lambda: log().count("loaded version") == 4 or "cannot load" in log(), "the loads")
     assert "cannot load" not in log()
@@ -65,8 +70,27 @@ def test_an_input_that_takes_all_memory_in_a_slow_models_usual_time_is_quarantin
     steps += [node("Expand", ["light", "size"], ["row"]), node("ReduceMax", ["row"], ["one"])]
     steps += [node("Expand", ["one", "side"], ["square"]), node("MatMul", ["square"] * 2, ["wide"])]
     deploy(nodes, steps + ADDING_ITS_MOST)
-    server_in_500_mib(nodes, image).ready()
+    # On one core, whatever pauses the server pauses its worker too.
+    (server := server_in_500_mib(nodes, image, ONE_CORE)).ready()
     fleet = nodes.frontend()
     assert "quarantined" in (
         request(fleet, INFER, json_request(BLACK))[1]["reason"] for _ in range(4)
     )
+    assert "its worker crashed" not in server.log.read_text(), "the kernel had to kill it"
+
+
+def test_later_models_leave_the_room_that_an_earlier_ones_jobs_need(nodes, images, image):
+    steps = [*LIGHT, constant("size", [110 << 18]), node("Expand", ["light", "size"], ["wide"])]
+    deploy(nodes, steps + ADDING_ITS_MOST)
+    (server := server_in_500_mib(nodes, image)).ready()
+    log = server.log.read_text
+    for seed in range(40):
+        deploy_weights(nodes, seed, 1 << 18)
+        wait_until(
+            lambda n=seed + 2: log().count("loaded version") == n or "cannot load" in log(), "it"
+        )
+        if "cannot load" in log():
+            break
+    assert "limit of 500 MiB" in log()
+    assert request(nodes.frontend(), INFER, json_request(images[:16]))[0] == 200
+    assert "the model failed" not in log()

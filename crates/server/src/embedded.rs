@@ -10,13 +10,16 @@ use anyhow::{Context, Error, Result};
 use rand::seq::IndexedRandom;
 use rustix::thread::sched_getcpu;
 use tailcut_bundle::Bundle;
+use tailcut_bundle::memory::Reserve;
 use tailcut_core::{Output, Role};
 use tailcut_runtime::Provider;
 
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
-use crate::process::{Failure, Lease, Limits, Pool, Prober, Reply, Runner, Wake, exit_to_restart};
+use crate::process::{
+    Failure, Footprint, Lease, Limits, Pool, Prober, Reply, Runner, Wake, exit_to_restart,
+};
 use crate::settings::Settings;
 use crate::tolerance::Tolerance;
 
@@ -48,6 +51,8 @@ pub struct Embedded {
     has_had_jobs_since_check: AtomicBool,
     /// Of the slowest kind of job.
     cost: Duration,
+    footprint: Footprint,
+    _reserve: Reserve,
     reloads: AtomicU64,
 }
 
@@ -68,7 +73,7 @@ impl Embedded {
             "the execution provider does not answer as the CPU does (see `--tolerance`)",
         )?;
         let probes = probes::record(bundle, &mut runner, &settings)?;
-        let cost = runner.cost(bundle.roles());
+        let (cost, footprint) = (runner.cost(bundle.roles()), runner.footprint());
         tracing::debug!(bundle = %bundle.dir().display(), ?cost, "loaded");
 
         // A seal cannot show that a copy was damaged while it loaded. Another copy can, or exact answers.
@@ -86,7 +91,9 @@ impl Embedded {
         let prober = prober(bundle, settings.drift_on(device), &probes);
         let embedded = Self {
             bundle: bundle.clone(),
-            pool: start_pool(&mut runner, &settings, cost, &wake, &prober)?.into(),
+            pool: start_pool(&mut runner, &settings, (cost, footprint), &wake, &prober)?.into(),
+            _reserve: footprint.reserve_for(settings.workers() + 1)?,
+            footprint,
             settings,
             checker: runner.into(),
             wake,
@@ -217,7 +224,13 @@ impl Engine for Embedded {
     fn reload(&self, probes: &[&Probe], priority: Priority) -> Result<()> {
         let Self { bundle, settings, .. } = self;
         let mut fresh = Runner::load(bundle, settings.device, settings, priority)?;
-        let pool = start_pool(&mut fresh, settings, self.cost, &self.wake, &self.prober)?;
+        let pool = start_pool(
+            &mut fresh,
+            settings,
+            (self.cost, self.footprint),
+            &self.wake,
+            &self.prober,
+        )?;
         for _ in 0..self.copies() {
             check(bundle, &mut fresh, settings.drift_on(settings.device), probes)?;
             pool.exchange_with(&mut fresh);
@@ -243,12 +256,15 @@ impl Engine for Embedded {
 fn start_pool(
     runner: &mut Runner,
     settings: &Settings,
-    cost: Duration,
+    (cost, footprint): (Duration, Footprint),
     wake: &Wake,
     prober: &Prober,
 ) -> Result<Arc<Pool>> {
     runner.limits = Limits::for_runs_of(cost, settings.loading_limit() * PATIENCE_WITH_PROBES);
-    let limits = Limits::for_runs_of(cost, settings.timeout());
+    let limits = Limits {
+        usual_bytes: footprint.usual_bytes(),
+        ..Limits::for_runs_of(cost, settings.timeout())
+    };
     let (source, lanes) = (runner.source.clone(), settings.workers());
     Pool::start(source, lanes, limits, runner.priority, wake.clone(), prober.clone())
 }

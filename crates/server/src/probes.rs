@@ -44,7 +44,7 @@ pub struct NoRoom;
 /// there is memory for every worker to run them.
 pub fn record(bundle: &Bundle, runner: &mut Runner, settings: &Settings) -> Result<Vec<Probe>> {
     let ours = answer(bundle, runner, settings)?;
-    runner.ensure_room_for(settings.cores().min(settings.workers()) + 1)?;
+    runner.footprint().ensure_room_for(settings.cores().min(settings.workers()) + 1)?;
     if let Some(known) = bundle.answers() {
         let tolerated = settings.tolerance().between_servers().unwrap_or_default();
         let class = runner.source.device.numeric_class()?;

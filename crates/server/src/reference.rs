@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use tailcut_bundle::Bundle;
+use tailcut_bundle::memory::Reserve;
 use tailcut_core::protocol::DropReason;
 use tailcut_core::{Code, Output, ROUNDING, Role};
 use tailcut_runtime::Device;
@@ -59,6 +60,7 @@ pub struct Reference {
     trusts_draws: bool,
     cost: Duration,
     runners: Runners,
+    _reserve: Reserve,
     record: Mutex<Record>,
     pub suspects: Suspects,
 }
@@ -102,6 +104,8 @@ impl Reference {
         let cost = runner.cost([Role::Model]);
         runner.priority = Priority::normal();
         runner.limits = Limits::for_runs_of(runner.cost(bundle.roles()), settings.timeout());
+        let (footprint, workers) = (runner.footprint(), settings.cores().min(settings.workers()));
+        runner.limits.usual_bytes = footprint.usual_bytes();
         let labels = LabelBudget::new(settings.label_budget);
         let reference = Self {
             bundle: bundle.clone(),
@@ -110,7 +114,8 @@ impl Reference {
             was_seen_to_draw: probes::was_seen_to_draw(&probes),
             trusts_draws: settings.trust_draws.contains(&bundle.manifest().model),
             cost,
-            runners: Runners::new(runner, settings.cores().min(settings.workers())),
+            runners: Runners::new(runner, workers),
+            _reserve: footprint.reserve_for(workers)?,
             record: Mutex::new(Record { labels, ..Record::default() }),
             suspects: Suspects::default(),
         };

@@ -7,6 +7,7 @@
 mod channel;
 mod child;
 mod failure;
+mod footprint;
 mod loader;
 mod messages;
 mod pool;
@@ -18,6 +19,7 @@ mod worker;
 
 pub use child::run_loader;
 pub use failure::{Damaged, Failure, LoaderEnded, is_the_machines};
+pub use footprint::Footprint;
 pub use messages::Reply;
 pub use pool::{Lease, Pool, Prober, Wake};
 pub use runner::Runner;

@@ -4,12 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use tailcut_bundle::{Bundle, memory};
+use anyhow::Result;
+use tailcut_bundle::Bundle;
 use tailcut_core::{Output, Role};
 use tailcut_runtime::{Alignment, Device};
 
 use super::failure::Failure;
+use super::footprint::Footprint;
 use super::messages::Ending;
 use super::source::Source;
 use super::timer::Limits;
@@ -84,14 +85,9 @@ impl Runner {
         result
     }
 
-    /// Fails unless so many more forks could run what this one has, all at once. Nothing watches a job
-    /// in its usual time, so the kernel would be the first to find out.
-    pub fn ensure_room_for(&self, workers: usize) -> Result<()> {
-        let each =
-            self.worker.as_ref().filter(|_| self.source.forks()).map_or(0, Worker::working_bytes);
-        memory::room_after(each * workers as u64)
-            .map(drop)
-            .with_context(|| format!("each of its `--lanes` takes {} MiB to run", each >> 20))
+    /// Of the runs that its present worker has had.
+    pub fn footprint(&self) -> Footprint {
+        self.worker.as_ref().map(Worker::footprint).unwrap_or_default()
     }
 
     /// What a run takes in the slowest of these roles, with the reading of its seal.

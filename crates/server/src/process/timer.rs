@@ -5,19 +5,21 @@
 use std::time::Duration;
 
 use rustix::process::Pid;
-use tailcut_bundle::memory;
+use tailcut_bundle::memory::{self, NoMemory};
 use tailcut_core::Time;
 use tailcut_runtime::{Device, Provider};
 use tailcut_wire::now;
 
 use super::channel::Channel;
 use super::failure::Failure;
-use super::system::cpu_time;
+use super::system::{cpu_time, resident_bytes};
 use crate::priority::Priority;
 
 /// Each look may take a core from a job, so they are as far apart as they can be, within these.
 const SHORTEST_WAIT: Duration = Duration::from_millis(5);
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
+/// Under a memory limit, a job's worker is weighed this often.
+const WEIGH_EVERY: Duration = Duration::from_millis(20);
 /// No process takes memory faster than this.
 const BYTES_PER_NANOSECOND: u64 = 10;
 /// However short the timeout, an inference has this many times what it took at first.
@@ -30,17 +32,19 @@ pub struct Limits {
     /// A run that takes longer has *overrun*, and is the first to go if memory or lanes run short.
     pub usual: Duration,
     pub most: Duration,
+    /// A process that holds more is the first to go too, if memory runs short.
+    pub usual_bytes: u64,
 }
 
 impl Limits {
     /// For a model whose time is not yet known.
     pub fn of(most: Duration) -> Self {
-        Self { usual: Duration::ZERO, most }
+        Self { usual: Duration::ZERO, most, usual_bytes: u64::MAX }
     }
 
     pub fn for_runs_of(cost: Duration, timeout: Duration) -> Self {
         let usual = cost * OVERRUN_IN_RUNS + 2 * SHORTEST_WAIT;
-        Self { usual, most: timeout.max(cost * LEAST_TIMEOUT_IN_RUNS) }
+        Self { usual, ..Self::of(timeout.max(cost * LEAST_TIMEOUT_IN_RUNS)) }
     }
 
     /// Real inputs may take far longer than the probes. No one of them can more than double what is
@@ -68,6 +72,7 @@ pub struct Timer {
 impl Timer {
     pub fn start(process: Pid, device: Device, limits: Limits) -> Self {
         let wait = limits.usual + SHORTEST_WAIT;
+        let wait = if memory::is_limited() { wait.min(WEIGH_EVERY) } else { wait };
         Self {
             process,
             device,
@@ -105,14 +110,26 @@ impl Timer {
         } else if self.stalled > self.limits.most {
             return Err(Failure::Stalled);
         }
-        let until_news = match self.has_overrun() {
-            true => Duration::from_nanos(memory::room_after(0)? / BYTES_PER_NANOSECOND),
-            false => self.limits.usual - self.worked,
-        };
+        let until_overrun = self.limits.usual.checked_sub(self.worked).unwrap_or(Duration::MAX);
+        let until_news = until_overrun.min(self.until_memory_is_short()?);
         self.wait =
             until_news.min(self.limits.most - self.worked).clamp(SHORTEST_WAIT, LONGEST_WAIT);
         self.next_look = now() + self.wait;
         Ok(progress)
+    }
+
+    /// It fails if memory is short now, unless the child is behaving as usual.
+    fn until_memory_is_short(&self) -> Result<Duration, NoMemory> {
+        let room = if !memory::is_limited() {
+            return Ok(Duration::MAX);
+        } else if !self.has_overrun() && resident_bytes(self.process) <= self.limits.usual_bytes {
+            return Ok(WEIGH_EVERY);
+        } else if self.limits.usual.is_zero() {
+            memory::room_after(0)?
+        } else {
+            memory::room_for_jobs(0)?
+        };
+        Ok(Duration::from_nanos(room / BYTES_PER_NANOSECOND))
     }
 
     /// Until the child has something to say. It runs in idle time if the `priority` is low.

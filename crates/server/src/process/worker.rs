@@ -14,6 +14,7 @@ use tailcut_runtime::Alignment;
 
 use super::channel::{Buffer, Channel};
 use super::failure::{Damaged, Failure, LoaderEnded};
+use super::footprint::Footprint;
 use super::loader::Loader;
 use super::messages::{Reply, Run, Started};
 use super::system::{enter_idle_class, oom_kills, peak_bytes, resident_bytes, was_killed};
@@ -53,7 +54,7 @@ impl Worker {
         let ((channel, theirs), (buffer, file)) = (Channel::pair()?, Buffer::create()?);
         loader.channel.send(&(), &[theirs.as_fd(), file.as_fd()])?;
         drop(theirs);
-        let limits = Limits { usual: LONGEST_FORK, most: LONGEST_FORK };
+        let limits = Limits { usual: LONGEST_FORK, ..Limits::of(LONGEST_FORK) };
         let mut timer = Timer::start(loader.pid, loader.device, limits);
         if timer.wait_for(&channel, &mut Priority::normal()).is_err() {
             _ = kill_process(loader.pid, Signal::KILL);
@@ -86,9 +87,16 @@ impl Worker {
         self.timer.is_none() && !self.has_ended && !self.has_unexplained_changes
     }
 
-    /// The most memory that its jobs have needed.
-    pub(super) fn working_bytes(&self) -> u64 {
-        peak_bytes(self.pid).saturating_sub(self.bytes_at_start)
+    pub(super) fn footprint(&self) -> Footprint {
+        let peak = peak_bytes(self.pid);
+        // One that loaded its own copy had its peak then.
+        let above =
+            |bytes| if self.pid == self.loader.pid { 0 } else { peak.saturating_sub(bytes) };
+        Footprint {
+            peak,
+            working: above(self.bytes_at_start),
+            transient: above(resident_bytes(self.pid)),
+        }
     }
 
     /// Whether it must be probed.
