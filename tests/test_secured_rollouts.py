@@ -1,10 +1,17 @@
 """Orders in a secured fleet, whose nodes have few rights."""
 
-from contextlib import ExitStack
+import os
+import signal
+import time
+from contextlib import ExitStack, suppress
+
+from tritonclient.utils import InferenceServerException
 
 from fleets import SECOND, TAILCUT, frozen, wait_until
 from open_bugs import final_check, open_bug
+from processes import with_descendants
 from secured import Secured
+from test_trials import failing_on_trousers
 
 
 def test_a_rollout_ends_though_its_command_is_killed_or_detaches(tmp_path):
@@ -23,6 +30,70 @@ def test_a_rollout_ends_though_its_command_is_killed_or_detaches(tmp_path):
         wait_until(lambda: state() == ("2", None), "the rollout to end")
         fleet.admin("rollout", "rollback", "--detach")
         wait_until(lambda: state() == ("1", None), "the rollback to end")
+
+
+def rollout_of(fleet):
+    return fleet.status()["models"][0]["rollout"]
+
+
+def version_of_answer(fleet, images) -> str | None:
+    with suppress(InferenceServerException):
+        return fleet.infer("http", images, fleet.tokens["photos"]).get_response()["model_version"]
+
+
+def test_a_held_canary_that_turns_bad_is_rolled_back(tmp_path, images):
+    def is_rolled_back():
+        for _ in range(10):
+            version_of_answer(fleet, images[:40])
+        return not rollout_of(fleet)
+
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        fleet.admin("deploy", failing_on_trousers(tmp_path / "failing"))
+        fleet.admin("rollout", "start", "3", "--canary=0.5", "--manual")
+        wait_until(is_rolled_back, "the rollback")
+        assert fleet.status()["models"][0]["current"] == "1"
+
+
+def test_a_detached_rollout_outlasts_minutes_without_etcd(tmp_path):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        fleet.admin("deploy", SECOND)
+        with frozen(*(it["process"].pid for it in fleet.servers)):
+            fleet.admin("rollout", "start", "2", "--hold-s=1", "--detach")
+            fleet.etcd.kill()
+        time.sleep(130)
+        fleet.start_etcd()
+        wait_until(lambda: fleet.status()["models"][0]["current"] == "2", "the rollout to end")
+
+
+def test_a_detached_rollback_reaches_nodes_that_have_lost_etcd(tmp_path, images):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        fleet.admin("deploy", SECOND)
+        fleet.admin("rollout", "start", "2", "--canary=1", "--manual")
+        for user in ["tailcut-server", "tailcut-frontend"]:
+            assert fleet.etcdctl("root", "user", "delete", user).returncode == 0
+        assert version_of_answer(fleet, images[:1]) == "2"
+        fleet.admin("rollout", "rollback", "--detach")
+        wait_until(lambda: not version_of_answer(fleet, images[:1]), "a refusal")
+
+
+@open_bug("no process is left that may change a version")
+def test_a_rollout_ends_though_its_commands_machine_stops(tmp_path):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        fleet.admin("deploy", SECOND)
+        fleet.environment["TAILCUT_ADMIN_TOKEN"] = fleet.admin_token
+        start = [TAILCUT, "rollout", "start", "2", "--hold-s=0", "--cluster-tls=operator"]
+        with frozen(*(it["process"].pid for it in fleet.servers)):
+            command = fleet.spawn(*start)
+            wait_until(lambda: rollout_of(fleet), "the order")
+            for pid in list(with_descendants(command.pid)):
+                os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: fleet.status()["models"][0]["loaded_on"]["2"] == 5, "the loads")
+        time.sleep(5)
+        final_check(not rollout_of(fleet), rollout_of(fleet))
 
 
 @open_bug("etcd's roles are by kind of node")

@@ -4,6 +4,8 @@ import shutil
 
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, copy_of, digest_of, wait_until
+from test_damaged_stores import flip_after
+from test_disputes import two_that_differ
 
 
 def complaint(nodes) -> str:
@@ -46,3 +48,24 @@ def test_a_full_etcd_fails_it(nodes, monkeypatch):
         wait_until(lambda: etcd.control("put", "/ballast", **ballast).returncode, "it to fill")
         done = nodes.run("status", "--check", check=False)
         assert done.returncode and "the store is full" in done.stdout
+
+
+def test_two_servers_that_differ_fail_it(nodes):
+    nodes.run("deploy", DEMO_BUNDLE)
+    two_that_differ(nodes)
+    wait_until(lambda: "differ on version 1" in complaint(nodes), "the check to fail")
+
+
+def test_a_damaged_value_fails_it_and_a_stray_file_does_not(nodes):
+    for bundle in [DEMO_BUNDLE, copy_of(SECOND, nodes.folder / "bags", model="bags")]:
+        nodes.run("deploy", bundle)
+    nodes.server().ready()
+    nodes.frontend()
+    record = nodes.folder / "store/models/bags"
+    shutil.copy(record, record.with_suffix(".bak"))
+    wait_until(lambda: not complaint(nodes), "a sound fleet")
+    sound = flip_after(record, b'"current":"')
+    assert "the store is damaged" in complaint(nodes)
+    record.write_bytes(sound)
+    (nodes.folder / "store/suspects/fences").write_text("\n{")
+    assert "the store is damaged" in complaint(nodes)

@@ -155,7 +155,8 @@ struct Target {
 pub fn run(args: Args) -> Result<()> {
     let target = args.order.target();
     let store = target.store.address().open_existing()?;
-    standby::behind(&*store, target.detach, args.apply(&*store))
+    let goes_on = target.detach || args.order.holds();
+    standby::behind(&*store, &target.store, target.model.as_deref(), goes_on, args.apply(&*store))
 }
 
 impl Order {
@@ -209,6 +210,15 @@ impl Order {
             Self::Start(start) => start.replace && start.plan().hold_s.is_some(),
             Self::Canary { .. } => false,
             Self::Promote { .. } | Self::Rollback(_) => true,
+        }
+    }
+
+    /// Whether it asks for a canary or a mirror that lasts until further notice.
+    fn holds(&self) -> bool {
+        match self {
+            Self::Start(start) => start.plan().hold_s.is_none(),
+            Self::Canary { .. } => true,
+            Self::Promote { .. } | Self::Rollback(_) => false,
         }
     }
 

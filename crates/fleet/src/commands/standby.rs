@@ -6,30 +6,34 @@
 use std::env;
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use super::common::block_on;
+use super::common::{AbsentArgs, block_on};
 use crate::records::Model;
 use crate::rollout::Driver;
-use crate::store::Store;
+use crate::store::{Forbidden, Store, StoreArgs};
+use crate::withdrawal::Ended;
 
 /// Tells a copy of the command, with the same arguments, to stand by in place of giving the order.
 const IS_STANDBY: &str = "_TAILCUT_STANDBY";
-/// How long it tries a store that does not answer, or refuses it.
-const PATIENCE: Duration = Duration::from_secs(120);
+/// Between looks at a canary that is held, or at a store that is down.
+const IDLE_REST: Duration = Duration::from_secs(2);
 
-/// Runs an `order`, which leaves its rollout to others if it `detaches`.
+/// Runs an `order` on a `model`, or on the only one. It may leave a rollout that `goes_on` without it.
 pub fn behind(
     store: &dyn Store,
-    detaches: bool,
+    args: &StoreArgs,
+    model: Option<&str>,
+    goes_on: bool,
     order: impl Future<Output = Result<()>>,
 ) -> Result<()> {
     if env::var_os(IS_STANDBY).is_some() {
         let is_needed = io::stdin().read_to_end(&mut Vec::new())? == 0;
-        return if is_needed { block_on(carry_on(store)) } else { Ok(()) };
+        return if is_needed { block_on(carry_on(store, args, model)) } else { Ok(()) };
     }
     if store.admin_token().is_none() {
         return block_on(order);
@@ -44,7 +48,7 @@ pub fn behind(
         .spawn()
         .context("cannot start the process that would carry this order on")?;
     block_on(order)?;
-    if let Some(mut pipe) = standby.stdin.take().filter(|_| !detaches) {
+    if let Some(mut pipe) = standby.stdin.take().filter(|_| !goes_on) {
         let _ = pipe.write_all(b"done");
         drop(pipe);
         standby.wait()?;
@@ -52,17 +56,33 @@ pub fn behind(
     Ok(())
 }
 
-/// Until every rollout has ended or is held.
-async fn carry_on(store: &dyn Store) -> Result<()> {
-    let (mut driver, mut answered_at) = (Driver::default(), Instant::now());
-    let is_moving = |model: &Model| model.rollout.as_ref().is_some_and(|it| !it.is_held());
+/// Until the model's rollout has ended, and servers that have lost the store have been told so. It
+/// outlasts any outage of the store, unless its token is refused or its certificate is removed.
+async fn carry_on(store: &dyn Store, args: &StoreArgs, model: Option<&str>) -> Result<()> {
+    let (mut driver, mut name) = (Driver::default(), model.map(str::to_owned));
+    let has_certificate = || args.credentials.cluster_tls.as_deref().is_some_and(Path::exists);
     loop {
-        match driver.step(store).await.and(Model::list(store).await) {
-            Ok(models) if !models.iter().any(is_moving) => return Ok(()),
-            Ok(_) => answered_at = Instant::now(),
-            Err(error) if answered_at.elapsed() > PATIENCE => return Err(error),
-            Err(_) => {}
-        }
-        tokio::time::sleep(driver.rest(1)).await;
+        // Gives the rollout, if it goes on.
+        let step = async {
+            driver.step(store).await?;
+            let mut models = Model::list(store).await?;
+            name = name.take().or(models.first().map(|it| it.name.clone()));
+            let Some(name) = &name else { return Ok(None) };
+            models.retain(|it| it.name == *name);
+            let rollout = models.pop().and_then(|it| it.rollout);
+            if rollout.is_none() {
+                AbsentArgs { forget_absent: false }
+                    .confirm(store, args, name, Ended::Versions)
+                    .await?;
+            }
+            anyhow::Ok(rollout)
+        };
+        let is_idle = match step.await {
+            Ok(None) => return Ok(()),
+            Ok(Some(rollout)) => rollout.is_held(),
+            Err(error) if error.is::<Forbidden>() || !has_certificate() => return Err(error),
+            Err(_) => true,
+        };
+        tokio::time::sleep(if is_idle { IDLE_REST } else { driver.rest(1) }).await;
     }
 }

@@ -36,12 +36,12 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let store = args.store.address().open_existing()?;
-    standby::behind(&*store, false, async {
+    let (model, ended) = match args.target.split_once('/') {
+        Some((model, version)) => (model, Ended::Version(version)),
+        None => (&*args.target, Ended::Versions),
+    };
+    standby::behind(&*store, &args.store, Some(model), false, async {
         args.apply(&*store).await?;
-        let (model, ended) = match args.target.split_once('/') {
-            Some((model, version)) => (model, Ended::Version(version)),
-            None => (&*args.target, Ended::Versions),
-        };
         let unconfirmed = args.absent.confirm(&*store, &args.store, model, ended).await?;
         unconfirmed.ensure_none(FROM_WITHDRAWN)
     })?;

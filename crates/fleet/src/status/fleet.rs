@@ -5,12 +5,13 @@ use std::fmt;
 
 use anyhow::Result;
 use serde::Serialize;
+use tailcut_core::frontend::Accused;
 
 use super::fences::FenceStatus;
 use super::model::ModelStatus;
 use super::{fences, warnings};
 use crate::processes::{ProcessRecord, Processes};
-use crate::records::{Contents, Member, Report};
+use crate::records::{Contents, FenceList, Member, Report};
 use crate::store::{Entries, Section, Store};
 
 #[derive(Debug, Serialize)]
@@ -27,9 +28,11 @@ pub struct Status {
     /// The nodes that have just said goodbye.
     #[serde(skip)]
     pub left: Vec<Member>,
-    /// The store is too damaged to take an order.
+    /// Commands or new nodes would stop at a value in the store.
     #[serde(skip)]
-    pub is_blocked: bool,
+    pub is_damaged: bool,
+    #[serde(skip)]
+    pub(super) accused: Vec<Accused>,
 }
 
 /// A node that has gone from the store, and could be answering though an order has said otherwise.
@@ -100,6 +103,10 @@ impl Status {
         warnings.extend(warnings::behind(&models, &nodes));
         warnings.extend(warnings::absent(absent.iter().map(|it| &it.node)));
         warnings.extend(warnings::orphans(stored, &nodes));
+        let list = FenceList::parse(suspects);
+        let members =
+            Vec::from_iter(nodes.iter().filter(|it| it.is_server()).map(|it| it.member.clone()));
+        let is_model = |name: &String| stored.metadata.rank_of(name).is_some();
         Self {
             servers,
             frontends: nodes.len() - servers,
@@ -109,7 +116,10 @@ impl Status {
             warnings,
             nodes,
             absent,
-            is_blocked: stored.blocked.is_some(),
+            is_damaged: stored.blocked.is_some()
+                || list.is_err()
+                || stored.damage.keys().any(is_model),
+            accused: list.map(|it| it.apply(&members).accused).unwrap_or_default(),
             left: processes.left.clone(),
         }
     }

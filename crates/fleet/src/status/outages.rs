@@ -1,5 +1,7 @@
 //! Whether the versions that clients are given can answer.
 
+use tailcut_core::frontend::{ServerId, Verdict};
+
 use super::fences::{FenceState, FenceStatus};
 use super::fleet::Status;
 use super::warnings::{foreign, names};
@@ -20,6 +22,21 @@ impl Status {
         self.models.iter().find_map(|it| self.outage_of(&it.model))
     }
 
+    /// Whether accusations leave it no server, or only one while two must agree.
+    fn is_in_dispute(&self, model: &str, version: &Version) -> bool {
+        let accused =
+            self.accused.iter().filter(|it| it.culprit.bundle.to_string() == version.digest);
+        let is_clear = |node: &&Report| {
+            accused.clone().all(|it| it.culprit.server != ServerId::of(&node.member.address))
+        };
+        let servers = self
+            .nodes
+            .iter()
+            .filter(|it| it.is_server_of(model) && is_serving(it, version, &self.fences));
+        let needs_two = accused.clone().any(|it| matches!(it.verdict, Verdict::Disputed { .. }));
+        servers.filter(is_clear).count() <= usize::from(needs_two)
+    }
+
     fn outage_of(&self, model: &Model) -> Option<String> {
         if model.closing {
             return Some(format!("`{}` is being undeployed", model.name));
@@ -30,11 +47,17 @@ impl Status {
         let canary = model.rollout.iter();
         let canary = canary.filter(|it| it.phase == Phase::Canary && it.plan.canary_share > 0.0);
         [model.default_name()].into_iter().chain(canary.map(|it| &*it.to)).find_map(|name| {
-            let serves = |node: &Report| is_serving(node, &model.versions[name], &self.fences);
+            let version = &model.versions[name];
+            let serves = |node: &Report| is_serving(node, version, &self.fences);
             let model = &model.name;
             if !self.nodes.iter().any(|it| it.is_server_of(model) && serves(it)) {
                 return Some(format!(
                     "no server has loaded `{model}` and can serve version {name}"
+                ));
+            }
+            if self.is_in_dispute(model, version) {
+                return Some(format!(
+                    "the servers of `{model}` differ on version {name}, and too few others are left"
                 ));
             }
             let lacking = names(self.nodes.iter().filter(|it| !it.is_server() && !serves(it)))?;

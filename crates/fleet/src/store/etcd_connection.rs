@@ -29,6 +29,14 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A page of large reports is over gRPC's default of 4 MB.
 pub const LARGEST_REPLY: usize = 256 << 20;
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "etcd refused: {0}\n\
+     hint: changing a model takes TAILCUT_ADMIN_TOKEN, and a node needs a certificate that names \
+     its etcd user; see docs/security.md"
+)]
+pub struct Forbidden(String);
+
 #[derive(Clone)]
 pub struct Connection(Arc<Shared>);
 
@@ -269,12 +277,9 @@ impl Connection {
                     status.message().to_owned()
                 }
                 // Every member would say the same.
-                Ok(Err(Error::GRpcStatus(status))) if is_forbidden(&status) => bail!(
-                    "etcd refused: {}\n\
-                     hint: changing a model takes TAILCUT_ADMIN_TOKEN, and a node needs a \
-                     certificate that names its etcd user; see docs/security.md",
-                    status.message()
-                ),
+                Ok(Err(Error::GRpcStatus(status))) if is_forbidden(&status) => {
+                    bail!(Forbidden(status.message().into()))
+                }
                 // As for a lease that has ended. To move would cost etcd a fresh reading of everything.
                 Ok(Err(Error::GRpcStatus(status))) if status.code() == Code::NotFound => {
                     bail!("etcd refused: {}", status.message())

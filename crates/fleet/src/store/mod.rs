@@ -13,4 +13,5 @@ pub use address::{Address, StoreArgs};
 pub(crate) use api::MOST_WRITES;
 pub use api::{Election, Entries, Entry, Lease, Put, Section, Snapshot, Store};
 pub use credentials::Credentials;
+pub(crate) use etcd_connection::Forbidden;
 pub use local_etcd::LocalEtcd;

@@ -106,7 +106,7 @@ fn fault(status: &Status, traffic: &Traffic) -> Option<String> {
     let faults = [
         status.models.is_empty().then(|| "no model is deployed".into()),
         status.outage(),
-        status.is_blocked.then(|| "the store is damaged".into()),
+        status.is_damaged.then(|| "the store is damaged".into()),
         (status.frontends == 0).then(|| "no frontend is running".into()),
         unready.map(|it| format!("{} is not ready", it.member.name)),
         traffic.unheard_frontends.first().map(|name| format!("{name} does not answer")),
