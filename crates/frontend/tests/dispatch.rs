@@ -331,6 +331,18 @@ async fn the_lines_between_a_copy_of_the_audit_log_and_its_emptying_are_written_
 }
 
 #[tokio::test]
+async fn so_are_those_between_a_copy_and_a_deletion_as_in_a_move_to_another_disk() {
+    let [dir, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let log = dir.path().join("audit.jsonl");
+    let rebuild = auditing(&log).await;
+    std::fs::copy(&log, archive.path().join("audit.jsonl")).unwrap();
+    let between = rebuild().await;
+    std::fs::remove_file(&log).unwrap();
+    let later = rebuild().await;
+    assert!(has_line(&log, &between) && has_line(&log, &later));
+}
+
+#[tokio::test]
 async fn no_line_of_the_audit_log_is_glued_to_one_that_an_earlier_process_tore() {
     let log = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&log, r#"{"group":"fro"#).unwrap();

@@ -6,10 +6,9 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::{Rc, Weak};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use tempfile::{NamedTempFile, TempPath};
 
@@ -18,8 +17,6 @@ const SEGMENT: Duration = Duration::from_secs(10);
 
 pub struct Backup {
     folder: PathBuf,
-    /// Tells the log from a file that had its name before.
-    log: String,
     segment: Weak<NamedTempFile>,
     begun: Instant,
 }
@@ -28,15 +25,13 @@ pub struct Backup {
 pub type Segment = Rc<NamedTempFile>;
 
 impl Backup {
-    pub fn of(path: &Path, log: &File) -> io::Result<Self> {
-        let (path, log) = (fs::canonicalize(path)?, log.metadata()?);
+    pub fn of(path: &Path) -> io::Result<Self> {
+        let path = fs::canonicalize(path)?;
         let name = [".".as_ref(), path.file_name().unwrap_or_default(), ".recent".as_ref()];
         let folder = path.with_file_name(OsString::from_iter(name));
         fs::create_dir_all(&folder)?;
         NamedTempFile::new_in(&folder)?;
-        let born = log.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        let log = format!("{}-{}", log.ino(), born.unwrap_or_default().as_nanos());
-        Ok(Self { folder, log, segment: Weak::new(), begun: Instant::now() })
+        Ok(Self { folder, segment: Weak::new(), begun: Instant::now() })
     }
 
     /// For a `line` that is at `offset` in the log.
@@ -52,7 +47,7 @@ impl Backup {
                 Rc::new(segment)
             }
         };
-        segment.as_file().write_all(format!("{} {offset} {line}", self.log).as_bytes())?;
+        segment.as_file().write_all(format!("{offset} {line}").as_bytes())?;
         self.segment = Rc::downgrade(&segment);
         Ok(segment)
     }
@@ -63,10 +58,8 @@ impl Backup {
         let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
         for (text, segment) in files.filter_map(|it| abandoned(it.path())) {
             lines.extend(text.split_inclusive('\n').filter_map(|line| {
-                let (log, rest) = line.split_once(' ')?;
-                let (offset, line) = rest.split_once(' ')?;
-                let is_ours = log == self.log && line.ends_with('\n');
-                is_ours.then_some((offset.parse().ok()?, line.into(), segment.clone()))
+                let (offset, line) = line.split_once(' ').filter(|_| line.ends_with('\n'))?;
+                Some((offset.parse().ok()?, line.into(), segment.clone()))
             }));
         }
         lines

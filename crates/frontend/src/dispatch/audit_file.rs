@@ -65,7 +65,7 @@ impl Log {
     /// Gives false if a rotation may lose the line: it has no backup, or the file was moved just then.
     pub fn append(&mut self, line: &str) -> anyhow::Result<bool> {
         self.restore()?;
-        Ok(self.write(line)? && !self.was_moved()?)
+        Ok(self.write(line, Instant::now())? && !self.was_moved()?)
     }
 
     /// Whether [`restore`](Self::restore) may yet have work.
@@ -73,9 +73,12 @@ impl Log {
         !self.recent.is_empty() || !self.dropped.is_empty()
     }
 
-    /// If the file has been emptied, writes again the lines that no copy beside it has.
+    /// If the file has been emptied or deleted, writes again the lines that no copy beside it has.
     pub fn restore(&mut self) -> anyhow::Result<()> {
         let looked = Instant::now();
+        if !self.recent.is_empty() {
+            self.follow_move()?;
+        }
         if let Some(oldest) = self.recent.front()
             && let Ok(file) = read(&self.path)
             && !oldest.is_in(&file)
@@ -84,8 +87,8 @@ impl Log {
             self.find_dropped();
         }
         while self.recent.pop_front_if(|it| looked - it.written > KEPT_FOR).is_some() {}
-        while let Some(line) = self.dropped.front().map(|it| it.text.clone()) {
-            self.write(&line)?;
+        while let Some(Recent { text, written, .. }) = self.dropped.front() {
+            self.write(&text.clone(), *written)?;
             self.dropped.pop_front();
         }
         Ok(())
@@ -116,14 +119,20 @@ impl Log {
         named.iter().rev().take(4).flat_map(|it| read(&it.path())).collect()
     }
 
-    /// Gives false if its backup failed.
-    fn write(&mut self, line: &str) -> anyhow::Result<bool> {
+    /// A file that is left with no name may have been copied first, as `mv` does between file systems.
+    fn follow_move(&mut self) -> anyhow::Result<()> {
         if self.was_moved()? {
-            let was_a_pipe = !self.file.metadata()?.is_file();
-            (self.file, self.is_torn) = (open(&self.path, was_a_pipe)?, false);
-            self.recent.clear();
+            let old = self.file.metadata()?;
+            (self.file, self.is_torn) = (open(&self.path, !old.is_file())?, false);
             self.backup = backup_of(&self.path, &self.file);
+            if old.nlink() == 0 { self.find_dropped() } else { self.recent.clear() }
         }
+        Ok(())
+    }
+
+    /// For a line that is or was first `written` then. Gives false if its backup failed.
+    fn write(&mut self, line: &str, written: Instant) -> anyhow::Result<bool> {
+        self.follow_move()?;
         let start = if self.ends_mid_line().unwrap_or(self.is_torn) { "\n" } else { "" };
         self.is_torn = true;
         self.write_whole([start, line].concat().as_bytes())?;
@@ -135,12 +144,7 @@ impl Log {
         };
         let backup = self.backup.as_mut().map(|it| it.add(offset, line)).transpose();
         let (is_safe, _backup) = (backup.is_ok(), backup.unwrap_or_default());
-        self.recent.push_back(Recent {
-            text: line.into(),
-            offset,
-            written: Instant::now(),
-            _backup,
-        });
+        self.recent.push_back(Recent { text: line.into(), offset, written, _backup });
         self.recent.drain(..self.recent.len().saturating_sub(MOST_KEPT));
         Ok(is_safe)
     }
@@ -193,7 +197,7 @@ fn backup_of(path: &Path, file: &File) -> Option<Backup> {
             "cannot write beside the audit log ({error}); allow that, or rotate it only by moving it"
         );
     };
-    Backup::of(path, file).inspect_err(warn).ok()
+    Backup::of(path).inspect_err(warn).ok()
 }
 
 /// It does not wait, even for a pipe.
