@@ -8,6 +8,7 @@ use futures::{FutureExt, StreamExt};
 use tailcut_bundle::Input;
 use tailcut_core::frontend::{Cause, Miss};
 use tailcut_transport::error::Error;
+use tokio::time::timeout_at;
 
 use super::footprint::Footprint;
 use super::reply::Reply;
@@ -23,6 +24,12 @@ const SMALL_WRITING: Duration = Duration::from_millis(5);
 /// A partial answer leaves only when its last row is given up on, and is lost if we are slow just then.
 /// So its rows are given up on sooner, by one part in this many of its time.
 pub(super) const PARTIAL_MARGIN: u32 = 32;
+
+/// When to stop waiting for dispatching that is behind. A timer fires late, so this is before the
+/// `deadline`. But dispatching may answer until a 32nd of the time is left, so it is well after that.
+fn last_call(now: Instant, deadline: Instant) -> Instant {
+    deadline - TIMER_SLACK.min((deadline - now) / 64)
+}
 
 impl Caller {
     /// A photo may take longer to upload than the whole deadline, so that does not count. But a
@@ -86,8 +93,7 @@ impl Edge {
             }
             self.infer(request, footprint, caller, deadline, write).await
         };
-        // Dispatching ends in time by itself, unless it is behind.
-        let outcome = tokio::time::timeout_at(deadline.into(), answering).await;
+        let outcome = timeout_at(last_call(Instant::now(), deadline).into(), answering).await;
         outcome.unwrap_or_else(|_| Err(Error::too_late("dispatched")))
     }
 
@@ -229,5 +235,20 @@ impl Edge {
             return Err(caller.too_late("decoded", deadline));
         }
         Box::pin(self.workers.run(work, caller.tenant, deadline, job)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_timer_may_fire_late_and_cuts_no_dispatching_short() {
+        let now = Instant::now();
+        let spare = |allowed| now + allowed - last_call(now, now + allowed);
+        assert_eq!(spare(Duration::from_millis(300)), TIMER_SLACK);
+        for allowed in [1, 5, 60, 60_000].map(Duration::from_millis) {
+            assert!(!spare(allowed).is_zero() && spare(allowed) < allowed / 32);
+        }
     }
 }

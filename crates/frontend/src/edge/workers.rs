@@ -13,6 +13,7 @@ use std::sync::{Arc, LazyLock, Mutex, mpsc};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use arc_swap::ArcSwapOption;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tailcut_core::frontend::{Cause, Tenant};
 use tokio::sync::oneshot;
@@ -30,6 +31,15 @@ const SMALL_NICENESS: i32 = 5;
 const MOST_WAITING: usize = 256;
 /// A timer may fire this late: tokio rounds it up to a millisecond, and then its sleep as well.
 pub const TIMER_SLACK: Duration = Duration::from_millis(2);
+
+/// Starts the workers. That takes locks which one of low priority holds while it ends, so the runtime's
+/// thread must not do it.
+static STARTER: LazyLock<mpsc::Sender<Run>> = LazyLock::new(|| {
+    let (starter, starts) = mpsc::channel::<Run>();
+    let run = move || starts.into_iter().for_each(|start| start());
+    thread::Builder::new().name("starter".into()).spawn(run).expect("a thread can be started");
+    starter
+});
 
 /// A kind of job. A small one takes a few milliseconds at most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,6 +77,7 @@ pub struct Workers {
 impl Workers {
     /// Each tenant may use `threads` for each kind of [`Work`]. They start when they are needed.
     pub fn new(threads: usize) -> Self {
+        LazyLock::force(&STARTER);
         Self { threads, threads_for_small_photos: threads, queues: Mutex::default() }
     }
 
@@ -159,8 +170,8 @@ struct Queue {
     inbox: mpsc::Sender<Arc<Job>>,
     /// Only workers take this lock.
     backlog: Mutex<Backlog>,
-    /// Only the runtime's thread takes this one.
-    threads: Mutex<Vec<Option<Thread>>>,
+    /// Each worker enters itself, before it is first idle.
+    threads: Vec<ArcSwapOption<Thread>>,
     /// Each worker is [`ABSENT`], [`IDLE`] or [`BUSY`].
     states: Vec<AtomicU8>,
     waiting: AtomicUsize,
@@ -200,7 +211,7 @@ impl Queue {
             work,
             inbox,
             backlog: Mutex::new((arrivals, VecDeque::new())),
-            threads: Mutex::new(vec![None; threads]),
+            threads: (0..threads).map(|_| ArcSwapOption::empty()).collect(),
             states: (0..threads).map(|_| AtomicU8::new(ABSENT)).collect(),
             waiting,
             running,
@@ -222,12 +233,11 @@ impl Queue {
         self.waiting.fetch_add(1, SeqCst);
         self.inbox.send(job.clone()).expect("the queue holds the other end");
         // The first workers get most jobs, and so keep their caches warm.
-        let handles = &mut *self.threads.lock().unwrap();
         let idle = (0..self.states.len()).find(|&index| self.change(index, IDLE, BUSY));
         if let Some(index) = idle {
-            handles[index].as_ref().inspect(|thread| thread.unpark());
+            self.threads[index].load().as_ref().inspect(|thread| thread.unpark());
         } else if let Some(index) = (0..*threads).find(|&index| self.change(index, ABSENT, BUSY)) {
-            handles[index] = self.spawn(index, *threads);
+            self.spawn(index, *threads);
         }
         Some(QueuedJob { queue: self, job, is_behind_others: idle.is_none() && others >= *threads })
     }
@@ -236,17 +246,20 @@ impl Queue {
         self.states[worker].compare_exchange(from, to, SeqCst, SeqCst).is_ok()
     }
 
-    fn spawn(self: &Arc<Self>, index: usize, threads: usize) -> Option<Thread> {
-        let (queue, name) = (self.clone(), format!("{:?}", self.work).to_lowercase());
-        let spawned = thread::Builder::new().name(name).spawn(move || queue.serve(index, threads));
-        let spawned = spawned.inspect_err(|error| {
-            self.change(index, BUSY, ABSENT);
-            tracing::error!("cannot start a thread for decoding: {error}");
-        });
-        Some(spawned.ok()?.thread().clone())
+    fn spawn(self: &Arc<Self>, index: usize, threads: usize) {
+        let queue = self.clone();
+        _ = STARTER.send(Box::new(move || {
+            let (own, name) = (queue.clone(), format!("{:?}", queue.work).to_lowercase());
+            let serve = move || own.serve(index, threads);
+            if let Err(error) = thread::Builder::new().name(name).spawn(serve) {
+                queue.change(index, BUSY, ABSENT);
+                tracing::error!("cannot start a thread for decoding: {error}");
+            }
+        }));
     }
 
     fn serve(&self, index: usize, threads: usize) {
+        self.threads[index].store(Some(thread::current().into()));
         // While workers for small photos leave the runtime's thread a core, a lower priority would only
         // make them give way to other processes. Each holds a clone of this.
         static UNHINDERED: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
@@ -439,6 +452,15 @@ mod tests {
         held.await.unwrap();
         assert!(workers.run(Work::Tensor, ANN, in_ms(50), || Ok(())).await.is_err());
         assert!(!holder.is_finished());
+    }
+
+    #[tokio::test]
+    async fn the_thread_that_serves_starts_no_worker() {
+        // A thread inherits this from the one that starts it.
+        let (workers, mark) = (Workers::new(1), 54_321);
+        rustix::thread::set_current_timer_slack(mark.try_into().ok()).unwrap();
+        let slack = || Ok(rustix::thread::current_timer_slack().unwrap());
+        assert_ne!(workers.run(Work::Heif, ANN, in_ms(60_000), slack).await.unwrap(), mark);
     }
 
     #[tokio::test]
