@@ -142,7 +142,8 @@ class Checker:
             catching_up = reason == "unavailable" and bool(spans)
             is_patient = exchange.id.startswith(OUTLASTS_A_FREEZE)
             # A proxy refuses what it cannot get any frontend to look at in time.
-            is_unseen = reason == "unavailable" or (reason == "deadline" and not is_patient)
+            is_unseen = reason in ("unavailable", "deadline") and not is_patient
+            is_unseen |= reason == "unavailable" and self._met_a_faulty_frontend(exchange)
             catching_up |= exchange.door.startswith("proxy") and is_unseen
             # Nobody looks at a request for a model that we have just undeployed.
             catching_up |= exchange.model == "fashion" and reason in self._its_own_reasons(exchange)
@@ -162,6 +163,17 @@ class Checker:
                 yield "pins", f"{exchange.pinned} was serving, but: {exchange.error}"
         elif reason not in REFUSALS:
             yield from self._blamed(exchange, reason)
+
+    def _met_a_faulty_frontend(self, exchange: Exchange) -> bool:
+        """A proxy passes on the `unavailable` of one that is catching up."""
+        faults = [(it, [it.door]) for it in self.history.spans]
+        faults += [(it, it.nodes) for it in self.history.troubles]
+        return any(
+            name.startswith("frontend")
+            for fault, names in faults
+            if fault.start <= exchange.ended and exchange.sent <= fault.end
+            for name in names
+        )
 
     def _blamed(self, exchange, reason):
         if reason not in self._its_own_reasons(exchange):

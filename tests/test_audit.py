@@ -403,6 +403,12 @@ def a_damaged_photo_that_a_proxy_gave_up_on_with_time_left(record):
     _cut_photo_refused_for_its_deadline(record, "hostile: patient cut photo").door = "proxy-0"
 
 
+@breaks("clear errors")
+def a_damaged_photo_for_which_a_proxy_found_no_frontend_though_all_were_well(record):
+    refusal = _cut_photo_refused_for_its_deadline(record, "hostile: patient cut photo")
+    refusal.door, refusal.status, refusal.error = "proxy-0", "503", "unavailable: "
+
+
 def _refused_after_a_freeze(record, name, frozen_s):
     refusal = _cut_photo_refused_for_its_deadline(record, f"hostile: {name}")
     refusal.ended = refusal.sent + frozen_s

@@ -9,6 +9,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from ..processes import CONTEXT, TAILCUT, die_with_parent
+from . import real_time
 from .run import DRILLS, play
 
 
@@ -27,16 +28,19 @@ def main() -> bool:
 
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     names, held = arguments.names or list(DRILLS), True
+    # Those whose model takes real time need the cores, so each has them to itself.
+    alone = [name for name in names if DRILLS[name] in real_time.DRILLS]
     with ProcessPoolExecutor(len(names), CONTEXT, die_with_parent) as pool:
-        drills = {
-            pool.submit(play, name, TAILCUT, folder.resolve() / name, arguments.seed): name
-            for name in names
-        }
-        for drill in as_completed(drills):
-            notes, breaches = drill.result()
-            lines = [*notes, *(f"BROKEN: {each}" for each in breaches)]
-            print(drills[drill], *lines, sep="\n  ", flush=True)
-            held &= not breaches
+        for turn in [[name for name in names if name not in alone], *([name] for name in alone)]:
+            drills = {
+                pool.submit(play, name, TAILCUT, folder.resolve() / name, arguments.seed): name
+                for name in turn
+            }
+            for drill in as_completed(drills):
+                notes, breaches = drill.result()
+                lines = [*notes, *(f"BROKEN: {each}" for each in breaches)]
+                print(drills[drill], *lines, sep="\n  ", flush=True)
+                held &= not breaches
     print("No promise was broken." if held else "A promise was broken.")
     return held
 

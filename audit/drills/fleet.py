@@ -107,7 +107,10 @@ class Fleet:
         self._ports, self._ids = itertools.count(21_000), itertools.count()
         self._tasks: set[asyncio.Task] = set()
 
-    async def start(self, servers=10, frontends=4, lanes=32, backends=False, relayed=False):
+    async def start(
+        self, servers=10, frontends=4, lanes=32, backends=False, relayed=False, injected=True
+    ):
+        self._is_injected = injected
         self.version = Version(self.bundle)
         self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
         clients, peers = (f"http://{self.address()}" for _ in range(2))
@@ -149,8 +152,10 @@ class Fleet:
     async def _server(self, index: int, lanes: int, has_backend: bool, is_relayed: bool) -> Node:
         listen, behind = self.address(), self.address()
         flags = [f"--listen={listen}", f"--rack=rack-{index % 5}", f"--lanes={lanes}"]
-        flags += [f"--inject-median-ms={MEDIAN_MS}", "--inject-sigma=0.1"]
-        flags += [f"--inject-fixed-share={FIXED_SHARE}", f"--seed={self.random.getrandbits(32)}"]
+        if self._is_injected:
+            flags += [f"--inject-median-ms={MEDIAN_MS}", "--inject-sigma=0.1"]
+            flags += [f"--inject-fixed-share={FIXED_SHARE}"]
+            flags += [f"--seed={self.random.getrandbits(32)}"]
         if has_backend:
             flags += [f"--backend=http://{behind}", "--backend-never-batches"]
         if is_relayed:

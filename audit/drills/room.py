@@ -5,6 +5,7 @@ import json
 import signal
 import time
 from collections import Counter
+from pathlib import Path
 
 import aiohttp
 import numpy as np
@@ -113,8 +114,8 @@ def _check(fleet: Fleet):
         fleet.breaches.append("the overload brought no reconstruction")
 
 
-def check_reconstructions(fleet: Fleet) -> int:
-    """Computes each one again, and returns how many there were."""
+def check_reconstructions(fleet: Fleet, bundle: Path | None = None) -> int:
+    """Computes each one again, or each of one `bundle`, and returns how many there were."""
     logs = (log.read_text().splitlines() for log in fleet.folder.glob("groups-*"))
     lines = {line["group"]: line for log in logs for line in map(json.loads, log)}
     numbers = {each.id: number for number, each in enumerate(fleet.outcomes)}
@@ -122,8 +123,9 @@ def check_reconstructions(fleet: Fleet) -> int:
     class OfWhatWasSent(Version):
         images = np.array([each.image for each in fleet.outcomes])
 
-    version, wrong, unwanted = OfWhatWasSent(fleet.bundle), 0, 0
+    version, wrong, unwanted = OfWhatWasSent(bundle or fleet.bundle), 0, 0
     rebuilt = [each for each in fleet.outcomes if each.kind == "reconstructed"]
+    rebuilt = [each for each in rebuilt if not bundle or each.marks["digest"] == version.digest]
     for each in rebuilt:
         line, confidence = lines[each.marks["group"]], each.marks["confidence"]
         size, members = version.sizes[line["size"]], [it["id"] for it in line["members"]]

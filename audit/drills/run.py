@@ -6,12 +6,12 @@ import shutil
 from pathlib import Path
 
 from ..processes import Unmet
-from . import quarantine, room, self_checks, streams
+from . import quarantine, real_time, room, self_checks, streams
 from .fleet import Fleet
 
 DRILLS = {
     drill.__name__: drill
-    for kind in (quarantine, self_checks, room, streams)
+    for kind in (quarantine, self_checks, room, streams, real_time)
     for drill in kind.DRILLS
 }
 
