@@ -118,6 +118,8 @@ pub(crate) struct Pools {
     slots: (Arc<Semaphore>, usize),
     holders: Mutex<HashMap<u64, Arc<Holder>>>,
     calls: Arc<Semaphore>,
+    /// For connections whose token has yet to be taken, since anyone can make one up.
+    unproven_calls: Arc<Semaphore>,
     heads: Arc<Memory>,
     /// Apart from the heads' memory, since a connection keeps its part of this for life.
     pub refusals: Arc<Memory>,
@@ -128,18 +130,17 @@ impl Pools {
     pub fn new(slots: &Arc<Semaphore>) -> Arc<Self> {
         let (slots, holders) = ((slots.clone(), slots.available_permits()), Mutex::default());
         let [heads, refusals] = [SPARE_BYTES; 2].map(Memory::new);
-        let [calls, wide_starts] = [SPARE_CALLS, WIDE_STARTS].map(Semaphore::new).map(Arc::new);
-        Arc::new(Self { slots, holders, calls, heads, refusals, wide_starts })
+        let [calls, unproven_calls, wide_starts] =
+            [SPARE_CALLS, SPARE_CALLS / 2, WIDE_STARTS].map(Semaphore::new).map(Arc::new);
+        Arc::new(Self { slots, holders, calls, unproven_calls, heads, refusals, wide_starts })
     }
 
-    /// Anyone can make up a token, so half are kept for those whose token has been taken.
     fn spare_call(&self, state: &State) -> Option<SpareCall> {
+        let pool = if state.is_authorized { &self.calls } else { &self.unproven_calls };
         let _of_token = state.holder.as_ref().map(|it| it.calls.clone());
-        let has_room = match &_of_token {
-            Some(held) => !is_kept_for_others(&self.calls, SPARE_CALLS, Arc::strong_count(held)),
-            None => state.is_authorized || self.calls.available_permits() > SPARE_CALLS / 2,
-        };
-        let _permit = has_room.then(|| self.calls.clone().try_acquire_owned().ok())??;
+        let held = _of_token.as_ref().map_or(0, Arc::strong_count);
+        let has_room = !is_kept_for_others(pool, SPARE_CALLS, held);
+        let _permit = has_room.then(|| pool.clone().try_acquire_owned().ok())??;
         Some(SpareCall { _permit, _of_token })
     }
 }
@@ -331,8 +332,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "strangers have too many"]
-    fn known_issue_made_up_tokens_leave_most_calls_to_tenants() {
-        assert!(calls_left_by(State::default()) > SPARE_CALLS / 2, "strangers have too many");
+    fn made_up_tokens_take_no_call_from_a_tenant() {
+        assert!(calls_left_by(State::default()) >= SPARE_CALLS - SPARE_CALLS / 16);
     }
 }
