@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tailcut_core::Role;
-use tailcut_core::frontend::{Event, Policy};
+use tailcut_core::frontend::{Event, Policy, Refusal};
+use tailcut_core::protocol::{DropReason, Update};
 
 use crate::harness::{Harness, Multiply, Outcome, Sent};
 
@@ -248,4 +249,26 @@ fn copies_of_one_version_are_not_answered_by_anothers_output() {
     }
     h.sent.clone().iter().for_each(|sent| h.complete(sent));
     assert!((0..16).all(|it| h.outcome(it) == Some(&Outcome::Exact(INPUT * (1 + it % 2)))));
+}
+
+#[test]
+fn equal_rows_that_the_model_fails_on_all_hear_so_at_once() {
+    for policy in Policy::ALL {
+        let h = &mut Harness::new(policy, 16, 4);
+        let start = h.warm_up(10);
+        for row in 0..200 {
+            h.query_with(row, |it| {
+                (it.input, it.batch, it.exact_only) = (INPUT, Some(1), true);
+                it.deadline = it.deadline + Duration::from_millis(500);
+            });
+        }
+        for turn in 1..=60 {
+            h.run_until(start + 10 * turn, &[]);
+            for Sent { link, job, .. } in std::mem::take(&mut h.sent) {
+                h.tell(link, Update::Dropped { job: job.id, why: DropReason::Failed });
+            }
+        }
+        let failed = Outcome::Refused(Refusal::ModelFailed);
+        assert_eq!((0..200).filter(|&it| h.outcome(it) == Some(&failed)).count(), 200, "{policy}");
+    }
 }

@@ -115,6 +115,12 @@ impl<C: Code, T> Tasks<C, T> {
         };
         self.copies.forget_old_answers(now);
         self.copies.answered[0].insert((task.owner, input));
+        self.unanswered_copies(id)
+    }
+
+    /// The other queries to which the model would do as it does to this one.
+    pub(super) fn unanswered_copies(&self, id: JobId) -> Vec<JobId> {
+        let Some(task) = self.any_task(id) else { return Vec::new() };
         let copies = self.copies_of(task).flat_map(|it| it.unanswered.iter().copied());
         copies.filter(|it| *it != id && self.table[it].input == task.input).collect()
     }

@@ -227,7 +227,10 @@ impl<C: Code, T> Tasks<C, T> {
             refusal => refusal,
         };
         let cause = task.cause(refusal, self.pauses.total);
-        self.finish(id, Err(Miss { refusal, cause }), now);
+        let copies = (refusal == Refusal::ModelFailed).then(|| self.unanswered_copies(id));
+        for id in [id].into_iter().chain(copies.into_iter().flatten()) {
+            self.finish(id, Err(Miss { refusal, cause }), now);
+        }
     }
 
     /// The task is about to end. If it has no exact output but could be rebuilt, that is kept until
