@@ -10,7 +10,7 @@
 | One server, or the workers of one or two, frozen for 0.9 s | 0 |
 | The workers of three frozen for 0.9 s, five times | 0 to 1 |
 | All workers, servers, nodes or processes frozen for 0.3 s, five times | 0 |
-| All processes, the clients too, frozen once for 0.55 s | 0 to 2, as `deadline` |
+| All processes, the clients too, frozen once for 0.55 s | 0 to 4. The 4 were three `deadline` and one `overloaded` |
 | **0.1% to 2% of good jobs take 10 to 80 ms more CPU time,** with and without forks | 6 to 342 in 5 runs of 12 |
 
 A wrong guess: the kernel's table of connections overflowed once, but only from our own repeats.

@@ -22,3 +22,6 @@ pub use code::{Code, ParitySize, ROUNDING, Rebuilt};
 pub use point::Point;
 pub use protocol::{Digest, Fingerprint, Output, Role, SizeId};
 pub use time::Time;
+
+/// It is wasteful for a job to stop one that is this many times as long.
+const WASTEFUL_TURNS: u32 = 16;

@@ -60,10 +60,10 @@ pub struct Running {
     pub job: Held,
     pub started: Time,
     expected_end: Time,
-    kind: Kind,
+    pub kind: Kind,
     /// The lanes in use as it started, its own included.
     crowd: usize,
-    is_preempted: bool,
+    pub is_preempted: bool,
     pub has_overrun: bool,
 }
 

@@ -23,7 +23,7 @@ use crate::protocol::{
     Class, Cores, DropReason, Job, JobId, Keep, Load, Priority, QUEUED_PER_LANE, Reservation, Tag,
     ToFrontend, ToServer, Update,
 };
-use crate::{Digest, PeerClock, Role, SMALLER, Time};
+use crate::{Digest, PeerClock, Role, SMALLER, Time, WASTEFUL_TURNS};
 
 /// Even with a lane free, the driver needs a moment to start a job.
 const LEAST_PATIENCE: Duration = Duration::from_millis(1);
@@ -59,6 +59,9 @@ pub struct Server<I, O> {
     wary_until: Time,
     /// The end of the [`LULL`] after its last query.
     lull_at: Time,
+    /// A quick query has stopped a long job of that priority. Until then no such job gets the last
+    /// lane, only to be stopped too. So quick queries gather here, and spare the jobs elsewhere.
+    last_lane_kept: (Priority, Time),
     last_tick: Time,
     outbox: VecDeque<Action<I, O>>,
 }
@@ -138,6 +141,7 @@ impl<I, O: Clone> Server<I, O> {
             tenants: Tenants::default(),
             wary_until: Time::ZERO,
             lull_at: Time::ZERO,
+            last_lane_kept: (Priority::BACKGROUND, Time::ZERO),
             last_tick: Time::ZERO,
             outbox: VecDeque::new(),
         }
@@ -435,6 +439,7 @@ impl<I, O: Clone> Server<I, O> {
                 // Some are left for queries, if such a job could not be stopped for them.
                 _ if priority.yields() && self.needs_a_lull() && now < self.lull_at => 0,
                 all if priority.yields() && !self.is_on_cores => (all - (all / 4).max(1)).max(1),
+                all if priority >= self.last_lane_kept.0 && now < self.last_lane_kept.1 => all - 1,
                 all if priority.yields() => all,
                 all => {
                     all + self.lanes.ends(self.reservations.lead()).filter(|&at| at <= now).count()
@@ -459,7 +464,8 @@ impl<I, O: Clone> Server<I, O> {
         if self.reservations.first()?.priority.yields() && self.needs_a_lull() {
             return Some(self.lull_at).filter(|&at| at > self.last_tick);
         }
-        self.lanes.ends(self.reservations.lead()).filter(|&at| at > self.last_tick).min()
+        let ends = self.lanes.ends(self.reservations.lead());
+        ends.chain([self.last_lane_kept.1]).filter(|&at| at > self.last_tick).min()
     }
 
     /// Starts the oldest job, and in a batch those behind it that are for the same model.
@@ -492,6 +498,11 @@ impl<I, O: Clone> Server<I, O> {
             }
             self.tenants.charge(running.job.tenant, lost, lanes, now);
             self.demote_debtors(now);
+        }
+        let long = self.lanes.usual(running.kind);
+        let is_quick = |it: &Queued<I>| self.lanes.usual(it.kind()) * WASTEFUL_TURNS < long;
+        if running.is_preempted && self.queue.iter().next().is_some_and(is_quick) {
+            self.last_lane_kept = (running.job.priority, now + long);
         }
         // First, or the report on its output would show its frontend a free lane.
         self.grant_lanes(now);

@@ -241,8 +241,7 @@ fn nor_do_quick_queries_that_often_come_together() {
 }
 
 #[test]
-#[should_panic(expected = "they were stopped")]
-fn known_issue_nor_do_they_keep_jobs_of_seconds_from_ending() {
+fn nor_do_they_keep_jobs_of_seconds_from_ending() {
     let (takes_ms, slow_priority) = ([0.1, 2000.0], Priority::BACKGROUND);
     let deadlines = [DEADLINES[0], Duration::from_secs(15)];
     let fleet = &mut Fleet { takes_ms, deadlines, slow_priority, ..Fleet::new(3, 2000.0, 1) };

@@ -7,7 +7,7 @@ use rand::Rng;
 use super::link::{Link, Place};
 use crate::point::ServerId;
 use crate::protocol::{LinkId, Priority};
-use crate::{Digest, Time};
+use crate::{Digest, Time, WASTEFUL_TURNS};
 
 /// Where we have lost track of a server's batches, it is ranked as if this share of one were left.
 /// It may well be idle, and if it is not, it says so at once.
@@ -18,8 +18,6 @@ const UNKNOWN_WAIT: f32 = 0.3;
 const ENOUGH_CHOICE: usize = 64;
 /// A job that has been to this many servers takes the best of any zone.
 const ZONE_TRIES: usize = 4;
-/// See [`Route::is_wasteful`].
-const WASTEFUL_TURNS: u32 = 16;
 
 /// What a job needs of a server.
 #[derive(Clone, Copy)]
