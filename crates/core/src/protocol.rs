@@ -434,6 +434,8 @@ pub enum DropReason {
     /// No lane is free soon enough for the job, or the queue is full.
     Busy,
     Cancelled,
+    /// It was stopped for another job, after it had run for so long that it may have been hanging.
+    Overran,
     /// The server does not hold that bundle, or is draining.
     NotServing,
     /// The model raised an error or gave NaN for this input.

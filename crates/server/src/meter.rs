@@ -16,7 +16,9 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
                 jobs.ran.record(ran);
             }
             Update::Dropped { why: DropReason::Busy, .. } => jobs.busy += 1,
-            Update::Dropped { why: DropReason::Cancelled, .. } => jobs.cancelled += 1,
+            Update::Dropped { why: DropReason::Cancelled | DropReason::Overran, .. } => {
+                jobs.cancelled += 1
+            }
             Update::Dropped { why: DropReason::NotServing, .. } => jobs.not_serving += 1,
             Update::Dropped { why: DropReason::Failed | DropReason::Faulty, .. } => {
                 jobs.failed += 1

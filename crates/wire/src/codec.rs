@@ -247,7 +247,7 @@ impl Decode for ToServer<Bytes> {
 }
 
 impl Encode for ToFrontend<Output> {
-    fn encode(&self, _: Version, out: &mut Vec<u8>) {
+    fn encode(&self, version: Version, out: &mut Vec<u8>) {
         put_load(out, &self.load);
         match &self.update {
             Update::Serving { lanes, bundles } => {
@@ -278,7 +278,8 @@ impl Encode for ToFrontend<Output> {
                 out.put_u64_le(job.0);
                 out.put_u8(match why {
                     DropReason::Busy => 0,
-                    DropReason::Cancelled => 1,
+                    DropReason::Overran if version >= Version::V6 => 8,
+                    DropReason::Cancelled | DropReason::Overran => 1,
                     DropReason::NotServing => 2,
                     DropReason::Crashed => 7,
                     DropReason::Lost => 4,
@@ -356,6 +357,7 @@ impl Decode for ToFrontend<Output> {
                     4 => DropReason::Lost,
                     6 => DropReason::Faulty,
                     7 => DropReason::Crashed,
+                    8 if version >= Version::V6 => DropReason::Overran,
                     _ => return Err(LinkError::Malformed),
                 },
             },

@@ -289,3 +289,17 @@ fn a_peer_with_no_version_in_common_is_told_apart() {
         assert!(end.unwrap().to_string().contains("one release at a time"));
     }
 }
+
+#[test]
+fn a_job_that_overran_is_only_cancelled_in_version_5() {
+    let update = Update::Dropped { job: JobId(7), why: DropReason::Overran };
+    let reply = Reply { update, ..old(SERVING) };
+    for (version, reason) in
+        [(Version::V5, DropReason::Cancelled), (Version::V6, DropReason::Overran)]
+    {
+        let mut bytes = Vec::new();
+        reply.encode(version, &mut bytes);
+        let Reply { update, .. } = Reply::decode(version, &bytes).unwrap();
+        assert!(matches!(update, Update::Dropped { why, .. } if why == reason));
+    }
+}

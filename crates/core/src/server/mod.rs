@@ -513,6 +513,9 @@ impl<I, O: Clone> Server<I, O> {
                 let queued = running.started - running.job.received;
                 Update::Done { job, bundle, output, queued, ran: now - running.started }
             }
+            Err(DropReason::Cancelled) if running.has_overrun => {
+                Update::Dropped { job, why: DropReason::Overran }
+            }
             Err(why) => Update::Dropped { job, why },
         };
         self.tell(running.job.peer, update, now);

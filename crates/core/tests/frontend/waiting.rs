@@ -240,3 +240,21 @@ fn waiting_queries_are_not_sent_to_paused_servers_nor_refused_when_their_links_t
     }
     assert!((1..=100).all(|it| h.outcome(it) == Some(&Outcome::Exact(it))));
 }
+
+#[test]
+fn an_input_that_overruns_and_is_stopped_has_three_jobs_and_the_last_does_not_yield() {
+    let h = &mut on_cpus(3);
+    let began = h.warm_up(10);
+    patient(h, 5, Priority::BACKGROUND);
+    let mut priorities = Vec::new();
+    for turn in 1..=100 {
+        h.tell(h.link_to(0), Update::Granted);
+        while let Some(sent) = h.sent.pop() {
+            priorities.push(sent.job.priority);
+            h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Overran });
+        }
+        h.run_until(began + 10 * turn, &[]);
+    }
+    assert_eq!(priorities, [Priority::BACKGROUND, Priority::BACKGROUND, Priority::LIVE]);
+    assert!(matches!(h.outcome(5), Some(Outcome::Refused(_))));
+}

@@ -192,7 +192,9 @@ impl Job {
             None => ("waiting", None),
             Some(Ending::Done { queued, ran }) => ("done", Some((queued, ran))),
             Some(Ending::Dropped(DropReason::Busy)) => ("busy", None),
-            Some(Ending::Dropped(DropReason::Cancelled)) => ("cancelled", None),
+            Some(Ending::Dropped(DropReason::Cancelled | DropReason::Overran)) => {
+                ("cancelled", None)
+            }
             Some(Ending::Dropped(DropReason::NotServing)) => ("not_serving", None),
             Some(Ending::Dropped(DropReason::Failed | DropReason::Faulty)) => ("failed", None),
             Some(Ending::Dropped(DropReason::Lost)) => ("lost", None),

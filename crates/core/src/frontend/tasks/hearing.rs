@@ -244,10 +244,14 @@ impl<C: Code, T> Tasks<C, T> {
                 return self.give_up_if_hopeless(id, Refusal::Unavailable, now);
             }
             DropReason::Failed | DropReason::Faulty => return self.job_in_trouble(id, false, now),
-            DropReason::Busy | DropReason::Cancelled => Refusal::Overloaded,
+            DropReason::Busy | DropReason::Cancelled | DropReason::Overran => Refusal::Overloaded,
             _ => Refusal::Unavailable,
         };
-        task.servers_left += 1;
+        if why == DropReason::Overran {
+            task.note_overrun(link);
+        } else {
+            task.servers_left += 1;
+        }
         if (flight.had_lane || flight.priority.yields())
             && matches!(why, DropReason::Busy | DropReason::Cancelled)
             && self.forgive_collision(link, flight, why, now)

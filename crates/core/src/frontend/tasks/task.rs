@@ -191,6 +191,15 @@ impl<C: Code, T> Task<C, T> {
         self.setback = self.setback.max(setback);
     }
 
+    /// Such a job costs a worker, and so counts among its servers. The last does not yield, or a slow
+    /// input might never be answered, nor a hanging one quarantined.
+    pub fn note_overrun(&mut self, link: LinkId) {
+        self.tried.retain(|tried| *tried != link);
+        if self.servers_left == 1 {
+            (self.priority, self.makes_way) = (Priority::LIVE, false);
+        }
+    }
+
     pub fn had_trouble(&self) -> bool {
         self.setback >= Setback::Overdue
     }

@@ -35,7 +35,7 @@ fn a_job_that_overruns_is_stopped_for_another_tenant_and_not_for_its_own() {
     assert!(send(server, BAD, 2, 20).is_empty());
     assert!(tell(server, Event::Overran { lane: 0 }, 60).is_empty());
     assert_eq!(send(server, GOOD, 3, 70), ["stop lane 0"]);
-    assert_eq!(tell(server, dropped(DropReason::Cancelled), 70), ["start 3", "Cancelled 1"]);
+    assert_eq!(tell(server, dropped(DropReason::Cancelled), 70), ["start 3", "Overran 1"]);
 }
 
 #[test]
