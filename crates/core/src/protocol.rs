@@ -354,6 +354,8 @@ pub struct Load {
     /// make it negative.
     pub crowding_percent: i8,
     pub opening: Option<Opening>,
+    /// Set while jobs with time to spare are queued. Servers before version 6 let none be passed.
+    pub passing: Option<Passing>,
     /// `None` if a device, a backend or an injected delay sets the time of its jobs.
     pub cores: Option<Cores>,
     pub takes_reservations: bool,
@@ -381,6 +383,15 @@ pub struct Opening {
     pub room: u16,
     /// Whether the server runs one batch at a time, so that later ones wait for all of it.
     pub is_batch: bool,
+}
+
+/// A job that cannot wait for the [`Opening`] goes ahead of those that have far more time left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Passing {
+    /// It must have less time than this to start in.
+    pub below: Duration,
+    /// The least that it would then wait.
+    pub wait: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    Class, Cores, Dispute, DropReason, Job, JobId, Keep, Load, Opening, Priority, Recall, Recheck,
-    RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
+    Class, Cores, Dispute, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, Recall,
+    Recheck, RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
 
@@ -248,7 +248,7 @@ impl Decode for ToServer<Bytes> {
 
 impl Encode for ToFrontend<Output> {
     fn encode(&self, version: Version, out: &mut Vec<u8>) {
-        put_load(out, &self.load);
+        put_load(out, version, &self.load);
         match &self.update {
             Update::Serving { lanes, bundles } => {
                 out.put_u8(SERVING);
@@ -326,7 +326,7 @@ impl Decode for ToFrontend<Output> {
 
     fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
-        let load = get_load(rest)?;
+        let load = get_load(rest, version)?;
         let update = match rest.try_get_u8()? {
             SERVING => Update::Serving {
                 lanes: rest.try_get_u16_le()?,
@@ -404,11 +404,12 @@ fn get_fingerprint(rest: &mut &[u8]) -> Result<Fingerprint, LinkError> {
     Ok(Fingerprint::from_bits(rest.try_get_u128_le()?))
 }
 
-fn put_load(out: &mut Vec<u8>, load: &Load) {
+fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
     out.put_u16_le(load.others);
     out.put_u8(load.busy_percent);
     out.put_u8(load.extra_percent);
     let Cores { reports_changes, would_stop } = load.cores.unwrap_or_default();
+    let passing = load.passing.filter(|_| version >= Version::V6);
     let flags = [
         load.takes_reservations,
         load.cores.is_some(),
@@ -416,9 +417,11 @@ fn put_load(out: &mut Vec<u8>, load: &Load) {
         would_stop.is_some(),
         load.holds_ours,
         load.has_backend,
+        passing.is_some(),
     ];
     out.put_u8(flags.iter().rfold(0, |bits, &flag| bits << 1 | u8::from(flag)));
     would_stop.into_iter().for_each(|age| put_duration(out, age));
+    passing.iter().flat_map(|it| [it.below, it.wait]).for_each(|it| put_duration(out, it));
     out.put_i8(load.crowding_percent);
     out.put_u8(load.opening.is_some().into());
     if let Some(Opening { wait, room, is_batch }) = load.opening {
@@ -428,17 +431,22 @@ fn put_load(out: &mut Vec<u8>, load: &Load) {
     }
 }
 
-fn get_load(rest: &mut &[u8]) -> Result<Load, LinkError> {
+fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
     let others = rest.try_get_u16_le()?;
     let (busy_percent, extra_percent) = (rest.try_get_u8()?, rest.try_get_u8()?);
     let bits = rest.try_get_u8()?;
-    let [takes_reservations, is_on_cores, reports_changes, stops, holds_ours, has_backend] =
-        [1, 2, 4, 8, 16, 32].map(|bit| bits & bit != 0);
-    if bits >= 64 || !is_on_cores && (reports_changes || stops) {
+    let [takes_reservations, is_on_cores, reports_changes, stops, holds_ours, has_backend, passes] =
+        [1, 2, 4, 8, 16, 32, 64].map(|bit| bits & bit != 0);
+    if bits >= 128 || passes && version < Version::V6 || !is_on_cores && (reports_changes || stops)
+    {
         return Err(LinkError::Malformed);
     }
     let would_stop = stops.then(|| get_duration(rest)).transpose()?;
     let cores = is_on_cores.then_some(Cores { reports_changes, would_stop });
+    let mut passing = None;
+    if passes {
+        passing = Some(Passing { below: get_duration(rest)?, wait: get_duration(rest)? });
+    }
     let crowding_percent = rest.try_get_i8()?;
     let mut opening = None;
     if get_flag(rest)? {
@@ -451,6 +459,7 @@ fn get_load(rest: &mut &[u8]) -> Result<Load, LinkError> {
         extra_percent,
         crowding_percent,
         opening,
+        passing,
         cores,
         takes_reservations,
         holds_ours,

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tailcut_core::protocol::{
-    Cores, DropReason, Job, JobId, Keep, Load, Opening, Priority, Recheck, RecheckId, Reservation,
-    Tag, ToFrontend, ToServer, Update, Version,
+    Cores, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, Recheck, RecheckId,
+    Reservation, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -146,6 +146,9 @@ fn reply() -> impl Strategy<Value = Reply> {
         .prop_map(|((others, busy_percent, extra_percent, crowding_percent), opening, cores)| {
             Load {
                 others,
+                passing: opening
+                    .filter(|it| it.is_batch)
+                    .map(|it| Passing { below: it.wait / 2, wait: it.wait / 3 }),
                 busy_percent,
                 extra_percent,
                 crowding_percent,

@@ -2,6 +2,7 @@
 
 mod api;
 mod lanes;
+mod queue;
 mod reservations;
 mod retained;
 mod tenants;
@@ -14,16 +15,16 @@ use std::time::Duration;
 
 pub use api::{Action, Event, PeerId, Rechecks};
 use lanes::{Held, Lanes, is_same_model};
+use queue::Queued;
 use reservations::Reservations;
 use retained::Retained;
 use tenants::{Standing, Tenants, time_to_pay};
-use times::Kind;
 
 use crate::protocol::{
-    Class, Cores, DropReason, Job, JobId, Keep, Load, Priority, QUEUED_PER_LANE, Reservation, Tag,
-    ToFrontend, ToServer, Update,
+    Class, Cores, DropReason, Job, JobId, Keep, Load, Priority, Reservation, Tag, ToFrontend,
+    ToServer, Update,
 };
-use crate::{Digest, PeerClock, Role, SMALLER, Time, WASTEFUL_TURNS};
+use crate::{Digest, PeerClock, Role, Time, WASTEFUL_TURNS};
 
 /// Even with a lane free, the driver needs a moment to start a job.
 const LEAST_PATIENCE: Duration = Duration::from_millis(1);
@@ -95,20 +96,6 @@ struct Heartbeat {
 impl Heartbeat {
     fn within(silence: Duration, now: Time) -> Self {
         Self { latest: now + silence, earliest: now + silence * 7 / 8 }
-    }
-}
-
-struct Queued<I> {
-    job: Held,
-    bundle: Digest,
-    role: Role,
-    input: I,
-    start_by: Time,
-}
-
-impl<I> Queued<I> {
-    fn kind(&self) -> Kind {
-        (self.bundle, self.role)
     }
 }
 
@@ -337,33 +324,13 @@ impl<I, O: Clone> Server<I, O> {
                 now,
             );
         }
-        // A smaller job is for a query that is late already, and it holds the others up very little.
-        // In a batch of its own it would cost them a whole turn.
-        let is_larger = |it: &Queued<I>| {
-            it.kind() == (job.bundle, Role::Model)
-                && usual < self.lanes.usual(it.kind()).mul_f32(SMALLER)
-                && !self.lanes.batches
-        };
-        let passes = |it: &Queued<I>| {
-            job.priority < it.job.priority || job.priority == it.job.priority && is_larger(it)
-        };
-        let place = self.queue.iter().position(passes).unwrap_or(self.queue.len());
-        let kind = (job.bundle, job.role);
-        let ahead = self.queue.iter().take(place).map(Queued::kind);
-        let granted = self.reservations.grants(job.priority).map(|_| (job.bundle, Role::Model));
-        let wait = self.lanes.opening(Some(kind), ahead.chain(granted), claim, now).wait;
-        let (room, bytes_of) = self.room;
-        let waiting = self.queue.iter().skip(self.lanes.count() - self.lanes.in_use());
-        let queued_bytes: usize = waiting.map(|queued| bytes_of(&queued.input)).sum();
+        let place = self.place_for(&job, (start_by, last_start), now);
         // Saying no at once leaves the frontend time to ask elsewhere.
-        if self.queue.len() >= QUEUED_PER_LANE * self.lanes.count()
-            || queued_bytes >= room
-            || standing == Standing::Refused
-            || now + wait > start_by
-        {
+        let Some(place) = place.filter(|_| standing != Standing::Refused) else {
             return self.tell(from, Update::Dropped { job: job.id, why: DropReason::Busy }, now);
-        }
+        };
         let heartbeat = job.heartbeat.map(|heartbeat| heartbeat.max(SHORTEST_HEARTBEAT));
+        let peer = self.peers.iter_mut().find(|peer| peer.id == from).expect("it was just there");
         peer.heartbeat =
             peer.heartbeat.into_iter().chain(heartbeat.map(|it| Heartbeat::within(it, now))).min();
         let Job { id, extra, priority, quiet, tenant, .. } = job;
@@ -373,7 +340,7 @@ impl<I, O: Clone> Server<I, O> {
         let overrun = if job.extra { Duration::ZERO } else { usual / 2 };
         let start_by = last_start.min(start_by + overrun);
         let Job { bundle, role, input, .. } = job;
-        self.queue.insert(place, Queued { job: held, bundle, role, input, start_by });
+        self.queue.insert(place, Queued { job: held, bundle, role, input, start_by, last_start });
         self.promise_news_of(bundle);
         // Its own frontend too must learn that a query would now stop a job.
         self.note_change((!priority.yields()).then_some(from));
@@ -615,7 +582,7 @@ impl<I, O: Clone> Server<I, O> {
         let cores = Cores { reports_changes, would_stop };
         let holds_ours = held().any(|job| job.peer == to);
         let (cores, has_backend) = (self.is_on_cores.then_some(cores), self.has_backend);
-        let load = Load { cores, holds_ours, has_backend, ..load };
+        let load = Load { cores, passing: self.passing(now), holds_ours, has_backend, ..load };
         self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, update } });
     }
 

@@ -2,7 +2,7 @@ mod reservations;
 mod tenants;
 
 use super::*;
-use crate::protocol::RecheckId;
+use crate::protocol::{QUEUED_PER_LANE, RecheckId};
 
 const BUNDLE: Digest = Digest([1; 32]);
 const OTHER: Digest = Digest([2; 32]);
@@ -79,6 +79,29 @@ fn every_frontend_hears_of_its_class_and_its_rechecks_before_its_bundles() {
     assert_eq!(drain(&mut server, 0), ["rechecking", "failed 7", "serving"]);
     server.handle(Event::Connected(PeerId(1)), at(0));
     assert_eq!(drain(&mut server, 0), ["class 5", "rechecking", "failed 7", "serving"]);
+}
+
+#[test]
+fn a_job_that_cannot_wait_passes_those_with_far_more_time_though_they_fill_the_queue() {
+    for mut server in [server(1), connected(Server::with_batches(1))] {
+        server.handle(run(0, 0, 100), at(0));
+        drain(&mut server, 0);
+        server.handle(finished(), at(20));
+        for id in 100..400 {
+            server.handle(run(id, 20, 60_000), at(20));
+            drain(&mut server, 20);
+        }
+        assert_eq!(server.passing(at(20)).unwrap().wait, Duration::from_millis(20));
+        for (id, start_by_ms) in [(1, 60), (2, 2000), (3, 60), (4, 60), (5, 50_000)] {
+            server.handle(run(id, 20, start_by_ms), at(20));
+        }
+        assert_eq!(drain(&mut server, 20), ["Busy 4", "Busy 5"]);
+        let order = [40, 60, 80, 100].map(|ms| {
+            server.handle(finished(), at(ms));
+            drain(&mut server, ms).remove(0)
+        });
+        assert_eq!(order, ["start 1", "start 3", "start 2", "start 101"]);
+    }
 }
 
 #[test]

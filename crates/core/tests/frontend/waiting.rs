@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::frontend::{Event, Health, Policy, Priority, Ring, ServerInfo};
-use tailcut_core::protocol::{DropReason, Load, Update};
+use tailcut_core::protocol::{DropReason, Load, Passing, Update};
 
 use crate::cores::on_cores;
 use crate::harness::{Harness, LANES, Multiply, Outcome, sizes};
@@ -204,15 +204,16 @@ fn a_member_of_a_group_that_has_time_to_run_again_is_not_rebuilt() {
 }
 
 #[test]
-#[should_panic(expected = "rows are queued")]
-fn known_issue_a_patient_batch_leaves_the_queues_of_accelerators_short_enough_for_a_live_query() {
+fn a_live_query_is_sent_past_a_patient_batch_in_the_queues_of_accelerators() {
     for timed in [0, 100] {
         let h = &mut Harness::new(Policy::Auto, 2, 2);
         h.load.takes_reservations = true;
         h.run_until(1, &[]);
         h.warm_up_with(timed, 20);
         (100..356).for_each(|input| patient(h, input, Priority::LIVE));
-        assert!(h.sent.len() < 3 * usize::from(LANES), "{} rows are queued", h.sent.len());
+        let (below, wait) = (Duration::from_secs(30), Duration::from_millis(2));
+        h.load.passing = Some(Passing { below, wait });
+        h.run_until(h.now_ms() + 1, &[]);
         h.query(5);
         while let Some(sent) = h.sent.pop() {
             h.complete(&sent);

@@ -539,6 +539,12 @@ impl Link {
         }
     }
 
+    /// How long a job would queue if it went ahead of more patient ones, where it may.
+    pub fn wait_if_passing(&self, safe_wait: Duration) -> Option<Duration> {
+        let passing = self.load.passing.filter(|_| self.state == State::Up)?;
+        (2 * safe_wait < passing.below).then_some(passing.wait)
+    }
+
     /// How long one more job would queue, or `None` if we have lost track of its batches.
     pub fn wait(&self, fullness: f32, turn: Duration, now: Time) -> Option<Duration> {
         if self.runs_batches() {

@@ -69,7 +69,7 @@ impl Needs<'_> {
 
     pub(super) fn allow(&self, link: &Link) -> bool {
         link.serves(self.bundle)
-            && !link.is_full()
+            && (!link.is_full() || link.wait_if_passing(self.safe_wait).is_some())
             && !self.tried.contains(&link.id)
             && !self.kept_back.contains(&link.server_id)
             && !self.apart_from.iter().any(|place| place.server == link.server_id)
@@ -142,6 +142,8 @@ pub fn route(
         let toll = if blind { Duration::ZERO } else { link.toll(fullness, turn, now) };
         let is_ready = blind || needs.lane.is_some();
         let wait = if is_ready { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
+        let is_too_long = wait > Some(needs.safe_wait);
+        let wait = is_too_long.then(|| link.wait_if_passing(needs.safe_wait)).flatten().or(wait);
         let handicap = if blind { 0.0 } else { link.handicap(turn, now) };
         let lag = if blind { Duration::ZERO } else { link.lag_for(turn) };
         let too_full = wait.unwrap_or_default() + lag > needs.safe_wait + allowance(link);

@@ -1,0 +1,94 @@
+//! Where a job stands among those that wait for a lane.
+
+use std::time::Duration;
+
+use super::Server;
+use super::lanes::Held;
+use super::times::Kind;
+use crate::protocol::{Job, Passing, Priority, QUEUED_PER_LANE};
+use crate::{Digest, Role, SMALLER, Time};
+
+/// A queued job lets one that cannot wait go first, if it has this long left, and twice as long as that.
+const TIME_TO_SPARE: Duration = Duration::from_millis(250);
+/// A queue that is full still has some room for those.
+const FULLEST: f32 = 1.125;
+
+pub struct Queued<I> {
+    pub job: Held,
+    pub bundle: Digest,
+    pub role: Role,
+    pub input: I,
+    /// When it gives up its place here, and when it would be of no use anywhere.
+    pub start_by: Time,
+    pub last_start: Time,
+}
+
+impl<I> Queued<I> {
+    pub fn kind(&self) -> Kind {
+        (self.bundle, self.role)
+    }
+
+    /// See [`Passing::below`]. A frontend's checks are few, and are not sent again.
+    fn passed_below(&self, now: Time) -> Option<Duration> {
+        Some(self.last_start - now)
+            .filter(|&left| left >= TIME_TO_SPARE && !self.job.extra)
+            .map(|left| left / 2)
+    }
+}
+
+impl<I, O: Clone> Server<I, O> {
+    /// `None` if the queue is full, or would keep it waiting past `start_by`.
+    pub(super) fn place_for(
+        &self,
+        job: &Job<I>,
+        (start_by, last_start): (Time, Time),
+        now: Time,
+    ) -> Option<usize> {
+        let (claim, usual) =
+            (self.claim_of(job.priority), self.lanes.usual((job.bundle, job.role)));
+        // A smaller job is for a query that is late already, and it holds the others up very little.
+        // In a batch of its own it would cost them a whole turn.
+        let is_larger = |it: &Queued<I>| {
+            it.kind() == (job.bundle, Role::Model)
+                && usual < self.lanes.usual(it.kind()).mul_f32(SMALLER)
+                && !self.lanes.batches
+        };
+        let passes = |it: &Queued<I>| {
+            job.priority < it.job.priority || job.priority == it.job.priority && is_larger(it)
+        };
+        let place = self.queue.iter().position(passes).unwrap_or(self.queue.len());
+        let kind = (job.bundle, job.role);
+        let granted = self.reservations.grants(job.priority).map(|_| (job.bundle, Role::Model));
+        let wait_at = |place| {
+            let ahead = self.queue.iter().take(place).map(Queued::kind);
+            self.lanes.opening(Some(kind), ahead.chain(granted.clone()), claim, now).wait
+        };
+        let (room, bytes_of) = self.room;
+        let waiting = self.queue.iter().skip(self.lanes.count() - self.lanes.in_use());
+        let queued_bytes: usize = waiting.map(|queued| bytes_of(&queued.input)).sum();
+        let fullness = f32::max(
+            self.queue.len() as f32 / (QUEUED_PER_LANE * self.lanes.count()) as f32,
+            queued_bytes as f32 / room as f32,
+        );
+        // One that is passed for longer than its patience goes back to its frontend, and is never overdue.
+        let passing = || {
+            let goes_first =
+                |it: &Queued<I>| it.job.priority < job.priority || it.last_start <= last_start;
+            let first = self.queue.range(..place).rposition(goes_first).map_or(0, |it| it + 1);
+            (first..place).find(|&at| self.queue[at].passed_below(now) > Some(last_start - now))
+        };
+        let fits =
+            |place, most| (fullness < most && now + wait_at(place) <= start_by).then_some(place);
+        fits(place, 1.0).or_else(|| fits(passing()?, FULLEST))
+    }
+
+    pub(super) fn passing(&self, now: Time) -> Option<Passing> {
+        let place = self.queue.iter().position(|it| it.passed_below(now).is_some())?;
+        let below = self.queue.range(place..).filter_map(|it| it.passed_below(now)).max()?;
+        let ahead = self.queue.range(..place).map(Queued::kind);
+        Some(Passing {
+            below,
+            wait: self.lanes.opening(None, ahead, self.claim_of(Priority::LIVE), now).wait,
+        })
+    }
+}
