@@ -46,8 +46,6 @@ const AMPLE_SIDE: u32 = 512;
 const MAX_UNREDUCED: u64 = 16 << 20;
 /// The same for one that has several scans, or other channels than the model, and so takes more.
 const MAX_UNREDUCED_COSTLY: u64 = 6 << 20;
-/// A smaller JPEG is in time without a second thread.
-const LEAST_READ_AHEAD: u64 = 7_000_000;
 /// For a decoder's tables, and whatever else it needs for even the smallest photo.
 const SPARE_BYTES: usize = 2 << 20;
 /// What it takes to start a process and load libheif.
@@ -217,7 +215,6 @@ impl<'a> Photo<'a> {
         let decoded = pixels / reduction.pow(2) * (usize::from(depth) + copy + planes);
         // A JPEG's decoder works on whole rows of blocks, and pads the image to fill them.
         let rows = match self.header.encoding {
-            _ if self.is_read_ahead() => 256 * side + jpeg::READ_AHEAD_BYTES,
             Encoding::Jpeg | Encoding::ProgressiveJpeg => 256 * side,
             _ => 0,
         };
@@ -236,12 +233,6 @@ impl<'a> Photo<'a> {
     /// Whether one decoding serves both of these views of a file.
     pub fn decodes_like(&self, other: &Self) -> bool {
         (self.reduction(), self.is_sharp()) == (other.reduction(), other.is_sharp())
-    }
-
-    fn is_read_ahead(&self) -> bool {
-        let Header { encoding, scratch, is_cmyk, .. } = self.header;
-        let is_usual = encoding == Encoding::Jpeg && scratch == 0.0 && !is_cmyk;
-        is_usual && self.reduction() == 1 && self.header.pixels() >= LEAST_READ_AHEAD
     }
 
     fn is_sharp(&self) -> bool {
@@ -279,12 +270,8 @@ impl<'a> Photo<'a> {
         let allowance = Allowance::of(self.decoding_memory() + spare);
         match self.header.encoding {
             Encoding::Jpeg | Encoding::ProgressiveJpeg => {
-                let wanted = jpeg::Wanted {
-                    reduction: self.reduction(),
-                    is_sharp: self.is_sharp(),
-                    part,
-                    reads_ahead: self.is_read_ahead(),
-                };
+                let wanted =
+                    jpeg::Wanted { reduction: self.reduction(), is_sharp: self.is_sharp(), part };
                 jpeg::decode(self.file, self.header, &wanted, allowance)
             }
             Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance),

@@ -16,7 +16,6 @@ use zune_jpeg::zune_core::colorspace::ColorSpace;
 use zune_jpeg::zune_core::options::DecoderOptions;
 use zune_jpeg::{JpegDecoder, JpegScale};
 
-pub use self::baseline::READ_AHEAD_BYTES;
 use super::file::{END_OF_IMAGE, Header, bytes_at};
 use super::fit::image_of;
 use super::meter::Allowance;
@@ -34,8 +33,6 @@ pub struct Wanted {
     pub is_sharp: bool,
     /// The columns and rows that will be looked at. Any others may be left black.
     pub part: [Range<usize>; 2],
-    /// Whether a second thread may read its codes.
-    pub reads_ahead: bool,
 }
 
 pub fn decode(

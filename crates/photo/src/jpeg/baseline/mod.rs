@@ -7,20 +7,19 @@
 mod colour;
 mod frame;
 pub mod huffman;
-mod reader;
 mod transform;
 
 use std::ops::Range;
+use std::rc::Rc;
 
 use fearless_simd::{Level, dispatch};
 
-pub use self::reader::READ_AHEAD_BYTES;
-use self::reader::{Reader, Run};
-use self::transform::{Basis, LANES};
-use super::Wanted;
-use super::scans::Scan;
-use crate::PhotoError;
+use self::huffman::{AcTable, Bits, DcTable};
+use self::transform::{Basis, Blocks, LANES};
+use super::scans::{Scan, next_marker};
+use super::{NONSENSE, PART_MISSING, Wanted};
 use crate::file::Header;
+use crate::{PhotoError, damaged};
 
 /// Before each row of a plane, with room for a copy of its first sample.
 const MARGIN: usize = 64;
@@ -28,26 +27,28 @@ const MARGIN: usize = 64;
 const LEAST_WIDTH: usize = 5;
 
 pub struct Decoder<'a> {
-    reader: Reader<'a>,
-    reads_ahead: bool,
-    canvas: Canvas,
-}
-
-/// From coefficients to pixels.
-struct Canvas {
-    components: Vec<Component>,
-    /// The pixels that come out, across and down: of the image, of one unit, and those yet to be drawn.
+    file: &'a [u8],
+    scan: &'a Scan<'a>,
+    components: Vec<Component<'a>>,
+    /// The pixels that come out, across and down: of the image, of one unit, and those that are wanted.
     size: [usize; 2],
     unit: [usize; 2],
     wanted: [Range<usize>; 2],
-    /// The units across and down: all of them, and those that the wanted pixels need.
-    units: [usize; 2],
-    needed: [Range<usize>; 2],
+    /// The restart interval that is being read: where it is in the file, its data, and its units to come.
+    interval: Range<usize>,
+    data: Vec<u8>,
+    bits: Bits,
+    units_left: usize,
     level: Level,
 }
 
-struct Component {
+struct Component<'a> {
     frame: frame::Component,
+    tables: Rc<(Box<DcTable<'a>>, Box<AcTable<'a>>)>,
+    /// The first coefficient of its latest block.
+    dc: i16,
+    /// Those of [`LANES`] units, row by row.
+    blocks: Vec<Blocks>,
     bases: [Basis; 2],
     /// Whether it has half as many samples as there are pixels, across and down.
     is_halved: [bool; 2],
@@ -65,17 +66,7 @@ impl<'a> Decoder<'a> {
         let (side, densest) = (8 / wanted.reduction as usize, listed[0].density);
         let unit = densest.map(|blocks| blocks * side);
 
-        // Colours are spread two pixels at a time.
-        let [columns, rows] = wanted.part.clone();
-        let part = [columns.start & !1..columns.end, rows];
-        // A pixel's colour may come in part from the units around it.
-        let needed = [0, 1].map(|axis| {
-            part[axis].start.saturating_sub(2) / unit[axis]
-                ..(part[axis].end + 2).div_ceil(unit[axis])
-        });
-        let reader = Reader::new(file, scan, listed.iter().map(|it| it.density), needed[0].start)?;
-
-        let mut components = Vec::new();
+        let (mut components, mut block) = (Vec::<Component>::new(), 0);
         for frame in listed {
             let [across, down] = frame.density;
             let covered = [unit[0] / across, unit[1] / down];
@@ -87,48 +78,136 @@ impl<'a> Decoder<'a> {
                 1 => Basis::flat(pixels),
                 _ => Basis::of(side),
             });
+            let [dc, ac] = scan.blocks[block];
+            dc.iter().skip(16).all(|&size| size < 16).then_some(())?;
+            let tables = match components.last() {
+                Some(last) if scan.blocks[block - 1] == [dc, ac] => last.tables.clone(),
+                _ => Rc::new((DcTable::new(dc, false)?, AcTable::new(ac, true)?)),
+            };
+            block += across * down;
             let stride = MARGIN + (scan.units[0] + LANES) * across * bases[0].samples;
             components.push(Component {
                 frame,
+                tables,
+                dc: 0,
+                blocks: vec![Blocks::EMPTY; across * down],
                 bases,
                 is_halved: [0, 1].map(|axis| bases[axis].samples < covered[axis]),
                 plane: vec![0; stride * 2 * down * bases[1].samples],
                 stride,
             });
         }
-        let (units, level) = (scan.units, Level::new());
-        let canvas = Canvas { components, size, unit, wanted: part, units, needed, level };
-        (size[0] >= LEAST_WIDTH).then_some(Self { reader, reads_ahead: wanted.reads_ahead, canvas })
+        // Colours are spread two pixels at a time.
+        let [columns, rows] = wanted.part.clone();
+        let wanted = [columns.start & !1..columns.end, rows];
+        let (interval, data, bits, units_left) = Default::default();
+        let level = Level::new();
+        (size[0] >= LEAST_WIDTH).then_some(Self {
+            file,
+            scan,
+            components,
+            size,
+            unit,
+            wanted,
+            interval,
+            data,
+            bits,
+            units_left,
+            level,
+        })
     }
 
     /// The pixels, and whether they took all of the scan's bytes.
-    pub fn decode(self) -> Result<(Vec<u8>, bool), PhotoError> {
-        let Self { reader, reads_ahead, mut canvas } = self;
-        let mut pixels = vec![0; canvas.size[0] * canvas.size[1] * canvas.components.len()];
-        let took_all = reader.read_all(reads_ahead, |run| canvas.add(run, &mut pixels))?;
-        Ok((pixels, took_all))
-    }
-}
-
-impl Canvas {
-    fn add(&mut self, run: &Run, pixels: &mut [u8]) {
-        if self.needed[0].contains(&run.columns.start) && self.needed[1].contains(&run.row) {
-            self.transform(run);
-        }
-        if run.columns.end == self.units[0] {
-            let (lines, rows) = (self.wanted[1].clone(), run.row + 1);
+    pub fn decode(mut self) -> Result<(Vec<u8>, bool), PhotoError> {
+        let [across, down] = self.scan.units;
+        let mut pixels = vec![0; self.size[0] * self.size[1] * self.components.len()];
+        let mut took_all = true;
+        // A pixel's colour may come in part from the units around it.
+        let [columns, rows] = [0, 1].map(|axis| {
+            let (wanted, unit) = (&self.wanted[axis], self.unit[axis]);
+            wanted.start.saturating_sub(2) / unit..(wanted.end + 2).div_ceil(unit)
+        });
+        let mut lines = self.wanted[1].clone();
+        for row in 0..down {
+            let mut column = 0;
+            while column < across {
+                let end = if column < columns.start { columns.start } else { across };
+                let count = LANES.min(end - column);
+                self.read_units(count, &mut took_all)?;
+                if columns.contains(&column) && rows.contains(&row) {
+                    self.transform(column, row);
+                }
+                column += count;
+            }
             // The last line needs the next row's colours.
-            let ready = if rows == self.units[1] { lines.end } else { rows * self.unit[1] - 1 };
-            self.wanted[1].start = ready.clamp(lines.start, lines.end);
-            self.draw(lines.start..self.wanted[1].start, pixels);
+            let ready = if row + 1 == down { lines.end } else { (row + 1) * self.unit[1] - 1 };
+            let ready = lines.start..ready.clamp(lines.start, lines.end);
+            lines.start = ready.end;
+            self.draw(ready, &mut pixels);
         }
+        Ok((pixels, took_all && self.bits.bytes_read() == self.data.len()))
     }
 
-    fn transform(&mut self, run: &Run) {
-        let (column, row, mut rest) = (run.columns.start, run.row, run.blocks.iter());
-        for Component { frame, bases, plane, stride, .. } in &mut self.components {
+    fn read_units(&mut self, count: usize, took_all: &mut bool) -> Result<(), PhotoError> {
+        let mut lane = 0;
+        while lane < count {
+            if self.units_left == 0 {
+                *took_all &= self.bits.bytes_read() == self.data.len();
+                self.begin_interval().ok_or_else(|| damaged(PART_MISSING))?;
+            }
+            let lanes = lane..count.min(lane + self.units_left);
+            (lane, self.units_left) = (lanes.end, self.units_left - lanes.len());
+            let read = dispatch!(self.level, _ => self.read_lanes(lanes));
+            if self.bits.bytes_read() > self.data.len() {
+                return Err(damaged(PART_MISSING));
+            }
+            read.ok_or_else(|| damaged(NONSENSE))?;
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn read_lanes(&mut self, lanes: Range<usize>) -> Option<()> {
+        if lanes.start == 0 {
+            self.components.iter_mut().flat_map(|it| &mut it.blocks).for_each(Blocks::clear);
+        }
+        // A copy can stay in registers.
+        let (mut bits, data) = (self.bits, &self.data[..]);
+        for unit in lanes {
+            for Component { frame, tables, dc, blocks, .. } in &mut self.components {
+                let [across, down] = frame.density;
+                for row in 0..down {
+                    for place in (row * LANES + unit) * across..(row * LANES + unit + 1) * across {
+                        let (Blocks(coefficients), lane) =
+                            (&mut blocks[place / LANES], place % LANES);
+                        let put = |at: u8, value| coefficients[usize::from(at)][lane] = value;
+                        bits.block(data, (&tables.0, &tables.1), dc, put)?;
+                    }
+                }
+            }
+        }
+        self.bits = bits;
+        Some(())
+    }
+
+    fn begin_interval(&mut self) -> Option<()> {
+        let Scan { data, last_interval, restart_interval, units, .. } = self.scan;
+        let start = if self.interval.end == 0 { data.start } else { self.interval.end + 2 };
+        let end =
+            if start == last_interval.0 { data.end } else { next_marker(self.file, start)?.0 };
+        huffman::unstuff(&self.file[start..end], &mut self.data);
+        (self.interval, self.bits) = (start..end, Bits::default());
+        self.units_left =
+            if *restart_interval == 0 { units[0] * units[1] } else { *restart_interval };
+        self.components.iter_mut().for_each(|component| component.dc = 0);
+        Some(())
+    }
+
+    /// The units that were last read begin here.
+    fn transform(&mut self, column: usize, row: usize) {
+        for Component { frame, blocks, bases, plane, stride, .. } in &mut self.components {
             let ([across, down], [width, height]) = (frame.density, bases.map(|it| it.samples));
-            for (index, blocks) in rest.by_ref().take(across * down).enumerate() {
+            for (index, blocks) in blocks.iter().enumerate() {
                 let left = MARGIN + (column * across + index % across * LANES) * width;
                 let top = (row % 2 * down + index / across) * height;
                 let plane = &mut plane[top * *stride + left..];
@@ -159,7 +238,7 @@ impl Canvas {
     }
 }
 
-impl Component {
+impl Component<'_> {
     /// A sample for each of these pixels, in an image of `size`.
     #[inline(always)]
     fn line<'a>(
