@@ -1,11 +1,16 @@
 """A camera's largest photos are answered by default, from all of their pixels."""
 
+import mmap
+import re
+from pathlib import Path
+
 import numpy as np
 import pytest
 from PIL import Image
 
 from clients import request
-from fleets import DEMO_BUNDLE, ROOT
+from fleets import DEMO_BUNDLE, ROOT, wait_until
+from open_bugs import final_check, open_bug
 from tailcut.train.executable import read_photos
 from test_pixels import saved
 
@@ -31,3 +36,36 @@ def test_it_gets_pillows_pixels_and_is_refused_if_it_is_cut_off(tmp_path):
     row, none = read_photos([whole, cut], (3, 64, 64), {"resize": "squeeze"})
     expected = np.array(Image.open(whole).resize((64, 64), Image.Resampling.BILINEAR), int)
     assert none is None and np.abs(row.transpose(1, 2, 0) - expected).max() <= 2
+
+
+def takes_few_new_pages(fleet, file: bytes) -> bool:
+    def faults() -> int:
+        return int(Path(f"/proc/{frontend}/stat").read_text().rpartition(")")[2].split()[7])
+
+    [frontend] = fleet.pids("frontends")
+    before = faults()
+    assert request(fleet, PATIENT, file)[0] == 200
+    return (faults() - before) * mmap.PAGESIZE < 30 << 20
+
+
+def test_a_phones_jpeg_reuses_the_last_ones_memory_and_its_refusal_names_the_flag(start_fleet):
+    fleet, file = start_fleet(), saved("JPEG", Image.new("RGB", (4032, 3024)))
+    wait_until(lambda: takes_few_new_pages(fleet, file), "a photo to reuse memory")
+    hasty = "/classify?timeout=12000"
+    wait_until(lambda: "`--reduce-to 512`" in request(fleet, hasty, file)[1]["error"], "advice")
+
+
+@open_bug("it is decoded whole, which takes longer")
+def test_it_leaves_the_model_as_much_time_as_a_reduced_one(nodes):
+    def forecast(model: str) -> list[str]:
+        error = request(fleet, f"/v2/models/{model}/classify?timeout=7000", file)[1]["error"]
+        return re.findall(r"spend ([\d.]+) ms", error)
+
+    file = saved("JPEG", Image.new("RGB", (4032, 4032)))[:1000]
+    nodes.run("deploy", DEMO_BUNDLE / "model.onnx", "--name=whole")
+    nodes.run("deploy", DEMO_BUNDLE / "model.onnx", "--name=reduced", "--reduce-to=512")
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    [whole] = wait_until(lambda: forecast("whole"), "a forecast")
+    [reduced] = wait_until(lambda: forecast("reduced"), "a forecast")
+    final_check(float(whole) <= float(reduced), (whole, reduced))

@@ -44,6 +44,13 @@ pub fn keep_freed_memory(keeps: bool) {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, if keeps { AN_HOUR_MS } else { 0 });
 }
 
+/// mimalloc gives back a block of 32 MiB as soon as it is freed. A phone's photo takes a little more,
+/// and faulting those pages in again takes over half as long as decoding it.
+pub fn keep_room_for_photos() {
+    let kib = (HUGE_BLOCK >> 10) as std::ffi::c_long;
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, kib);
+}
+
 pub fn start() -> io::Result<()> {
     keep_freed_memory(true);
     let giver = thread::Builder::new().name("allocator".into()).spawn(|| {

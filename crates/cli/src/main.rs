@@ -79,7 +79,10 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Status(args) => tailcut_observe::status::command::run(args),
         Command::Watch(args) => tailcut_observe::live::command::run(args),
         Command::Server(args) => lab::server::run(args),
-        Command::Frontend(args) => tailcut_frontend::run(args),
+        Command::Frontend(args) => {
+            allocator::keep_room_for_photos();
+            tailcut_frontend::run(args)
+        }
         Command::Proxy(args) => tailcut_proxy::run(args),
         Command::Tag(args) => tailcut_tag::run(args),
         Command::Completions { shell } => print_completions(shell),

@@ -165,7 +165,7 @@ impl<'a> Photo<'a> {
     pub fn decoding_time(&self) -> Duration {
         // Nanoseconds for each byte, each pixel in the file, and each pixel that comes out.
         let [byte, coded, decoded] = match self.header.encoding {
-            Encoding::Jpeg => [5.5, 0.35, 1.3],
+            Encoding::Jpeg => [4.5, 0.35, 0.7],
             Encoding::ProgressiveJpeg => [30.0, 1.5, 1.3],
             Encoding::Png => [3.5, 0.0, 2.0],
             Encoding::Gif => [8.0, 0.0, 4.0],
@@ -228,6 +228,12 @@ impl<'a> Photo<'a> {
 
     fn is_heif(&self) -> bool {
         matches!(self.header.encoding, Encoding::Heic | Encoding::Avif)
+    }
+
+    /// Whether a version with this `reduce_to` would decode fewer of its pixels.
+    pub fn would_be_reduced_to(&self, side: u32) -> bool {
+        let spec = InputSpec { reduce_to: Some(side), ..self.spec.clone() };
+        Photo { spec: &spec, ..*self }.reduction() > self.reduction()
     }
 
     /// Whether one decoding serves both of these views of a file.

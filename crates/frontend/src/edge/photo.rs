@@ -29,6 +29,8 @@ const LARGE: Duration = Duration::from_millis(10);
 const HUGE: Duration = Duration::from_millis(60);
 /// How many times slower than a quick and idle core we allow for, when we advise a `timeout`.
 const CAUTION: u32 = 3;
+/// What we advise for large JPEGs. It changes few labels.
+const REDUCE_TO: u32 = 512;
 /// A photo with a run of zeros is decoded twice, and its header does not show that.
 const MOST_DECODINGS: u32 = 2;
 /// The thread that serves queries reads no more headers than this, since each may take 50 us.
@@ -129,6 +131,8 @@ impl Edge {
         let spread = times.iter().sum::<Duration>() / at_once as u32;
         let decoding = times.iter().copied().fold(spread, Duration::max);
 
+        let is_reducible = decoding > LARGE
+            && Photo::of(bundle, &files[0]).is_ok_and(|it| it.would_be_reduced_to(REDUCE_TO));
         let timeout = deadline - caller.arrived;
         let least = self.dispatcher.least_times(bundle.digest()).await.unwrap_or_default();
         let (model, key) = (least.exact, (caller.tenant, bundle.digest()));
@@ -146,7 +150,12 @@ impl Edge {
                 self.second_chances.begin(key);
             }
             let (usual, most) = (self.timeout_of(target), MOST_DECODINGS * decoding);
-            too_slow(decoding, timeout, (CAUTION * most + usual).max(2 * (most + model)))
+            too_slow(
+                decoding,
+                timeout,
+                (CAUTION * most + usual).max(2 * (most + model)),
+                is_reducible,
+            )
         };
         let is_live = options.priority != Priority::BACKGROUND;
         let decode_for_all = async |index: usize, file: Bytes| {
@@ -218,11 +227,13 @@ fn describe(error: PhotoError) -> Error {
     }
 }
 
-fn too_slow(decoding: Duration, timeout: Duration, enough: Duration) -> Error {
+fn too_slow(decoding: Duration, timeout: Duration, enough: Duration, is_reducible: bool) -> Error {
+    let reduce = is_reducible.then(|| format!("deploy the model with `--reduce-to {REDUCE_TO}`, "));
+    let reduce = reduce.unwrap_or_default();
     let [decoding, timeout] = [decoding, timeout].map(|time| time.as_secs_f64() * 1e3);
     let advice = format!(
         "the photo would spend {decoding:.1} ms or more being decoded, and leave the model too \
-         little of the {timeout:.0} ms allowed; send a smaller JPEG, or set \
+         little of the {timeout:.0} ms allowed; send a smaller JPEG, {reduce}or set \
          `timeout={}` (it is in microseconds)",
         enough.min(MAX_TIMEOUT).as_micros().next_multiple_of(10_000)
     );
