@@ -39,6 +39,7 @@ def reshaped(name: str, *sides: int) -> list:
     return [constant("sides", [0, *sides]), node("Reshape", ["raw", "sides"], [name])]
 
 
+BEST_FIVE = [constant("k", [5]), node("TopK", ["raw", "k"], ["best", "at"])]
 TWO_SOFTMAXES = [
     *reshaped("each", 2, 5),
     node("Softmax", ["each"], ["shares"], axis=-1),
@@ -67,6 +68,8 @@ TWO_SOFTMAXES = [
         (TWO_SOFTMAXES, ["y"], None, UNCLEAR),
         (TWO_SOFTMAXES, ["y"], "tag-probabilities", "tag-probabilities"),
         ([constant("k", [5]), node("TopK", ["raw", "k"], ["y", "at"])], ["y", "at"], None, UNCLEAR),
+        ([*BEST_FIVE, node("Softmax", ["best"], ["y"])], ["y", "at"], None, UNCLEAR),
+        ([*BEST_FIVE, node("Sigmoid", ["best"], ["y"])], ["y", "at"], None, UNCLEAR),
         ([node("Relu", ["raw"], ["y"])], ["y"], None, UNCLEAR),
         ([node("ArgMax", ["raw"], ["y"], axis=1)], ["y"], None, None),
     ],

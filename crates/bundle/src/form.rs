@@ -30,6 +30,13 @@ pub enum Meaning {
 
 /// `rows` are a few of the output's, all of one width.
 pub fn guess(graph: &Graph, name: &str, rows: &[Vec<f32>]) -> Meaning {
+    match by_its_looks(graph, name, rows) {
+        Meaning::Scores(_) if is_selected(graph, name) => Meaning::Unclear,
+        meaning => meaning,
+    }
+}
+
+fn by_its_looks(graph: &Graph, name: &str, rows: &[Vec<f32>]) -> Meaning {
     let (proven, width) = (proven(graph, name), rows[0].len());
     match proven {
         Meaning::Scores(form) if !rows.iter().all(|row| is_one_choice(form, row)) => {
@@ -49,7 +56,6 @@ pub fn guess(graph: &Graph, name: &str, rows: &[Vec<f32>]) -> Meaning {
         _ if width % 16 == 0 && !is_named(name, &["logit", "class"])
             || source(graph, name, &[])
                 .is_some_and(|last| HIDDEN_LAYERS.contains(&&*last.operator))
-            || is_selected(graph, name)
             || is_named(name, &["tag", "multi", "attr", "prob"])
             || are_shares(rows) && rows.iter().flatten().any(|&score| score != 0.0) =>
         {
