@@ -14,11 +14,20 @@ from fleets import TAILCUT
 from open_bugs import final_check, open_bug
 from tailcut.train import Unusable
 from tailcut.train.balance import Classes
-from tailcut.train.derived import learning
+from tailcut.train.derived import Derived, learning
 from tailcut.train.forms import Form
 from tailcut.train.images import Images
 from tailcut.train.model import Model
-from test_train_derived import SCALING, SIDE, Mobile, build, export, photos, steady_clock  # noqa: F401
+from test_train_derived import (  # noqa: F401
+    SCALING,
+    SIDE,
+    Mobile,
+    Uneven,
+    build,
+    export,
+    photos,
+    steady_clock,
+)
 
 
 @pytest.mark.parametrize("finish", [torch.relu, lambda scores: scores.clamp(1, 5)])
@@ -86,6 +95,30 @@ def test_a_killed_worker_ends_the_run_and_the_next_one_carries_on(
         build(model, photos, steps=6)
     build(model, photos, steps=6)
     assert "resuming from step" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("has_stem", [False, True])
+def test_a_resumed_run_keeps_its_choice_of_stem(photos, tmp_path, monkeypatch, has_stem):  # noqa: F811
+    def run(stem_is_better: bool):
+        def shortfall(self, search):
+            return (search is getattr(self, "search", search)) == stem_is_better
+
+        monkeypatch.setattr(Derived, "_shortfall", shortfall)
+        with pytest.raises(KeyboardInterrupt):
+            build(model, photos, steps=2, quantise=False)
+
+    def learn(job, lesson, name, seconds, learn=learning.learn):
+        learned = learn(job, lesson, name, seconds)
+        if name == "stem":
+            return learned
+        tuned.append(name)
+        raise KeyboardInterrupt
+
+    model, tuned = export(tmp_path, Uneven()), []
+    monkeypatch.setattr(learning, "learn", learn)
+    run(stem_is_better=has_stem)
+    run(stem_is_better=not has_stem)
+    assert tuned == ["stem-" * has_stem + "tuning"] * 2
 
 
 def bare(folder, finish):

@@ -4,13 +4,15 @@
 
 import shutil
 import subprocess
+import sys
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 import torch
 
 from fleets import DEMO_BUNDLE, TAILCUT
-from tailcut.train import Unusable, run, train
+from tailcut.train import Unusable, folder, run, train
 from tailcut.train.images import Images
 from test_train import (  # noqa: F401
     COLOURS,
@@ -131,3 +133,27 @@ def test_accuracy_is_not_measured_against_folders_that_are_out_of_order(photos, 
     assert train(model, data, tmp_path / "guessed", **QUICK).base_top1 is None
     labels = ["blue", "verdant", "red"]
     assert train(model, data, tmp_path / "told", labels=labels, **QUICK).base_top1 == 1
+
+
+@pytest.mark.parametrize("renames", range(5))
+def test_a_run_that_is_killed_as_it_publishes_leaves_no_part_of_a_bundle(tmp_path, renames):
+    publish = """if True:
+        import itertools, os, pathlib, sys
+        from tailcut.train import folder
+        out, count = pathlib.Path(sys.argv[1]), itertools.count()
+        def die(event, _):
+            if event in ("os.rename", "shutil.rmtree") and next(count) == int(sys.argv[2]):
+                os.kill(os.getpid(), 9)
+        sys.addaudithook(die)
+        with folder.claimed(out):
+            folder.publish(out, {"model.onnx": b"a", "parity.onnx": b"b"}, b"c")
+    """
+    assert subprocess.run([sys.executable, "-Bc", publish, tmp_path, str(renames)]).returncode == -9
+    assert (tmp_path / "manifest.json").exists() == (renames == 4)
+    with suppress(Unusable):
+        folder.check_free(tmp_path)
+        with folder.claimed(tmp_path):
+            assert not renames
+    found = {path.name: path.read_bytes() for path in tmp_path.iterdir() if path.is_file()}
+    whole = {"model.onnx": b"a", "parity.onnx": b"b", "manifest.json": b"c"}
+    assert found == (whole if renames else {})

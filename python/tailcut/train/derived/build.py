@@ -13,7 +13,7 @@ import onnx
 from ..console import say
 from ..cost import Stopwatch, multiply_adds
 from ..errors import Unusable
-from ..folder import keep_checkpoints
+from ..folder import adopt, keep_checkpoints
 from ..held_out import Sample
 from ..job import Candidate, Job, Size
 from ..model import Feed, Model
@@ -205,17 +205,21 @@ class Derived:
         return None
 
     def _with_stem(self, seconds: float) -> tuple[Precision, Search]:
-        """The network with a learned stem, if that beats the one without."""
+        """The network with a learned stem, if that beats the one without. That goes by a
+        stopwatch, so a run whose fine-tuning has begun keeps its choice."""
         from .learning import learn
         from .lessons import imitate
 
-        if stem := with_stem(self.precision.network, self.sample.pixels):
+        is_chosen = (self.job.out / "stem-tuning.pt").exists()
+        if (self.job.out / "tuning.pt").exists() and not is_chosen:
+            adopt(self.job.out / "stem.pt")
+        elif stem := with_stem(self.precision.network, self.sample.pixels):
             say("learning a cheaper stem")
             lesson = imitate(self.job, stem, self.precision.network)
             precision = replace(self.precision, network=learn(self.job, lesson, "stem", seconds)[0])
             search = self._search(precision, self.views.whole)
             search.time_tiles(self.stopwatch)
-            if self._shortfall(search) < self._shortfall(self.search):
+            if is_chosen or self._shortfall(search) < self._shortfall(self.search):
                 return precision, search
             self.notes.append("a learned stem did not help")
         return self.precision, self.search
