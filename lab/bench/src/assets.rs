@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tailcut_bundle::{Bundle, Manifest, Size, demo_dir};
 use tailcut_core::Role;
@@ -55,17 +56,18 @@ impl BundleArgs {
 }
 
 /// The median time of one query on this machine, over about a second, while so many run at once.
-pub fn inference_time(bundle: &Bundle, at_once: usize) -> Result<Duration> {
+pub fn inference_time(bundle: &Bundle, at_once: usize) -> Result<Times> {
     let input = vec![1; bundle.input_bytes(Role::Model)];
     let mut runtimes =
         (0..at_once).map(|_| Runtime::load(bundle)).collect::<Result<Vec<_>, _>>()?;
     let end = Instant::now() + Duration::from_secs(1);
+    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
     let time = |runtime: &mut Runtime| {
         let mut times = Vec::new();
         while times.len() < 3 || Instant::now() < end {
-            let start = Instant::now();
+            let (start, used) = (Instant::now(), cpu_time());
             runtime.run(Role::Model, &input)?;
-            times.push(start.elapsed());
+            times.push(Times { cpu: cpu_time() - used, wall: start.elapsed() });
         }
         anyhow::Ok(times)
     };
@@ -74,8 +76,14 @@ pub fn inference_time(bundle: &Bundle, at_once: usize) -> Result<Duration> {
         threads.into_iter().map(|it| it.join().expect("no panic")).collect::<Result<Vec<_>>>()
     })?
     .concat();
-    times.sort();
+    times.sort_by_key(|it| it.wall);
     Ok(times[times.len() / 2])
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Times {
+    pub wall: Duration,
+    pub cpu: Duration,
 }
 
 /// What the clients send, most popular first.

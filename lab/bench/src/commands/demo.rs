@@ -1,12 +1,13 @@
 //! `tailcut demo`
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tailcut_bundle::Bundle;
 use tailcut_workload::{Workload, table};
 
-use crate::assets::{BundleArgs, Images, inference_time};
+use crate::assets::{BundleArgs, Images, Times, inference_time};
 use crate::cluster::Setup;
 use crate::interrupt;
 use crate::plot::{self, Curve};
@@ -128,7 +129,7 @@ pub fn run(args: Args) -> Result<()> {
 /// are for the frontend and the clients.
 fn real_job(bundle: &Bundle) -> Result<String> {
     let servers = (std::thread::available_parallelism()?.get() * 5 / 8).clamp(2, 20);
-    let milliseconds = inference_time(bundle, servers)?.as_secs_f64() * 1e3;
+    let milliseconds = undisturbed(|| inference_time(bundle, servers))?.as_secs_f64() * 1e3;
     let busy = (servers as f64 - IDLE * (servers as f64).sqrt()).max(0.5);
     let qps = (busy * 1e3 / milliseconds).min(MOST_PHOTOS_A_SECOND).ceil();
     let (deadline_ms, racks) = ((2.5 * milliseconds + 6.0).ceil(), servers.min(5));
@@ -146,4 +147,38 @@ fn real_job(bundle: &Bundle) -> Result<String> {
          traffic = {{ qps = [[0, {qps}]], image_zipf = 0 }}
          faults = [{{ kind = 'stalls', share = 0.01, median_ms = 100, sigma = 0.8 }}]"
     ))
+}
+
+/// The load and the deadline follow from this time, so it must not be mostly a wait for a core.
+fn undisturbed(mut measure: impl FnMut() -> Result<Times>) -> Result<Duration> {
+    const TRIES: usize = 8;
+
+    let mut least = Duration::MAX;
+    for _ in 0..TRIES {
+        let Times { wall, cpu } = measure()?;
+        if wall <= cpu.mul_f32(1.5) {
+            return Ok(wall);
+        }
+        least = least.min(wall);
+    }
+    eprintln!(
+        "warning: this machine is so busy that the model waits for a core. Its deadline is longer \
+         to match, and may hide the stalls, so run the demo again on an idle one."
+    );
+    Ok(least)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_model_that_waited_for_a_core_is_timed_again() {
+        let ms = Duration::from_millis;
+        for (walls, expected) in [([555, 300, 48], 48), ([555, 300, 400], 300)] {
+            let mut walls = walls.into_iter().cycle();
+            let time = undisturbed(|| Ok(Times { wall: ms(walls.next().unwrap()), cpu: ms(46) }));
+            assert_eq!(time.unwrap(), ms(expected));
+        }
+    }
 }

@@ -64,7 +64,7 @@ pub fn run(Args { port, open, bundle, data }: Args) -> Result<()> {
     let images = Images::load(&bundles[0], data.as_deref(), data.is_some(), workload.seed)?;
     let mut inference = Duration::from_secs_f64(workload.service.median_ms / 1e3);
     if images.are_photos {
-        inference = inference_time(&bundles[0], 1)?;
+        inference = inference_time(&bundles[0], 1)?.wall;
         workload = workload_for(inference)?;
     }
     let dir = tempfile::tempdir()?;
