@@ -70,11 +70,14 @@ def test_the_timeout_that_would_do_allows_for_two_decodings_on_a_slow_core(fleet
 
 
 def test_the_model_keeps_its_share_of_the_deadline(start_fleet):
-    fleet, photo = start_fleet(median_ms=500), blank(7000)[:100]
+    # Its header forecasts 440 ms, so the model may measure anything from 460 to 896.
+    Image.new("L", (9, 9)).save(file := io.BytesIO(), "JPEG", progressive=True)
+    photo = file.getvalue().replace(2 * (9).to_bytes(2), 2 * (13_930).to_bytes(2))
+    fleet = start_fleet(median_ms=500)
     with ThreadPoolExecutor(32) as pool:
         assert {*pool.map(lambda _: request(fleet, "/classify", PHOTO)[0], range(96))} == {200}
     # There is time to decode it, or to run the model, but not for both.
-    path = "/classify?timeout=560000&exact_only=true"
+    path = "/classify?timeout=900000&exact_only=true"
     assert "`timeout=" in request(fleet, path, photo)[1]["error"]
     # A deadline that no photo could meet is not blamed on this one.
     assert "decoded" not in request(fleet, "/classify?timeout=400000", PHOTO)[1]["error"]
