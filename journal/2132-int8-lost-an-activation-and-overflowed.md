@@ -9,3 +9,5 @@ Both were found by an independent test of `train` at 5ad347da. The test is the f
 With 7 bits our rounding lost to the runtime's own on a small attention model. It had counted on a bias to make up for the error at the mean, and a `MatMul` has none, so those are now rounded with the mean in.
 
 A further test found that a clamp amid the model still lost a floor above 0. Such a Clip is no longer quantised.
+
+The cost is a bit of each weight, and a Clip that stays in floats. Their effect on time was not measured.

@@ -126,3 +126,21 @@ def test_a_flipped_bit_is_noticed_without_a_digest(fleet):
     flipped = (whole[:at] + bytes([whole[at] ^ 4]) + whole[at + 1 :] for at in range(9000, 9020))
     refused = [is_refused(fleet, file) for file in flipped]
     final_check(all(refused), refused)
+
+
+@open_bug("a file that was cut and filled with other data looks the same")
+def test_irregular_bytes_may_come_before_the_end_marker(fleet):
+    whole, stray = saved("JPEG", scene()), bytes(range(1, 200, 7))
+    assert not is_refused(fleet, whole)
+    final_check(not is_refused(fleet, whole[:-2] + stray + END), "it was refused")
+
+
+@open_bug("half of such a file, with an end marker, is a valid one")
+def test_a_jpeg_may_be_coded_arithmetically(fleet):
+    plain = saved("JPEG", Image.new("L", (8, 8), 200), quality=100)
+    # The same block, as `cjpeg -arithmetic` codes it.
+    rest = "ffc9000b080008000801011100 ffcc000600101005 ffda0008010100003f00 d2e7e020 ffd9"
+    file = plain[: plain.index(b"\xff\xc0")] + bytes.fromhex(rest)
+    status, body = request(fleet, "/classify?timeout=60000000", file)
+    final_check("arithmetic" not in body.get("error", ""), (status, body))
+    assert scores(fleet, file) == scores(fleet, plain)
