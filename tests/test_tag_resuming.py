@@ -183,3 +183,13 @@ def test_each_photo_goes_with_its_digest(fleet, nodes, folder):
     sent = b"".join(streams)
     assert b"content-digest" in sent
     assert all(digest_of(it.read_bytes()).encode() in sent for it in folder.iterdir())
+
+
+def test_a_photo_over_the_limit_keeps_only_a_line_that_is_its_own(fleet, nodes, folder, out):
+    large = (ROOT / "demo/photo.jpg").read_bytes() + b"video" * 300_000
+    (folder / "motion.jpg").write_bytes(large)
+    nodes.run(*tag(fleet, folder))
+    for name in "motion.jpg", "0.png":
+        (folder / name).write_bytes(large)
+    assert nodes.run(*tag(fleet, folder, "--max-body-mb=1"), check=False).returncode
+    assert "motion.jpg" in lines_in(out) and "0.png" not in lines_in(out)

@@ -193,7 +193,7 @@ fn record(output: &mut Output, file: File, sha256: Option<String>, outcome: Outc
             output.add(&line)?;
         }
         // Its line is not known to be for this content.
-        Outcome::Left(_) if sha256.is_some() => {}
+        Outcome::Left(_) if sha256.is_some() || file.has_other_content => {}
         Outcome::Left(_) | Outcome::Unchanged => return Ok(()),
     }
     file.earlier.inspect(|&line| output.outdate(line));

@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use sha2::{Digest, Sha256};
 use walkdir::WalkDir;
 
 use crate::done::{Done, Earlier, stamp};
@@ -32,6 +33,8 @@ pub struct File {
     /// That of the very file that is opened, from before it is read.
     pub stamp: Option<String>,
     pub earlier: Option<Earlier>,
+    /// It is too large to send, and is not what its earlier line is for.
+    pub has_other_content: bool,
     is_done: bool,
     /// Where to read it, or why that is no use.
     source: Result<PathBuf, Outcome>,
@@ -91,7 +94,15 @@ impl ToDo {
                     (0, Err(error.io_error().map_or_else(circle, unread)))
                 }
             };
-            Some(File { path, bytes, stamp: None, earlier, is_done, source })
+            Some(File {
+                path,
+                bytes,
+                stamp: None,
+                earlier,
+                has_other_content: false,
+                is_done,
+                source,
+            })
         })
     }
 }
@@ -103,13 +114,22 @@ impl File {
         self.stamp = stamp(&opened);
         let wanted = if opened.len() > most_bytes { START_BYTES } else { most_bytes + 1 };
         let mut content = Vec::with_capacity(opened.len().min(wanted) as usize);
-        file.take(wanted).read_to_end(&mut content).map_err(|error| unread(&error))?;
+        (&file).take(wanted).read_to_end(&mut content).map_err(|error| unread(&error))?;
         let bytes = opened.len().max(content.len() as u64);
         if bytes <= most_bytes {
             return Ok(Photo::new(content.into()));
         }
+        let is_photo = tailcut_photo::may_be_photo(&content);
+        if let Some(line) = self.earlier.filter(|_| is_photo) {
+            let mut hasher = Sha256::new_with_prefix(content);
+            io::copy(&mut &file, &mut hasher).map_err(|error| unread(&error))?;
+            if line.has_tags_of(&format!("{:x}", hasher.finalize())) {
+                return Err(Outcome::Unchanged);
+            }
+            self.has_other_content = true;
+        }
         let size = format!("it has {} MiB", bytes.div_ceil(1 << 20));
-        Err(if tailcut_photo::may_be_photo(&content) {
+        Err(if is_photo {
             Outcome::Left(format!("{size}; raise `--max-body-mb` here and at the frontends"))
         } else {
             Outcome::failed(&Failure::new("too_large", &format!("{size}, and is no photo")))

@@ -16,6 +16,7 @@ use sha2::digest::Output;
 use sha2::{Digest, Sha256};
 
 use crate::Args;
+use crate::window::Window;
 
 /// One black pixel, which shows what is wrong with the fleet or the flags before any line is written.
 const TRIAL: &[u8] =
@@ -32,6 +33,7 @@ pub struct Fleet<'a> {
     args: &'a Args,
     client: reqwest::Client,
     last_refusal: Cell<Option<String>>,
+    window: Window,
     _proxy: Proxy,
 }
 
@@ -169,7 +171,13 @@ impl<'a> Fleet<'a> {
             .no_proxy()
             .unix_socket(format!("\0{socket}"))
             .build()?;
-        let fleet = Self { args, client, last_refusal: Cell::default(), _proxy: Proxy(proxy) };
+        let fleet = Self {
+            args,
+            client,
+            last_refusal: Cell::default(),
+            window: Window::new(),
+            _proxy: Proxy(proxy),
+        };
         fleet.try_out().await.map(|()| fleet)
     }
 
@@ -265,7 +273,8 @@ impl<'a> Fleet<'a> {
         if let Some(token) = &self.args.token {
             request = request.bearer_auth(token.trim());
         }
-        let body = match async { request.send().await?.bytes().await }.await {
+        let exchange = async { request.send().await?.bytes().await };
+        let body = match self.window.run(photo.content.len(), exchange).await {
             Ok(body) => body,
             Err(error) if error.is_connect() || error.is_builder() => {
                 return Err(anyhow!(error)

@@ -10,5 +10,6 @@ mod fleet;
 mod line;
 mod output;
 mod sample;
+mod window;
 
 pub use command::{Args, run};

@@ -1,8 +1,10 @@
 //! Reads and decompresses request bodies, within bounds of size, time and memory.
 
 use std::io::Read;
-use std::pin::pin;
-use std::time::Instant;
+use std::pin::{Pin, pin};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flate2::read::{MultiGzDecoder, ZlibDecoder};
@@ -15,7 +17,7 @@ use tailcut_core::frontend::Cause;
 use crate::error::{Error, Reason};
 use crate::memory::{Lease, SMALL_BYTES};
 use crate::timeout::within;
-use crate::{Limits, Origin};
+use crate::{Limits, MAX_TIMEOUT, Origin};
 
 /// Room for a message's model, id and parameters.
 const START_BYTES: usize = 2 << 10;
@@ -40,13 +42,16 @@ pub async fn read(
     // A fast uploader must not keep the thread from other queries. But a gRPC connection takes turns
     // already, and has reserved only what one turn brings.
     let must_yield = !origin.is_reserved;
-    let mut trailers = None;
-    let reading = collect(body, limits.max_body_bytes(), lease, must_yield, &mut trailers, || {
-        let now = Instant::now();
-        longest_wait = longest_wait.max(now - origin.last_read());
-        origin.uploaded = now - longest_wait;
-    });
-    let body = within(limits.read_timeout(), reading).await.unwrap_or_else(|| {
+    let (mut trailers, came) = (None, AtomicUsize::new(0));
+    let reading =
+        collect(body, limits.max_body_bytes(), lease, must_yield, &mut trailers, |bytes| {
+            came.fetch_add(bytes, Relaxed);
+            let now = Instant::now();
+            longest_wait = longest_wait.max(now - origin.last_read());
+            origin.uploaded = now - longest_wait;
+        });
+    let body = while_it_comes(limits.read_timeout(), &came, pin!(reading)).await;
+    let body = body.unwrap_or_else(|| {
         let advice = format!(
             "the body was not complete after {} ms; send as many bytes as you declared, \
              without pausing",
@@ -59,6 +64,22 @@ pub async fn read(
     Ok(body)
 }
 
+/// Gives a body more `patience` each time that enough of it `came` in the last. A trickle gets none,
+/// since it would hold its memory for nothing.
+async fn while_it_comes<F: Future>(
+    patience: Duration,
+    came: &AtomicUsize,
+    mut reading: Pin<&mut F>,
+) -> Option<F::Output> {
+    for _ in 0..MAX_TIMEOUT.as_millis().div_ceil(patience.as_millis()) {
+        let whole = within(patience, reading.as_mut()).await;
+        if whole.is_some() || came.swap(0, Relaxed) < SMALL_BYTES {
+            return whole;
+        }
+    }
+    None
+}
+
 /// Memory is charged as bytes arrive. If it went by the declared length, a client could take all
 /// of it while sending nothing.
 async fn collect(
@@ -67,7 +88,7 @@ async fn collect(
     mut lease: Lease,
     must_yield: bool,
     trailers: &mut Option<Box<HeaderMap>>,
-    mut on_chunk: impl FnMut(),
+    mut on_chunk: impl FnMut(usize),
 ) -> Result<Bytes, Error> {
     if body.size_hint().lower() > limit as u64 {
         return Err(too_large("the body is", limit));
@@ -86,7 +107,7 @@ async fn collect(
                 continue;
             }
         };
-        on_chunk();
+        on_chunk(chunk.len());
         if whole.len() + chunk.len() > limit {
             return Err(too_large("the body is", limit));
         }

@@ -33,7 +33,7 @@ pub struct Limits {
     #[arg(default_value_t = 16384, value_parser = value_parser!(u32).range(1..))]
     max_connections: u32,
 
-    /// How long a client may take to send a request's head, and again its body
+    /// How long a client may take to send a request's head, and again its body or each 256 KiB of it
     #[arg(long, env = "TAILCUT_READ_TIMEOUT_MS")]
     #[arg(default_value_t = 10_000, value_parser = value_parser!(u32).range(10..))]
     pub(crate) read_timeout_ms: u32,
