@@ -9,3 +9,5 @@
 **Fix.** A line is ours only if it has tags or an error. One is cut short only if it is unfinished JSON, its path is a string, its second member is one that we write, and nothing but zeros follows.
 
 **Tests.** `test_a_file_that_only_starts_like_ours_is_left_alone`, and in `line.rs` every start of a real line.
+
+**Cost.** None for a file that `tag` wrote. One that only resembles it is now refused.

@@ -9,3 +9,5 @@
 **Fix.** Every field that names a model is refused, and so is `priority=background`. So is `models` in the URL of `/infer`. Forms use `id`, and other priorities, for their own ends, so those pass.
 
 **Test.** `test_a_field_of_a_form_that_would_change_the_answer_is_refused`.
+
+**Cost.** A form that has such a field, and was answered before, is now refused.

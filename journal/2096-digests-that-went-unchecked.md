@@ -11,3 +11,5 @@
 `tag` now sends digests, so those of patient requests are checked in a queue of their own, and hold up no live one.
 
 **Tests.** Two in `tests/test_true_refusals.py`.
+
+**Cost.** A proxy that has met a frontend of 0.3 hashes each body that has a digest. That was not measured.

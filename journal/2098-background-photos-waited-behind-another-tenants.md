@@ -9,3 +9,5 @@
 **Fix.** As for live work, a tenant waits for its own room first. So no more than one pool's worth of its photos is ahead of another's.
 
 **Test.** `test_background_photos_do_not_wait_behind_all_of_another_tenants`.
+
+**Cost.** Not measured. A tenant's background photos now wait for its own room, even if others leave theirs unused.

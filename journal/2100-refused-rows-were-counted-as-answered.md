@@ -9,3 +9,5 @@
 **Fix.** Every row of a request that fails is a miss, with the request's cause if it has none of its own.
 
 **Test.** `test_every_row_of_a_refused_batch_is_counted_as_refused`.
+
+**Cost.** None to a query, since only the counts change.

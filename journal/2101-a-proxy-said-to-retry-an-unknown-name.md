@@ -9,3 +9,5 @@
 **Fix.** Over gRPC only a comma makes a list, at both.
 
 **Test.** `test_a_proxy_and_its_frontend_agree_on_a_name_with_a_slash`.
+
+**Cost.** None, since only a refusal's reason changes.

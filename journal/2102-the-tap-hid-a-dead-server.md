@@ -9,3 +9,5 @@
 **Fix.** Each client's connection has exactly one to the server, and ends with it. Once a dial fails, the relay stops listening until one succeeds. A relay cannot know sooner without probing a healthy server, so one connection is accepted and closed first. It is logged as a 502.
 
 **Test.** `test_a_watch_hangs_up_and_refuses_connections_when_its_server_does`.
+
+**Cost.** One connection to the server for each client's. Its effect on time was not measured.

@@ -9,3 +9,5 @@
 **Fix.** The escapes are overwritten as the bytes are read, at both doors and in the tap. That takes following HPACK's lengths, but not its table. Carrying a patched `h2` would be far more code to keep.
 
 **Tests.** `test_a_grpc_client_may_list_several_addresses_or_name_a_unix_socket`, and one in `authority.rs` for every split of the bytes.
+
+**Cost.** Each HTTP/2 header block is walked once more. That was not measured.

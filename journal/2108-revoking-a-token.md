@@ -9,3 +9,5 @@
 **Fix.** Such a share is kept, with a warning, and holds if the token comes back. A token is looked at again once its body has come.
 
 **Test.** `test_a_revoked_token_loses_its_upload_and_stops_no_frontend_from_starting`.
+
+**Cost.** A second look-up of the token for each request, which was not measured. A misspelt `--tenant-share` now gives only a warning.

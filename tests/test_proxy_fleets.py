@@ -7,7 +7,7 @@ import subprocess
 import time
 from contextlib import ExitStack
 from urllib.error import HTTPError
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 import pytest
 from tritonclient.utils import InferenceServerException
@@ -130,6 +130,15 @@ def test_a_proxy_beyond_loopback_serves_only_frontends_with_tokens(fleet, tmp_pa
                 return "asks for no token" in error.read().decode() and error.status
 
         assert wait_until(readiness, "the proxy to connect") == (200 if has_tokens else 503)
+        if has_tokens:
+            page = url.replace("/v2/health/ready", "/metrics")
+            with pytest.raises(HTTPError, match="401"):
+                urlopen(page, context=secured.trust())
+            shown = {"authorization": f"Bearer {next(iter(secured.tokens.values()))}"}
+            assert (
+                b"tailcut_proxy"
+                in urlopen(Request(page, None, shown), context=secured.trust()).read()
+            )
 
 
 def test_thousands_of_undeployed_names_do_not_keep_a_frontend_from_the_store(nodes, tmp_path):

@@ -1,6 +1,8 @@
 //! A frame that has begun holds its connection until its end, and so does all that the kernel has been
 //! given. So bulky work has connections of its own, and live queries never wait behind it.
 
+use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -11,23 +13,36 @@ use tailcut_transport::MAX_TIMEOUT;
 use crate::driver::Driver;
 use crate::names::Found;
 
-/// It takes a millisecond at 10 Gbit/s.
-const LARGE_BYTES: usize = 1 << 20;
-/// Patient requests come hundreds at a time, so smaller ones add up.
-const LARGE_IF_PATIENT_BYTES: usize = 64 << 10;
+/// A request or a response is medium above the first, and large above the second, which takes a
+/// millisecond at 10 Gbit/s.
+const SIZES: [usize; 2] = [64 << 10, 1 << 20];
 const PATIENT: Duration = Duration::from_secs(2);
+
+const MOST_KINDS: usize = 1024;
+
+/// Requests for one model, and of about one length, get answers of about one length.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Kind(u64);
+
+impl Kind {
+    pub fn of(model: &str, bytes: usize) -> Self {
+        Self(BuildHasherDefault::<DefaultHasher>::new().hash_one((model, bytes.checked_ilog2())))
+    }
+}
 
 pub struct Clients {
     pub live: Arc<Driver>,
-    /// For large requests, and for patient ones. Each connects once it is first wanted.
-    bulk: [(Arc<Driver>, OnceLock<()>); 2],
+    /// For medium requests, large ones and patient ones. Each connects once it is first wanted.
+    bulk: [(Arc<Driver>, OnceLock<()>); 3],
+    /// The last answer's length, unless it was small.
+    answers: Mutex<HashMap<Kind, usize>>,
     frontends: Mutex<Found>,
 }
 
 impl Clients {
     pub fn start(driver: impl Fn() -> io::Result<Arc<Driver>>) -> io::Result<Self> {
-        let bulk = [driver()?, driver()?].map(|it| (it, OnceLock::new()));
-        Ok(Self { live: driver()?, bulk, frontends: Mutex::default() })
+        let bulk = [driver()?, driver()?, driver()?].map(|it| (it, OnceLock::new()));
+        Ok(Self { live: driver()?, bulk, answers: Mutex::default(), frontends: Mutex::default() })
     }
 
     fn in_use(&self) -> impl Iterator<Item = &Arc<Driver>> {
@@ -45,14 +60,30 @@ impl Clients {
         *self.frontends.lock().unwrap() = found;
     }
 
-    /// For a request with so many `bytes`, and this `timeout` in place of its model's `usual` one.
-    pub async fn choose(&self, bytes: usize, timeout: Duration, usual: Duration) -> &Arc<Driver> {
-        let is_patient = timeout > usual.max(PATIENT)
-            && (bytes > LARGE_IF_PATIENT_BYTES || timeout == MAX_TIMEOUT);
-        if !is_patient && bytes <= LARGE_BYTES {
-            return &self.live;
+    pub fn note_answer(&self, kind: Kind, bytes: usize) {
+        let answers = &mut *self.answers.lock().unwrap();
+        if answers.len() >= MOST_KINDS {
+            answers.clear();
         }
-        let (client, is_wanted) = &self.bulk[usize::from(is_patient)];
+        _ = if bytes > SIZES[0] { answers.insert(kind, bytes) } else { answers.remove(&kind) };
+    }
+
+    /// For a request with so many `bytes`, and this `timeout` in place of its model's `usual` one.
+    pub async fn choose(
+        &self,
+        kind: Kind,
+        bytes: usize,
+        timeout: Duration,
+        usual: Duration,
+    ) -> &Arc<Driver> {
+        let bytes = self.answers.lock().unwrap().get(&kind).map_or(bytes, |&it| it.max(bytes));
+        let size = SIZES.partition_point(|&it| it < bytes);
+        let is_patient = timeout > usual.max(PATIENT) && (size > 0 || timeout == MAX_TIMEOUT);
+        let (client, is_wanted) = match size {
+            _ if is_patient => &self.bulk[SIZES.len()],
+            0 => return &self.live,
+            _ => &self.bulk[size - 1],
+        };
         is_wanted.get_or_init(|| client.set_frontends(self.frontends.lock().unwrap().clone()));
         if client.status().ready == 0 {
             Box::pin(client.connected(timeout / 8)).await;

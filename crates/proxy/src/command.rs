@@ -160,6 +160,7 @@ async fn serve(args: Args) -> Result<()> {
     let (tokens, refusals) = (Tokens::new(client.clone()), Arc::default());
     let proxy = Arc::new(Proxy {
         limits,
+        is_exposed: needs_tokens,
         memory,
         gate: gate.clone(),
         client,

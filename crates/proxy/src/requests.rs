@@ -24,7 +24,7 @@ use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::RequestHead;
 use tailcut_transport::{Due, HiddenTimeouts, Limits, Origin, Protocol, Service, grpc, http};
 
-use crate::clients::Clients;
+use crate::clients::{Clients, Kind};
 use crate::driver::Driver;
 use crate::link::Response;
 use crate::tokens::Tokens;
@@ -48,6 +48,8 @@ impl Refusals {
 
 pub struct Proxy {
     pub limits: Limits,
+    /// It listens beyond loopback, and has not been told that this is safe.
+    pub is_exposed: bool,
     pub memory: Arc<Memory>,
     pub gate: Arc<Gate>,
     /// The one of the `clients` that is always connected.
@@ -73,6 +75,9 @@ impl Service for Proxy {
                 return web::ok("application/json", r#"{"live":true}"#).into();
             }
             (&Method::GET, "/metrics") => {
+                if self.is_exposed && !Box::pin(self.tokens.is_good(&head.headers)).await {
+                    return http::describe(&Error::unauthenticated());
+                }
                 return web::ok(metrics::CONTENT_TYPE, self.metrics()).into();
             }
             _ => {}
@@ -227,7 +232,8 @@ impl Proxy {
         }
         let usual =
             self.clients.informed().deadline_of(&model).unwrap_or_else(|| self.gate.deadline());
-        let client = self.clients.choose(body.len(), timeout.unwrap_or(usual), usual).await;
+        let kind = Kind::of(&model, body.len());
+        let client = self.clients.choose(kind, body.len(), timeout.unwrap_or(usual), usual).await;
         let request = (RequestHead::new(protocol, head), body);
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();
         timeout.inspect(|&timeout| origin.due.set(origin.arrived + timeout));
@@ -254,6 +260,7 @@ impl Proxy {
         }
         response.body = self.memory.hold_response(response.body)?;
         if reason.is_none() {
+            self.clients.note_answer(kind, response.body.len());
             let refusals = self.refusals.clone();
             origin.due.on_leaving(move |late| _ = late.inspect(|it| refusals.count(it)));
         }

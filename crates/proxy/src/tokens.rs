@@ -71,6 +71,12 @@ impl Tokens {
         })
     }
 
+    /// For a request that no frontend will see. While none answers, the last verdict holds.
+    pub async fn is_good(self: &Arc<Self>, headers: &HeaderMap) -> bool {
+        _ = self.clone().show(headers.get(AUTHORIZATION).cloned()).await;
+        self.was_taken(headers)
+    }
+
     pub fn was_taken(&self, headers: &HeaderMap) -> bool {
         self.taken_at(headers.get(AUTHORIZATION)).is_some()
     }
