@@ -25,9 +25,10 @@ def box(name: bytes, content: bytes, is_versioned=True) -> bytes:
 
 def coded(file: bytes, *more: bytes) -> tuple:
     """The only image of a file, as an item with `more` properties."""
-    starts = [file.index(name) - 4 for name in (b"hvcC", b"ispe", b"mdat")]
+    kind, configuration = (b"av01", b"av1C") if file[8:12] == b"avif" else (b"hvc1", b"hvcC")
+    starts = [file.index(name) - 4 for name in (configuration, b"ispe", b"mdat")]
     *properties, data = (file[at:][: int.from_bytes(file[at : at + 4])] for at in starts)
-    return b"hvc1", [*properties, *more], data[8:]
+    return kind, [*properties, *more], data[8:]
 
 
 def container(items: list[tuple], references=()) -> bytes:
@@ -161,3 +162,21 @@ def test_no_avif_is_left_to_a_decoder_that_overlooks_damage(heif_enc, tmp_path, 
     monkeypatch.setenv("LD_LIBRARY_PATH", str(tmp_path), prepend=":")
     with pytest.raises(Unusable, match="libaom"):
         prepared(tmp_path, [saved("AVIF", SCENE)])
+
+
+@pytest.mark.parametrize("kind", ["HEIC", "AVIF"])
+def test_a_grid_is_refused_wherever_it_is_cut(heic, tmp_path, kind):  # noqa: F811
+    noise = np.random.default_rng(0).integers(0, 256, (4, 128, 128, 3), np.uint8)
+    tiles = [
+        coded(heic(it) if kind == "HEIC" else saved(kind, it)) for it in map(Image.fromarray, noise)
+    ]
+    grid = (
+        b"grid",
+        [box(b"ispe", struct.pack(">II", 256, 256))],
+        struct.pack(">2x2B2H", 1, 1, 256, 256),
+    )
+    file = container([grid, *tiles], [(b"dimg", 1, range(2, 6))])
+    places = [len(file) * share // 100 for share in range(21, 100, 8)]
+    cut = [file[:at] + fill * (len(file) - at) for at in places for fill in (b"", b"\xaa")]
+    whole, *others = prepared(tmp_path, [file, *cut])
+    assert whole is not None and [row is None for row in others] == [True] * len(cut)

@@ -1,6 +1,6 @@
 //! The parts of a HEIC or AVIF file, found without decoding any of them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::iter;
 
 use bytes::Buf;
@@ -118,6 +118,11 @@ impl<'a> MainImage<'a> {
         })
     }
 
+    pub fn tiles(&self, file: &[u8]) -> Vec<u64> {
+        let grid = references(file).find(|it| it.name == b"dimg" && it.from == self.id);
+        grid.into_iter().flat_map(Reference::targets).collect()
+    }
+
     /// The indices by which its tiles, and its alpha's, repeat the turn or crop of the whole photo.
     pub fn repeated_transformations(&self, file: &'a [u8]) -> Vec<&'a [u8]> {
         let layers = references(file).filter(|it| it.name == b"auxl" && it.to == self.id);
@@ -207,6 +212,11 @@ pub fn coded_length(file: &[u8]) -> Option<usize> {
     content_of(file, b"mdat").map(<[u8]>::len)
 }
 
+/// Whether a coded image lies beyond the file's end. New releases of libheif leave out such a tile.
+pub fn is_cut_off(file: &[u8]) -> bool {
+    streams(file).is_none()
+}
+
 /// Whether zeros stand in for a part of a coded image, which its decoder would paint over. HEVC never
 /// has three in a row, and even a blank AVIF of 12 megapixels has no more.
 pub fn has_hole(file: &[u8]) -> bool {
@@ -262,24 +272,28 @@ fn number(rest: &mut &[u8], bytes: u8) -> Option<u64> {
     rest.try_get_uint(usize::from(bytes).min(8)).ok()
 }
 
+/// Each coded image's id, and the byte of flags that may hide it.
+pub fn coded_images(file: &[u8]) -> Option<HashMap<u64, &u8>> {
+    let list = content_of(meta(file)?, b"iinf")?;
+    let entries = boxes(list.get(if *list.first()? == 0 { 6 } else { 8 }..)?);
+    let coded = entries.filter_map(|(_, entry)| {
+        let ([version, _, _, flags], mut rest) = entry?.split_first_chunk()?;
+        let id = number(&mut rest, if *version < 3 { 2 } else { 4 })?;
+        matches!(rest.get(2..6)?, b"hvc1" | b"av01").then_some((id, flags))
+    });
+    Some(coded.collect())
+}
+
 /// The pieces of each coded image, with its id.
 fn streams(file: &[u8]) -> Option<Vec<(u64, &[u8])>> {
-    let (list, mut places) = (content_of(meta(file)?, b"iinf")?, content_of(meta(file)?, b"iloc")?);
-    let id_if_coded = |(_, entry): (_, Option<&[u8]>)| {
-        let (version, mut rest) = (*entry?.first()?, entry?.get(4..)?);
-        let id = number(&mut rest, if version < 3 { 2 } else { 4 })?;
-        matches!(rest.get(2..6)?, b"hvc1" | b"av01").then_some(id)
-    };
-    let entries = list.get(if *list.first()? == 0 { 6 } else { 8 }..)?;
-    let ids: HashSet<_> = boxes(entries).filter_map(id_if_coded).collect();
-
+    let (ids, mut places) = (coded_images(file)?, content_of(meta(file)?, b"iloc")?);
     let [version, _, _, _, first, second] = *places.split_off(..6)?.first_chunk()?;
     let [offset, length, base] = [first >> 4, first & 15, second >> 4];
     let (id, index) = (if version < 2 { 2 } else { 4 }, if version == 0 { 0 } else { second & 15 });
     let (rest, mut streams) = (&mut places, Vec::new());
     for _ in 0..number(rest, id)? {
         let item = number(rest, id)?;
-        let is_coded = ids.contains(&item);
+        let is_coded = ids.contains_key(&item);
         let is_in_file = version == 0 || number(rest, 2)? & 15 == 0;
         let (_other_file, base) = (number(rest, 2)?, number(rest, base)?);
         for _ in 0..number(rest, 2)? {

@@ -1,8 +1,9 @@
-//! The few calls of libheif that we need. The process decodes one photo and ends, so nothing is freed.
+//! The few calls of libheif that we need. The process decodes one photo and ends, so little is freed.
 #![expect(unsafe_code, reason = "it calls a C library")]
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use std::ptr::{null, null_mut};
 
 use image::RgbImage;
@@ -13,10 +14,14 @@ const UNSUPPORTED_CODEC: c_int = 3000;
 const PLUGIN_LOADING: c_int = 11;
 const MEMORY_ALLOCATION: c_int = 6;
 const SECURITY_LIMIT: c_int = 1000;
+/// Primaries, a transfer or a matrix that it does not know.
+const UNKNOWN_COLOURS: RangeInclusive<c_int> = 133..=135;
 const RGB: c_int = 1;
 /// Both the form of three bytes to a pixel, and its only channel.
 const INTERLEAVED: c_int = 10;
 const INTERLEAVED_WITH_ALPHA: c_int = 11;
+/// In place of a colour space, or of a form.
+const AS_CODED: c_int = 99;
 const AV1: c_int = 4;
 /// It checks that a stream ends where its last block does, and dav1d does not.
 const STRICT_DECODER: &CStr = c"aom";
@@ -36,7 +41,8 @@ struct Options {
     version: u8,
     ignores_transformations: u8,
     progress: [Object; 4],
-    flags: [u8; 2],
+    converts_to_8_bits: u8,
+    is_strict: u8,
     decoder: *const c_char,
 }
 
@@ -58,6 +64,10 @@ impl Status {
 
 pub struct Library {
     has_strict_decoder: bool,
+    /// Whether our choice of decoder reaches a grid's tiles. It does in release 1.19, and not in 1.15.
+    pub chooses_tiles_decoder: bool,
+    handle: unsafe extern "C" fn(Object, u32, *mut Object) -> Status,
+    release: unsafe extern "C" fn(Object),
     new_context: unsafe extern "C" fn() -> Object,
     read: unsafe extern "C" fn(Object, *const u8, usize, *const c_void) -> Status,
     primary: unsafe extern "C" fn(Object, *mut Object) -> Status,
@@ -78,7 +88,12 @@ impl Library {
             {
                 init(null());
             }
+            let version =
+                library.get::<unsafe extern "C" fn() -> u32>("heif_get_version_number")?();
             Ok(Self {
+                chooses_tiles_decoder: version.to_be_bytes() >= [1, 19, 0, 0],
+                handle: *library.get("heif_context_get_image_handle")?,
+                release: *library.get("heif_image_release")?,
                 has_strict_decoder: has_strict_decoder(library).unwrap_or(false),
                 new_context: *library.get("heif_context_alloc")?,
                 read: *library.get("heif_context_read_from_memory_without_copy")?,
@@ -94,6 +109,41 @@ impl Library {
         }
     }
 
+    fn options(&self, is_avif: bool) -> Result<*mut Options, PhotoError> {
+        if is_avif && !self.has_strict_decoder {
+            let why = "only libheif 1.15 or later with libaom shows whether an AVIF is damaged";
+            return Err(PhotoError::NeedsLibheif(why.into()));
+        }
+        // SAFETY: it writes only fields that the options' version has.
+        unsafe {
+            let options = (self.new_options)();
+            if (*options).version >= 3 {
+                // Or a tile that cannot be decoded is left out.
+                (*options).is_strict = 1;
+            }
+            if is_avif && (*options).version >= 4 {
+                (*options).decoder = STRICT_DECODER.as_ptr();
+            }
+            Ok(options)
+        }
+    }
+
+    /// Fails unless these images of an AVIF, none of which is hidden, can be decoded.
+    pub fn check_each(&self, file: &[u8], ids: &[u64]) -> Result<(), PhotoError> {
+        let (options, mut handle, mut image) = (self.options(true)?, null_mut(), null_mut());
+        // SAFETY: each object comes from a call that succeeded, and `file` outlives their use.
+        unsafe {
+            let context = (self.new_context)();
+            (self.read)(context, file.as_ptr(), file.len(), null()).check()?;
+            for &id in ids {
+                (self.handle)(context, id as u32, &mut handle).check()?;
+                (self.decode)(handle, &mut image, AS_CODED, AS_CODED, options).check()?;
+                (self.release)(image);
+            }
+        }
+        Ok(())
+    }
+
     /// The file's main image, upright and in 8 bits.
     pub fn decode(
         &self,
@@ -101,10 +151,7 @@ impl Library {
         is_avif: bool,
         is_premultiplied: bool,
     ) -> Result<RgbImage, PhotoError> {
-        if is_avif && !self.has_strict_decoder {
-            let why = "only libheif 1.15 or later with libaom shows whether an AVIF is damaged";
-            return Err(PhotoError::NeedsLibheif(why.into()));
-        }
+        let options = self.options(is_avif)?;
         let (form, depth) =
             if is_premultiplied { (INTERLEAVED_WITH_ALPHA, 4) } else { (INTERLEAVED, 3) };
         let (mut handle, mut image, mut stride) = (null_mut(), null_mut(), 0);
@@ -114,11 +161,12 @@ impl Library {
             let context = (self.new_context)();
             (self.read)(context, file.as_ptr(), file.len(), null()).check()?;
             (self.primary)(context, &mut handle).check()?;
-            let options = (self.new_options)();
-            if is_avif && (*options).version >= 4 {
-                (*options).decoder = STRICT_DECODER.as_ptr();
+            let mut status = (self.decode)(handle, &mut image, RGB, form, options);
+            if UNKNOWN_COLOURS.contains(&status.subcode) {
+                (*options).is_strict = 0;
+                status = (self.decode)(handle, &mut image, RGB, form, options);
             }
-            (self.decode)(handle, &mut image, RGB, form, options).check()?;
+            status.check()?;
             let [width, height] = self.sides.map(|side| side(image, INTERLEAVED).max(0) as usize);
             let plane = (self.plane)(image, INTERLEAVED, &mut stride);
             if plane.is_null() || width * height == 0 {

@@ -15,7 +15,7 @@ use self::boxes::MainImage;
 pub use self::boxes::{coded_length, header};
 use self::library::Library;
 use super::file::Encoding;
-use super::{Fit, PhotoError, damaged};
+use super::{CUT_OFF, Fit, PhotoError, damaged};
 
 const FULL_RANGE: u8 = 0x80;
 
@@ -37,6 +37,9 @@ impl<'a> Decoder<'a> {
 
     pub fn rows(self, specs: &[InputSpec]) -> Result<Vec<Bytes>, PhotoError> {
         let Self { file, library, hevc, checker } = self;
+        if boxes::is_cut_off(file) {
+            return Err(damaged(CUT_OFF));
+        }
         if boxes::has_hole(file) {
             return Err(damaged("zeros stand in for a part of it"));
         }
@@ -55,13 +58,13 @@ impl<'a> Decoder<'a> {
             }
             None => boxed != Some(false),
         };
+        let is_avif = header(file)?.encoding == Encoding::Avif;
+        if is_avif && !library.chooses_tiles_decoder {
+            check_tiles(&library, file, &main)?;
+        }
         // libheif leaves greys in a limited range as they are, so we stretch those.
         let mended = mended(file, &main, has_full_range || main.is_grey);
-        let mut image = library.decode(
-            &mended,
-            header(file)?.encoding == Encoding::Avif,
-            main.is_premultiplied,
-        )?;
+        let mut image = library.decode(&mended, is_avif, main.is_premultiplied)?;
         if main.is_grey && !has_full_range {
             let stretched = |grey: u8| (u16::from(grey.clamp(16, 235) - 16) * 255 + 109) / 219;
             image.iter_mut().for_each(|grey| *grey = stretched(*grey) as u8);
@@ -73,10 +76,27 @@ impl<'a> Decoder<'a> {
     }
 }
 
+/// Decodes each as a photo of its own.
+fn check_tiles<'a>(
+    library: &Library,
+    file: &'a [u8],
+    main: &MainImage<'a>,
+) -> Result<(), PhotoError> {
+    let (mut coded, mut shown) =
+        (boxes::coded_images(file).unwrap_or_default(), mended(file, main, true));
+    let show = |id: &u64| coded.remove(id).map(|flags| shown[place_in(file, flags)] = 0).is_some();
+    let tiles = Vec::from_iter(main.tiles(file).into_iter().filter(show));
+    if tiles.is_empty() { Ok(()) } else { library.check_each(&shown, &tiles) }
+}
+
+fn place_in(file: &[u8], byte: &u8) -> usize {
+    std::ptr::from_ref(byte).addr() - file.as_ptr().addr()
+}
+
 /// The file as libheif is to read it.
 fn mended<'a>(file: &'a [u8], main: &MainImage<'a>, has_full_range: bool) -> Vec<u8> {
     let mut copy = file.to_vec();
-    let place = |byte: &u8| std::ptr::from_ref(byte).addr() - file.as_ptr().addr();
+    let place = |byte: &u8| place_in(file, byte);
     for flags in &main.range_flags {
         copy[place(flags)] = if has_full_range { FULL_RANGE } else { 0 };
     }
