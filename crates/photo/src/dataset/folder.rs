@@ -24,8 +24,10 @@ pub(super) fn open(dir: &Path, output: &OutputSpec) -> Result<Found> {
     let counts = || folders.iter().map(|(_, count)| *count);
     let is_all_in_folders = counts().sum::<usize>() == photos.len();
     let labels = classes(&names, output).filter(|_| is_all_in_folders).map(|folders| {
-        let classes = folders.classes.iter().zip(counts()).flat_map(|(&class, n)| vec![class; n]);
-        Labels { classes: classes.collect(), ..folders }
+        let each = |classes: Vec<usize>| {
+            classes.into_iter().zip(counts()).flat_map(|(class, n)| vec![class; n]).collect()
+        };
+        Labels { classes: each(folders.classes), rival: folders.rival.map(each), ..folders }
     });
     Ok((photos, labels))
 }
@@ -60,9 +62,11 @@ fn classes(folders: &[&str], output: &OutputSpec) -> Option<Labels> {
     let by_label = |folder: &&str| output.labels.as_ref()?.iter().position(|label| label == folder);
     let by_number = |folder: &&str| folder.parse().ok().filter(|&class| class < output.classes);
     let labelled: Option<Vec<usize>> = folders.iter().map(by_label).collect();
-    match labelled.or_else(|| folders.iter().map(by_number).collect()) {
-        Some(classes) => Some(Labels { classes, are_guessed: false }),
-        None => (folders.len() == output.classes)
-            .then(|| Labels { classes: (0..output.classes).collect(), are_guessed: true }),
+    let in_order = (folders.len() == output.classes).then(|| Vec::from_iter(0..output.classes));
+    match (labelled, folders.iter().map(by_number).collect()) {
+        (Some(classes), _) => Some(Labels { classes, are_guessed: false, rival: None }),
+        // torchvision puts the folder `10` before `2`.
+        (_, Some(classes)) => Some(Labels { classes, are_guessed: false, rival: in_order }),
+        _ => in_order.map(|classes| Labels { classes, are_guessed: true, rival: None }),
     }
 }

@@ -30,7 +30,7 @@ pub(super) fn open(dir: &Path, classes: Option<usize>) -> Result<Option<Found>> 
     let labels = find("labels").zip(classes);
     let labels =
         labels.map(|(path, classes)| read_labels(path, images.len(), classes)).transpose()?;
-    Ok(Some((images, labels.map(|classes| Labels { classes, are_guessed: false }))))
+    Ok(Some((images, labels.map(|classes| Labels { classes, are_guessed: false, rival: None }))))
 }
 
 /// They are of one size, and grey or with interleaved colours.

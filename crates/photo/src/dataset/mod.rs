@@ -29,6 +29,8 @@ struct Labels {
     classes: Vec<usize>,
     /// From the alphabetical order of their folders.
     are_guessed: bool,
+    /// Another way to read their folders' names.
+    rival: Option<Vec<usize>>,
 }
 
 enum Image {
@@ -99,16 +101,18 @@ impl Dataset {
         self.labels.as_ref().map(|labels| labels.classes[index])
     }
 
-    /// Whether it has labels to go by, given the model's class for some of the images. Labels that
-    /// are guessed count only if the model gives most images of every folder that folder's class.
-    pub fn is_labelled(&self, given: impl Iterator<Item = (usize, usize)>) -> bool {
-        let Some(labels) = &self.labels else { return false };
+    /// Each image's true class, given the model's class for some of them. Labels that are guessed
+    /// count only if the model gives most images of every folder that folder's class.
+    pub fn truth(&self, given: impl Iterator<Item = (usize, usize)> + Clone) -> Option<&[usize]> {
+        let Labels { classes, are_guessed, rival } = self.labels.as_ref()?;
+        let hits = |classes: &&Vec<usize>| given.clone().filter(|it| classes[it.0] == it.1).count();
+        let classes = rival.iter().chain([classes]).max_by_key(hits)?;
         let mut leads = BTreeMap::<usize, isize>::new();
         for (image, class) in given {
-            let guess = labels.classes[image];
-            *leads.entry(guess).or_default() += if class == guess { 1 } else { -1 };
+            *leads.entry(classes[image]).or_default() +=
+                if class == classes[image] { 1 } else { -1 };
         }
-        !labels.are_guessed || leads.values().all(|&lead| lead > 0)
+        (!are_guessed || leads.values().all(|&lead| lead > 0)).then_some(classes)
     }
 }
 

@@ -85,3 +85,16 @@ fn damaged_idx_files_are_refused_by_name() {
         assert_refused(open(&dir, Value::Null), &[file, phrase]);
     }
 }
+
+#[test]
+fn numbered_folders_are_read_in_the_order_that_the_model_bears_out() {
+    let paths = Vec::from_iter((0..12).map(|class| format!("{class}/a.png")));
+    let dir = photos(&Vec::from_iter(paths.iter().map(String::as_str)));
+    let bundle = Scratch::coded("sum", 2, [1, 1, 2]).set("/output/classes", json!(12));
+    let data =
+        Dataset::open(dir.path(), &bundle.set("/output/labels", Value::Null).open().unwrap())
+            .unwrap();
+    for given in [Vec::from_iter(0..12), [0, 1, 10, 11].into_iter().chain(2..10).collect()] {
+        assert_eq!(data.truth(given.iter().copied().enumerate()), Some(&given[..]));
+    }
+}

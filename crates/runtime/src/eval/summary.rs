@@ -77,8 +77,9 @@ impl Summary {
         let manifest = bundle.manifest();
         let k = manifest.code.k;
         let images = random.len();
-        let labelled = data.is_labelled(random.iter().map(|it| (it.image, it.label)));
-        let is_right = |sample: &Sample, label| data.label(sample.image) == Some(label);
+        let truth = data.truth(random.iter().map(|it| (it.image, it.label)));
+        let labelled = truth.is_some();
+        let is_right = |sample: &Sample, label| truth.is_some_and(|it| it[sample.image] == label);
         let size = |(index, &parity_cost): (usize, &f64)| {
             let losses = Vec::from_iter(losses(random).filter(|(_, it)| it.size.index() == index));
             SizeSummary {
