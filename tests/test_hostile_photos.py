@@ -341,3 +341,11 @@ def test_each_scan_of_a_progressive_jpeg_must_be_whole(fleet):
 
 def test_zeros_that_mean_a_flat_area_do_not_stand_in_for_the_end_of_a_jpeg(fleet):
     assert request(fleet, PATIENT, smooth_jpeg()[:-8192] + bytes(8190) + b"\xff\xd9")[0] == 400
+
+
+@pytest.mark.parametrize("more", [{}, {"exif": b"Exif\0\0II*\0\x08" + bytes(9)}, {"xmp": b"<x/>"}])
+def test_what_follows_a_webps_pixels_does_not_hide_a_hole_in_them(fleet, more):
+    noise = np.random.default_rng(0).integers(0, 256, (200, 300, 3), np.uint8)
+    whole = saved("WEBP", Image.fromarray(noise), **more)
+    holed = whole[: len(whole) // 2] + bytes(512) + whole[len(whole) // 2 + 512 :]
+    assert [request(fleet, "/classify", it)[0] for it in (whole, holed)] == [200, 400]

@@ -30,16 +30,4 @@ impl<'a> Frame<'a> {
             as_file: frame.get(4..)?,
         })
     }
-
-    /// A still file of its colours. Their alpha would be dropped anyway.
-    pub fn still(&self) -> Option<Vec<u8>> {
-        let (name, pixels) =
-            webp_chunks(self.as_file).find(|(name, _)| matches!(*name, b"VP8 " | b"VP8L"))?;
-        let (length, padding) = (pixels.len() as u32, &[0][..pixels.len() % 2]);
-        let whole = 12 + length.next_multiple_of(2);
-        Some(
-            [b"RIFF", &whole.to_le_bytes(), b"WEBP", name, &length.to_le_bytes(), pixels, padding]
-                .concat(),
-        )
-    }
 }

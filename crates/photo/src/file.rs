@@ -239,14 +239,31 @@ pub fn webp_begins_again(file: &[u8]) -> bool {
 /// If a WebP's pixels have a long run of zeros, the file without their end. No encoder adds bytes that
 /// it does not need, but zeros in place of a lost part make more pixels than it did, and leave the
 /// end unread.
-pub fn webp_with_fewer(file: &[u8]) -> Option<&[u8]> {
+pub fn webp_with_fewer(file: &[u8]) -> Option<Vec<u8>> {
     const MANY: usize = 64;
     /// So many bytes are more than an encoder writes to close the stream.
     const END: usize = 16;
 
-    let (_, pixels) = webp_chunks(file).find(|(name, _)| matches!(*name, b"VP8 " | b"VP8L"))?;
-    let end = pixels.as_ptr_range().end.addr() - file.as_ptr().addr();
-    memchr::memmem::find(pixels, &[0; MANY]).map(|_| &file[..end - END])
+    let (_, pixels) = webp_pixels(file)?;
+    memchr::memmem::find(pixels, &[0; MANY])?;
+    let mut still = plain_webp(file)?;
+    still.truncate(still.len() - pixels.len() % 2 - END);
+    Some(still)
+}
+
+fn webp_pixels(file: &[u8]) -> Option<(&[u8], &[u8])> {
+    webp_chunks(file).find(|(name, _)| matches!(*name, b"VP8 " | b"VP8L"))
+}
+
+/// A file of nothing but its colours. Their alpha would be dropped anyway.
+pub fn plain_webp(file: &[u8]) -> Option<Vec<u8>> {
+    let (name, pixels) = webp_pixels(file)?;
+    let (length, padding) = (pixels.len() as u32, &[0][..pixels.len() % 2]);
+    let whole = 12 + length.next_multiple_of(2);
+    Some(
+        [b"RIFF", &whole.to_le_bytes(), b"WEBP", name, &length.to_le_bytes(), pixels, padding]
+            .concat(),
+    )
 }
 
 /// Each chunk's name and content.

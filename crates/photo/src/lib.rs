@@ -317,7 +317,7 @@ impl<'a> Photo<'a> {
 
     /// Black shows where the frame does not reach.
     fn decode_frame(&self, frame: Frame, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
-        let file = frame.still().ok_or_else(|| damaged(CUT_OFF))?;
+        let file = file::plain_webp(frame.as_file).ok_or_else(|| damaged(CUT_OFF))?;
         let still = Photo::open(&file, self.spec)?.decode_webp(allowance)?.into_rgb8();
         let mut canvas = RgbImage::new(self.header.width, self.header.height);
         imageops::replace(&mut canvas, &still, frame.corner[0].into(), frame.corner[1].into());
@@ -325,10 +325,10 @@ impl<'a> Photo<'a> {
     }
 
     fn decode_webp(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
-        let decode = |file| self.decode_as(ImageFormat::WebP, file, allowance);
+        let decode = |file: &[u8]| self.decode_as(ImageFormat::WebP, file, allowance);
         if file::webp_begins_again(self.file)
             || !partitions::are_there(self.file)
-            || file::webp_with_fewer(self.file).is_some_and(|shorter| decode(shorter).is_ok())
+            || file::webp_with_fewer(self.file).is_some_and(|shorter| decode(&shorter).is_ok())
         {
             return Err(damaged(CUT_OFF));
         }
