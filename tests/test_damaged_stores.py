@@ -1,9 +1,12 @@
 """One bit of a stored value flips, and leaves it valid JSON."""
 
+import json
+
 import pytest
 
 from fleets import DEMO_BUNDLE, SECOND, wait_until
 from relays import Meddler
+from test_upgrade import OLDEST, PREVIOUS
 from test_withdrawals import answer, copy_of
 from wrong_servers import ask, ask_until, fences, kill, start, start_sound, status
 
@@ -61,3 +64,22 @@ def test_no_order_writes_over_damaged_metadata(nodes, key, place):
     assert f"`lasting/{key}` is damaged" in nodes.run("deploy", SECOND, check=False).stderr
     path.unlink()
     nodes.run("deploy", SECOND)
+
+
+@pytest.mark.parametrize("writer", [PREVIOUS, OLDEST], ids=["0.4", "0.3"])
+def test_an_earlier_releases_record_gains_its_checksum_with_no_order(
+    nodes, images, tmp_path, writer
+):
+    for bundle in [SECOND, copy_of(DEMO_BUNDLE, tmp_path / "third", version="3")]:
+        nodes.run("deploy", bundle, program=writer)
+    record = nodes.folder / "store/models/fashion"
+    before = json.loads(record.read_text())
+    (server := nodes.server()).ready()
+    fleet = nodes.frontend()
+    wait_until(lambda: "checksum" in json.loads(record.read_text()), "its checksum")
+    assert json.loads(record.read_text()).items() > before.items()
+    assert "fashion" in nodes.run("status", program=writer).stdout
+
+    flip_after(record, b'"current":"')
+    wait_until(lambda: "is damaged" in server.log.read_text(), "the server to read it")
+    assert answer(fleet, images[:1]) == "2"

@@ -1,5 +1,6 @@
-//! What the first frontend by name does for the whole fleet: it publishes the layout and the cells, and
-//! counts the [rounds](crate::processes). Two may do so at once for a moment, which does no harm.
+//! What the first frontend by name does for the whole fleet: it publishes the layout and the cells,
+//! counts the [rounds](crate::processes), and adds missing checksums. Two may do so at once for a
+//! moment, which does no harm.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use super::cleanup::sweep_interval;
 use super::context::Context;
 use super::view::View;
 use crate::processes::{Processes, ROUND, parse_or_default, read_round};
-use crate::records::{CELL_KEYS, FleetSize, Kind, Layout, Member, cells, layout};
+use crate::records::{CELL_KEYS, FleetSize, Kind, Layout, Member, cells, checksum, layout};
 use crate::server_link::push;
 use crate::store::{Entries, MOST_WRITES, Section, Store};
 
@@ -38,8 +39,20 @@ impl Coordinator {
                 (watch::Sender::new(false), watch::Sender::new(self.context.session.layout()));
             tokio::select! {
                 _ = join(self.publish(&has_lost, &layout), self.count_rounds(&has_lost, &layout)) => {}
+                () = self.add_checksums() => {}
                 _ = rank.wait_for(|it| *it != Some(0)) => {}
             }
+        }
+    }
+
+    async fn add_checksums(&self) {
+        let store = &*self.context.session.store;
+        let mut changes = store.changes();
+        while changes.changed().await.is_ok() {
+            if let Err(error) = checksum::add_missing(store).await {
+                tracing::debug!("cannot add checksums: {error:#}");
+            }
+            sleep(LONGEST_REST).await;
         }
     }
 

@@ -1,12 +1,18 @@
 //! The checksum that every durable value in the store ends with.
 //!
 //! It is the last field of the value's JSON object, and covers the text before it. A release that does
-//! not know the field passes over it, and a value without one is read as it is.
+//! not know the field passes over it, and a value without one is read as it is until it is
+//! [given one](add_missing).
 
 use anyhow::Result;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::{Map, Value};
 use sha2::{Digest, Sha256};
+
+use super::fences;
+use super::metadata::Metadata;
+use crate::store::{Section, Snapshot, Store};
 
 const DIGITS: usize = 16;
 
@@ -24,11 +30,21 @@ impl Checksum {
     pub const ENTRY_KEY: &str = "[checksum]";
 
     pub fn write(&self, value: &impl Serialize) -> Result<String> {
-        let json = serde_json::to_string(value)?;
-        Ok(match json.strip_suffix('}').filter(|fields| *fields != "{") {
+        Ok(self.add_to(serde_json::to_string(value)?))
+    }
+
+    fn add_to(&self, json: String) -> String {
+        match json.strip_suffix('}').filter(|fields| *fields != "{") {
             Some(fields) => [fields, self.before, &digits_of(fields), self.after].concat(),
             None => json,
-        })
+        }
+    }
+
+    /// `None` if it has one, though that be damaged.
+    fn added_if_missing(&self, json: &str) -> Option<String> {
+        let fields: Map<String, Value> = serde_json::from_str(json).ok()?;
+        let has_one = fields.keys().any(|key| self.before.starts_with(&format!(r#","{key}":"#)));
+        Some(self.add_to(json.trim().into())).filter(|new| !has_one && new != json.trim())
     }
 
     /// `None` if it is damaged.
@@ -41,13 +57,31 @@ impl Checksum {
     }
 }
 
+/// Gives one to each value that an earlier release wrote, and changes nothing else in it.
+pub(crate) async fn add_missing(store: &dyn Store) -> Result<()> {
+    // The fences go first, since in a secured fleet a node may write nothing else.
+    let fences = (Section::Suspects, store.list_some(Section::Suspects, fences::KEY, 1).await?);
+    let snapshot = store.snapshot().await?;
+    let durable = Snapshot::SECTIONS.into_iter().zip(snapshot.sections().map(Clone::clone));
+    for (section, entries) in Vec::from_iter([fences].into_iter().chain(durable)) {
+        for (key, old) in &entries {
+            let is_map = (section, &**key) == (Section::Metadata, Metadata::KEY);
+            let form = if is_map { Checksum::ENTRY } else { Checksum::FIELD };
+            if let Some(new) = form.added_if_missing(old) {
+                store.swap(section, key, Some(old), &new).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
 fn digits_of(fields: &str) -> String {
     hex::encode(&Sha256::digest(fields)[..DIGITS / 2])
 }
 
 #[cfg(test)]
 mod tests {
-    use serde_json::{Value, json};
+    use serde_json::json;
 
     use super::*;
 

@@ -20,7 +20,7 @@ use super::member::Member;
 use crate::store::{Entries, Section, Store};
 
 /// It is among the suspects, where frontends may already write.
-const KEY: &str = "fences";
+pub(super) const KEY: &str = "fences";
 const SERVERS_PER_FENCED_ONE: usize = 5;
 /// Of each kind of entry.
 const MOST_REMEMBERED: usize = 1024;
