@@ -93,3 +93,16 @@ def test_a_pair_that_needs_the_store_answers_nothing_as_it_wakes_without_it(node
         pids = [server.process.pid, *fleet.pids("frontends")]
         seen = answers_on_waking(fleet, images, pids, lambda: wait_for_leases_to_end(nodes))
         assert seen == {"unavailable"}
+
+
+def test_a_frontend_that_wakes_in_an_outage_holds_its_queries_for_the_vote(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    _, fleet = island(nodes)
+    for other in [nodes.server(f"--store={nodes.folder}/link") for _ in range(2)]:
+        other.ready()
+    wait_until(lambda: not nodes.run("status", "--check", check=False).returncode, "the fleet")
+    wait_until(lambda: "has_no_frontend" not in nodes.run("status", "--json").stdout, "the links")
+    with cut_off(nodes):
+        time.sleep(BOTH_TERMS_S)
+        pids = fleet.pids("frontends")
+        assert answers_on_waking(fleet, images, pids, lambda: time.sleep(11)) == {"1"}

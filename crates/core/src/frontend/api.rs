@@ -52,6 +52,8 @@ pub enum Event<C: Code, T> {
     LinkDown(LinkId),
     /// The same, because the other machine acknowledged nothing. That of a frozen or killed server does.
     Unreachable(LinkId),
+    /// Our right to use the servers has lapsed, as it does in a long pause. It may be renewed by then.
+    AwaitingRenewal(Time),
     /// The fleet's membership, at the start and whenever it changes.
     Fleet(Arc<Ring>),
     /// All that the other frontends say in [`Action::Share`], whenever that changes.

@@ -97,6 +97,7 @@ impl<C: Code, T> Frontend<C, T> {
             Event::Message { link, message } => tasks.hear(link, message, now),
             Event::LinkDown(link) => tasks.link_down(link, now),
             Event::Unreachable(link) => tasks.unreachable(link, now),
+            Event::AwaitingRenewal(until) => tasks.renewal_due = until,
             Event::Fleet(ring) => {
                 collector.follow(ring.addresses(), ring.frontends());
                 tasks.cx.servers.set_ring(ring);

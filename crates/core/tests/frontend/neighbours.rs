@@ -266,3 +266,12 @@ fn known_issue_two_frontends_do_not_take_the_last_two_lanes_at_once() {
     let [quick, _] = fleet.run([0.01, 0.5], 300);
     assert!(quick < 0.0001, "every lane was held: {quick}");
 }
+
+#[test]
+fn a_slow_model_makes_way_at_a_lower_priority_too() {
+    let fleet = &mut Fleet { slow_priority: Priority::of_triton(2), ..Fleet::new(6, 190.0, 1) };
+    fleet.run([0.0, 0.5], 10);
+    fleet.run([QUICK_SHARE, 0.0], 2);
+    let [quick, slow] = fleet.run([QUICK_SHARE, 0.45], 50);
+    assert!(quick < 0.001 && slow < 0.02, "{quick} {slow}");
+}

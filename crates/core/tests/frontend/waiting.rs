@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailcut_core::frontend::{Event, Health, Policy, Priority, Ring, ServerInfo};
+use tailcut_core::Time;
+use tailcut_core::frontend::{Cause, Event, Health, Policy, Priority, Refusal, Ring, ServerInfo};
 use tailcut_core::protocol::{DropReason, Load, Passing, Update};
 
 use crate::cores::on_cores;
@@ -204,6 +205,21 @@ fn a_member_of_a_group_that_has_time_to_run_again_is_not_rebuilt() {
 }
 
 #[test]
+fn nor_is_it_under_coded() {
+    let h = &mut Harness::new(Policy::Coded, 8, 8);
+    h.warm_up_with(100, 10);
+    for input in 1..=4 {
+        h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(5));
+    }
+    h.run_until(h.now_ms() + 10, &[]);
+    let sent = std::mem::take(&mut h.sent);
+    sent[1..].iter().for_each(|sent| h.complete(sent));
+    h.handle(Event::LinkDown(sent[0].link));
+    std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
+}
+
+#[test]
 fn a_live_query_is_sent_past_a_patient_batch_in_the_queues_of_accelerators() {
     for timed in [0, 100] {
         let h = &mut Harness::new(Policy::Auto, 2, 2);
@@ -258,4 +274,38 @@ fn an_input_that_overruns_and_is_stopped_has_three_jobs_and_the_last_does_not_yi
     }
     assert_eq!(priorities, [Priority::BACKGROUND, Priority::BACKGROUND, Priority::LIVE]);
     assert!(matches!(h.outcome(5), Some(Outcome::Refused(_))));
+}
+
+#[test]
+fn rows_that_frozen_servers_miss_are_not_put_down_to_a_quick_model() {
+    let h = &mut Harness::new(Policy::Auto, 3, 3);
+    h.warm_up_with(200, 1);
+    let frozen = Vec::from_iter(h.servers.keys().copied());
+    for batch in 0..10 {
+        (0..16).for_each(|row| h.query_with(16 * batch + row, |it| it.batch = Some(batch as u64)));
+        h.run_until(h.now_ms() + 70, &frozen);
+    }
+    // The first batch is over before any heartbeat is due.
+    assert_eq!(h.causes.range(16..).filter(|it| *it.1 == Cause::StalledServer).count(), 144);
+}
+
+#[test]
+fn only_a_query_with_time_to_spare_waits_for_a_renewal_and_only_until_that_is_due() {
+    for (policy, is_renewed) in [(Policy::Auto, true), (Policy::Plain, true), (Policy::Auto, false)]
+    {
+        let h = &mut Harness::new(policy, 1, 1);
+        h.handle(Event::AwaitingRenewal(Time::ZERO + Duration::from_secs(2)));
+        h.tell(h.link_to(0), Update::Serving { lanes: LANES, bundles: Vec::new() });
+        h.query(4);
+        patient(h, 5, Priority::LIVE);
+        let refused = Outcome::Refused(Refusal::Unavailable);
+        assert_eq!((h.outcome(4), h.outcome(5)), (Some(&refused), None));
+        h.run_until(1000, &[]);
+        if is_renewed {
+            h.offer(h.link_to(0));
+        }
+        h.run_until(2200, &[]);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        assert_eq!(h.outcome(5), Some(if is_renewed { &Outcome::Exact(5) } else { &refused }));
+    }
 }

@@ -33,6 +33,8 @@ use super::{Delay, Prediction, Reconstructed};
 
 /// Enough to share writes in a burst, and few enough that its first query leaves promptly.
 const COMMANDS_PER_TURN: usize = 128;
+/// For a lease or a vote that has lapsed while we were paused.
+const TIME_TO_RENEW: Duration = Duration::from_secs(2);
 /// Reading a backlog takes time of its own, so under a flood we would never be quite up to date.
 const CATCH_UP_ROUNDS: usize = 3;
 /// How often rows that wait for their tenant's share look for room in it.
@@ -182,6 +184,7 @@ impl Driver {
                 self.hear().await;
             }
             if let Some(ours) = self.offers.corrected() {
+                self.handle(Event::AwaitingRenewal(now() + TIME_TO_RENEW), now());
                 self.announce(ours);
             }
             let ends_round = (1..COMMANDS_PER_TURN).contains(&commands.len());

@@ -111,6 +111,10 @@ impl Servers {
             / links().count().max(1) as f32
     }
 
+    pub fn owes_a_heartbeat(&self, id: LinkId, now: Time) -> bool {
+        self.link(id).is_some_and(|link| link.owes_a_heartbeat(now))
+    }
+
     pub fn is_silent(&self, id: LinkId) -> bool {
         self.link(id).is_some_and(|link| link.state == State::Silent)
     }

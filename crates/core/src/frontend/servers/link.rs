@@ -434,6 +434,13 @@ impl Link {
         })
     }
 
+    /// Even for a job that has been written off, which no alarm watches.
+    pub fn owes_a_heartbeat(&self, now: Time) -> bool {
+        self.flights.iter().any(|flight| {
+            flight.watch.is_some_and(|it| now >= self.heartbeat_due(flight, it) + it.grace)
+        })
+    }
+
     fn heartbeat_due(&self, flight: &Flight, watch: Watch) -> Time {
         let round_trip = self.pace.round_trip + self.detour();
         let earliest = flight.sent_at + round_trip;

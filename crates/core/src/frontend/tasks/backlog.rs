@@ -45,10 +45,12 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.table.get_mut(&id).expect("it has just been added");
         let Schedule { timing, slack, expires, .. } = task.schedule;
         let version = self.cx.versions.get_or_add(&task.code);
-        if task.priority != Priority::LIVE {
+        if task.priority.yields() {
             return;
         }
-        version.note_slack(slack, now);
+        if task.priority == Priority::LIVE {
+            version.note_slack(slack, now);
+        }
         // One run is enough to show that a model is slow.
         let Some(takes) =
             timing.measured.then_some(timing.median).or_else(|| version.latency.median_run())
@@ -69,7 +71,7 @@ impl<C: Code, T> Tasks<C, T> {
         {
             (task.makes_way, task.goes_first) = (false, true);
         } else if task.makes_way && now < until {
-            task.priority = Priority::PATIENT;
+            task.hurries_to = Some(std::mem::replace(&mut task.priority, Priority::PATIENT));
             self.timers.set(until, Timer::Hurry(id));
         }
     }
@@ -84,7 +86,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     pub(super) fn hurry(&mut self, id: JobId, now: Time) {
         let Some(task) = self.table.get_mut(&id) else { return };
-        task.priority = Priority::LIVE;
+        task.priority = task.hurries_to.take().unwrap_or(task.priority);
         if task.awaits_a_lane.is_some() {
             self.try_to_start(id, true, now);
         }

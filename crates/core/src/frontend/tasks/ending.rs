@@ -10,7 +10,7 @@ use super::timers::Timer;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
 use crate::frontend::checks::Unchecked;
 use crate::frontend::groups::Group;
-use crate::frontend::plan::{Schedule, Use};
+use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::Flight;
 use crate::frontend::versions::Version;
@@ -99,11 +99,11 @@ impl<C: Code, T> Tasks<C, T> {
         holds.chain(for_a_lane).max().unwrap_or(schedule.began).min(self.release_by(id))
     }
 
-    /// Until then a query that loses its job gets another, though it could be rebuilt. Whoever asks
-    /// for parity on every query has chosen otherwise.
+    /// Until then a query that loses its job gets another, though it could be rebuilt. A blind policy
+    /// sends none.
     fn can_run_again_until(&self, id: JobId) -> Time {
         let Schedule { timing, began, expires, .. } = self.table[&id].schedule;
-        if self.rules.parity == Use::Always { began } else { expires - 2 * timing.nearly_all }
+        if self.rules.is_blind { began } else { expires - 2 * timing.nearly_all }
     }
 
     /// An answer that leaves for a proxy at the last moment often comes too late. So a reconstruction
@@ -132,7 +132,8 @@ impl<C: Code, T> Tasks<C, T> {
         let task = &self.table[&id];
         // One failure may be the server's fault, so every policy asks again.
         let has_failed = !task.failed_on.is_empty();
-        let asks_again = self.rules.resends || has_failed || task.is_owed_a_job;
+        let asks_again =
+            self.rules.resends || has_failed || task.is_owed_a_job || task.awaits_renewal;
         if !has_hope && asks_again && self.is_needed(id) {
             let why = if has_failed || task.had_trouble() { Why::Trouble } else { Why::TurnedAway };
             if self.next_job(id, why, now).is_err() {
@@ -183,6 +184,7 @@ impl<C: Code, T> Tasks<C, T> {
                 return;
             }
             _ if self.waits_for_copy(id) || self.may_share_an_output(id, now) => return,
+            _ if self.may_await_renewal(id, now) => return self.await_renewal(id, now),
             _ if task.is_owed_a_job
                 && (servers.holding(bundle) == 0 || servers.silent_share(bundle) == 1.0) =>
             {
@@ -191,6 +193,19 @@ impl<C: Code, T> Tasks<C, T> {
             _ => {}
         }
         self.refuse(id, refusal, now);
+    }
+
+    /// Whether it has no server, and its client would still have time to go elsewhere after the wait.
+    pub(super) fn may_await_renewal(&self, id: JobId, now: Time) -> bool {
+        let Task { code, schedule, .. } = &self.table[&id];
+        now < self.renewal_due
+            && self.renewal_due < schedule.safe_start
+            && self.cx.servers.holding(code.digest()) == 0
+    }
+
+    pub(super) fn await_renewal(&mut self, id: JobId, now: Time) {
+        self.table.entry(id).and_modify(|it| it.awaits_renewal = true);
+        self.retry_later(id, now);
     }
 
     /// Drops the clients that have gone, and ends their work unless a group needs it for another.
@@ -209,7 +224,8 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     pub(super) fn refuse(&mut self, id: JobId, refusal: Refusal, now: Time) {
-        let is_stalled = self.flights_of(id).any(|(_, flight)| flight.stalled);
+        let is_stalled = (self.flights_of(id))
+            .any(|(at, flight)| flight.stalled || self.cx.servers.owes_a_heartbeat(at.link, now));
         let Some(task) = self.table.get_mut(&id) else { return };
         if is_stalled || self.cx.servers.silent_share(task.code.digest()) == 1.0 {
             task.suffer(Setback::Stalled);

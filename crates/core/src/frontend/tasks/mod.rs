@@ -55,6 +55,8 @@ pub struct Tasks<C: Code, T> {
     pub checks: Checks<C>,
     pub quarantine: Quarantine,
     pub stats: Stats,
+    /// See [`Event::AwaitingRenewal`](super::Event::AwaitingRenewal).
+    pub renewal_due: Time,
     rules: Rules,
     table: FxHashMap<JobId, Task<C, T>>,
     /// Those that have ended before their jobs, which may yet be reported as crashed.
@@ -77,6 +79,7 @@ impl<C: Code, T> Tasks<C, T> {
             checks: Checks::new(config.seed),
             quarantine: Quarantine::default(),
             stats: Stats::default(),
+            renewal_due: Time::ZERO,
             rules,
             table: FxHashMap::default(),
             ended: FxHashMap::default(),
@@ -151,6 +154,7 @@ impl<C: Code, T> Tasks<C, T> {
 
         // Members never wait for their group: only the parity query does.
         match (self.next_job(id, Why::Begun, now), plan.cover_after()) {
+            (Err(_), _) if self.may_await_renewal(id, now) => self.await_renewal(id, now),
             (Err(refusal), _) => self.refuse(id, refusal, now),
             (Ok(()), _) if self.table[&id].awaits_a_lane.is_some() => {}
             (Ok(()), Some(Duration::ZERO)) => self.cover(id, now),

@@ -251,7 +251,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.table.get_mut(&id).expect("it was just there");
         task.tried.push(route.place.link);
         task.servers_left -= 1;
-        task.is_owed_a_job = false;
+        (task.is_owed_a_job, task.awaits_renewal) = (false, false);
         if !route.is_batch && !route.wait.is_zero() {
             task.suffer(Setback::Queued);
         }

@@ -27,6 +27,8 @@ pub struct Task<C: Code, T> {
     pub schedule: Schedule,
     pub plan: Plan,
     pub priority: Priority,
+    /// Its client's, while it has time to yield.
+    pub hurries_to: Option<Priority>,
     /// Whether it has time to spare, and its job takes longer than another model's queries can wait.
     pub makes_way: bool,
     /// Whether it would, but that its model is owed a turn.
@@ -54,6 +56,8 @@ pub struct Task<C: Code, T> {
     pub retry_at: Time,
     /// It is without a job by our own doing, so every policy asks again.
     pub is_owed_a_job: bool,
+    /// The same, but only until our right to use the servers should have been renewed.
+    pub awaits_renewal: bool,
     /// Those whose model failed on it.
     pub failed_on: Vec<LinkId>,
     /// Outputs that no second server has [confirmed](super::confirming).
@@ -130,6 +134,7 @@ impl<C: Code, T> Task<C, T> {
             schedule,
             plan,
             priority: Priority::LIVE,
+            hurries_to: None,
             makes_way: false,
             goes_first: false,
             owner: Tenant::default(),
@@ -144,6 +149,7 @@ impl<C: Code, T> Task<C, T> {
             collisions: 0,
             retry_at: Time::ZERO,
             is_owed_a_job: false,
+            awaits_renewal: false,
             failed_on: Vec::new(),
             unconfirmed: Vec::new(),
             has_run: false,
