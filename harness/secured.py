@@ -4,9 +4,10 @@ import json
 import os
 import re
 import select
+import signal
 import ssl
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import numpy as np
@@ -48,6 +49,7 @@ class Secured:
         self.tokens = dict(line.split() for line in (folder / "tokens").read_text().splitlines())
         self.admin_token = (folder / "admin-token").read_text().strip()
 
+        stack.callback(self.kill_standbys)
         self.start_etcd()
         self.shell(ROLES)
         self.admin("deploy", DEMO_BUNDLE)
@@ -67,6 +69,14 @@ class Secured:
         self.stack.enter_context(process)
         self.stack.callback(process.kill)
         return process
+
+    def kill_standbys(self) -> None:
+        """Ends the processes that this fleet's commands have left, as if their machine stopped."""
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                is_ours = (process / "cwd").samefile(self.folder)
+                if is_ours and b"_TAILCUT_STANDBY=" in (process / "environ").read_bytes():
+                    os.kill(int(process.name), signal.SIGKILL)
 
     def start_etcd(self):
         clients, peers = (f"https://{self.etcd_host}:{port}" for port in (23790, 23800))

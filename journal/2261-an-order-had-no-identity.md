@@ -21,7 +21,7 @@ A lost `--place-on` was undone too. In the other direction, a restore that neede
 
 **Not built.** Nodes could write the order back themselves, but in a secured fleet they have no right to. To send it on every link would repeat kilobytes in each announcement, and forget it with the last old server.
 
-**Tests.** Seven cases in `tests/test_restores.py` failed before, from `test_a_lost_order_holds_though_another_comes_before_the_nodes_look` to `test_a_restore_is_followed_though_etcd_holds_several_elections`.
+**Tests.** Six cases in `tests/test_restores.py` failed before, from `test_a_lost_order_holds_though_another_comes_before_the_nodes_look` to `test_a_restore_is_followed_though_etcd_holds_several_elections`. The one on lost settings among them passed before too.
 
 **Cost.** None on a query's path. Each order writes one more key of about 2 kB, which every node reads. A node's reading has two more ranges, both empty as a rule, and its watch two more prefixes. A whole reading takes one more call. We did not measure that on a large fleet.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It follows its model until no rollout is left, and then pushes the result. It gives up only if etcd refuses its token, or if its certificate's folder is gone while etcd does not answer.
 
-**Tests.** The three after the first in `tests/test_secured_rollouts.py`. All failed before.
+**Tests.** The three after the first in `tests/test_secured_rollouts.py`. All failed before. `test_a_frontend_that_may_not_roll_back_stops_the_canary_itself` now kills the standby first, which would otherwise roll back for it.
 
 **Cost.** None on a query's path. Each command that holds a canary leaves a process, which reads the reports every 2 s until the rollout ends.
 

@@ -156,6 +156,7 @@ def test_a_frontend_that_may_not_roll_back_stops_the_canary_itself(images, tmp_p
         fleet = Secured(tmp_path, stack)
         fleet.admin("deploy", failing_on_trousers(tmp_path / "failing"))
         fleet.admin("rollout", "start", "3", "--manual", "--canary=0.5")
+        fleet.kill_standbys()
 
         def versions() -> set[str]:
             """Of eight requests that each hold some trousers."""
