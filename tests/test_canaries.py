@@ -243,18 +243,20 @@ def test_a_canary_goes_if_the_servers_are_too_slow_for_most_of_its_time(nodes, i
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it may be the canary that slows both"
-)
 def test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary(nodes, images):
-    """The old version's best time would do, but both now run on a slower server."""
+    """The old version's best time would do, but it has since run on a slower server, as both do."""
     quick, fleet = timed_on_a_quick_server(nodes, images)
-    slow_down(nodes, quick, "--inject-median-ms=500", "--inject-sigma=0.5")
-    # About two canaries in three are spared by chance, so each version has twelve turns.
-    for version in "21" * 12:
+    slow_down(nodes, quick, "--inject-median-ms=400", "--inject-sigma=0.2")
+    wait_until(lambda: answer(fleet, images[:1]) == "1", "the slower server")
+    send_many(fleet, images[200:300])
+    trials = []
+    for version in "21" * 2:
         nodes.run("rollout", "start", version, "--canary=1", "--manual")
         send_many(fleet, images[:400], timeout=340_000)
+        trials.append(models(nodes)[0]["trial"])
         nodes.run("rollout", "promote")
+    # A canary may also be spared by chance, with nearly enough doubts to condemn it.
+    assert 2 * sum(it["doubtful"] for it in trials) < sum(it["new"]["all"] for it in trials)
 
 
 def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_time_to_spare(
@@ -281,9 +283,6 @@ def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it may be the canary that fills them"
-)
 def test_a_sound_canary_stays_though_its_clients_fill_the_servers(nodes, images):
     for bundle in [DEMO_BUNDLE, SECOND]:
         nodes.run("deploy", bundle)

@@ -235,6 +235,11 @@ impl<C: Code, T> Frontend<C, T> {
         self.least_times(bundle).or(median.map(|exact| LeastTimes { exact, any: exact }))
     }
 
+    /// The mean of the times that servers have lately reported for its queries, and their number.
+    pub fn mean_run(&self, bundle: Digest) -> Option<(Duration, usize)> {
+        self.tasks.cx.versions.get(bundle)?.latency.mean_run()
+    }
+
     /// `None` if no healthy server holds this bundle.
     pub fn room(&self, bundle: Digest, now: Time) -> Option<Capacity> {
         // Any query that is being collected may be handed back and run. If those took no room, a

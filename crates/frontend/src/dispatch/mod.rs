@@ -199,6 +199,10 @@ impl Dispatcher {
         self.ask(move |it| it.core.best_guess_of_times(bundle)).await?
     }
 
+    pub async fn mean_run(&self, bundle: Digest) -> Option<(Duration, usize)> {
+        self.ask(move |it| it.core.mean_run(bundle)).await?
+    }
+
     pub async fn may_be_harmful(&self, bundle: Digest, inputs: Arc<[Fingerprint]>) -> bool {
         let any = self.ask(move |it| it.core.may_be_harmful(bundle, &inputs, tailcut_wire::now()));
         any.await.unwrap_or(true)

@@ -29,6 +29,10 @@ const TO_BE_TIMED: Duration = Duration::from_secs(5);
 const TO_BE_CLEARED: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 const ROWS_TO_TIME: usize = 32;
+/// The canary costs the servers no more than the old version, if its mean time is within this factor.
+const AS_COSTLY: f64 = 1.1;
+/// Fewer runs of the old version, of which the first may be cold, could pass for a slow one's.
+const RUNS_TO_COMPARE: usize = 16;
 /// Times are alike to within one of this many steps in each doubling.
 const STEPS: f64 = 8.0;
 
@@ -116,10 +120,11 @@ impl Retrials {
         }
         let this = self.clone();
         self.runtime.spawn(async move {
-            if case.is_stand_in || !this.turns_out_harmless(&case).await {
+            let is_harmless = !case.is_stand_in && this.turns_out_harmless(&case).await;
+            if !is_harmless {
                 case.disarm();
             }
-            let verdict = this.hear(&case, refusal).await;
+            let verdict = this.hear(&case, refusal, is_harmless).await;
             let is_too_slow =
                 this.runs_of(case.new.digest(), &case).await.is_some_and(|runs| runs < 1.0);
             for trial in this.open.lock().unwrap().remove(&likeness).unwrap_or_default() {
@@ -152,7 +157,8 @@ impl Retrials {
         true
     }
 
-    async fn hear(&self, case: &Case, refusal: Refusal) -> Verdict {
+    async fn hear(&self, case: &Case, refusal: Refusal, is_harmless: bool) -> Verdict {
+        let costs = self.costs(case).await;
         for answered in 0..TRIES {
             let cause = self.ask(case).await;
             // A blank shows how long the old version takes, and nothing of what it would fail on.
@@ -175,15 +181,41 @@ impl Retrials {
                 Some(_) => false,
             };
             let runs = if is_hindered { self.runs_allowed(case).await } else { 0.0 };
-            if runs >= AMPLE {
-                break;
-            }
             // An answer in far less than the model's time was the output of an earlier, equal query.
             let best = self.runs_of(case.old.digest(), case).await;
             let never_ran = answered == 0 || best.is_some_and(|runs| runs < HOPELESS);
-            return if never_ran && runs < 1.0 { Verdict::Excused } else { Verdict::Doubtful };
+            let is_for_load = is_harmless
+                && matches!(refusal, Refusal::Deadline | Refusal::Overloaded)
+                && cause != Some(Cause::StalledServer);
+            if never_ran && runs < 1.0 || is_for_load && self.costs_no_more(case, costs).await {
+                return Verdict::Excused;
+            }
+            return if runs >= AMPLE { Verdict::Counts } else { Verdict::Doubtful };
         }
         Verdict::Counts
+    }
+
+    /// What a query has lately cost a server, with the old version and with the canary.
+    async fn costs(&self, case: &Case) -> Option<[Duration; 2]> {
+        let (old, runs) = self.dispatcher.mean_run(case.old.digest()).await?;
+        let (new, _) = self.dispatcher.mean_run(case.new.digest()).await?;
+        (runs >= RUNS_TO_COMPARE).then_some([old, new])
+    }
+
+    /// Whether the servers would be as busy without the canary. A job that hangs is in no mean, so the
+    /// costs must have moved since `before`.
+    async fn costs_no_more(&self, case: &Case, before: Option<[Duration; 2]>) -> bool {
+        let began = Instant::now();
+        while let Some([old, new]) = self.costs(case).await
+            && new <= old.mul_f64(AS_COSTLY)
+            && began.elapsed() < TO_BE_CLEARED + old
+        {
+            if before != Some([old, new]) {
+                return true;
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        false
     }
 
     /// How many times over a version could have run its rows, at the best pace that it has had.

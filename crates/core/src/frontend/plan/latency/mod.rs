@@ -237,6 +237,12 @@ impl Latency {
         (!self.runs.0.is_empty()).then(|| Duration::from_secs_f32(self.runs.quantile(0.5)))
     }
 
+    /// What a query has lately cost a server, and how many runs that is the mean of.
+    pub fn mean_run(&self) -> Option<(Duration, usize)> {
+        let (sum, runs) = (self.runs.0.iter().sum::<f32>(), self.runs.0.len());
+        (runs > 0).then(|| (Duration::from_secs_f32(sum / runs as f32), runs))
+    }
+
     /// Whether enough has been seen to tell one plan's odds from another's.
     pub fn knows_its_shape(&self) -> bool {
         self.service.samples >= WINDOW as u64
