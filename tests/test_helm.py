@@ -190,7 +190,12 @@ def test_frontends_scale_on_their_own_demand():
     assert [r["metadata"]["name"] for r in unset] == [scaler["scaleTargetRef"]["name"]]
 
 
-def run_job(nodes, version: int, serving=None, env=None, **changes) -> str:
+def assert_serving(nodes, version: int):
+    [model] = json.loads(nodes.run("status", "--json").stdout)["models"]
+    assert (model["current"], model["rollout"]) == (str(version), None)
+
+
+def run_job(nodes, version: int, env=None, **changes) -> str:
     """Plays the kubelet, with folders for volumes."""
     bundle = BUNDLE | {"path": str(version), "version": version, "store": f"{nodes.folder}/s3"}
     bundle |= {"rolloutFlags": {"hold-s": 0}} | changes
@@ -198,8 +203,7 @@ def run_job(nodes, version: int, serving=None, env=None, **changes) -> str:
     spec = job["spec"]["template"]["spec"]
     for container in spec["initContainers"] + spec["containers"]:
         nodes.run(*[it.replace("/source", str(DEMO_BUNDLE.parent)) for it in container["args"]])
-    [model] = json.loads(nodes.run("status", "--json").stdout)["models"]
-    assert (model["current"], model["rollout"]) == (str(serving or version), None)
+    assert_serving(nodes, version)
     return job["metadata"]["name"]
 
 
@@ -232,10 +236,15 @@ def test_only_another_attempt_brings_back_a_version_that_was_rolled_back(nodes):
     nodes.server().ready()
     job = run_job(nodes, 2)
     nodes.run("rollout", "rollback")
-    assert run_job(nodes, 2, serving=1, env={"TZ": "UTC"}) != job
+    with pytest.raises(AssertionError, match="version 2 is not serving"):
+        run_job(nodes, 2, env={"TZ": "UTC"})
+    assert_serving(nodes, 1)
     assert run_job(nodes, 2, attempt=2) != job
     nodes.run("undeploy", "fashion/2", "--force")
-    run_job(nodes, 2, serving=1, attempt=2)
+    with pytest.raises(AssertionError, match="version 2 is not serving"):
+        run_job(nodes, 2, attempt=2)
+    assert_serving(nodes, 1)
+    run_job(nodes, 1, attempt=2)
 
 
 @pytest.mark.parametrize("mistake", [{"path": "2"}, {"model": "shoes"}])

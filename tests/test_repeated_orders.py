@@ -30,7 +30,8 @@ def test_what_release_0_3_rolled_back_stays_so(nodes, oldest):  # noqa: F811
     nodes.run(*ORDER, program=oldest)
     for spent, fresh in ["ab", "bc"]:
         nodes.run("rollout", "rollback", program=oldest)
-        assert "version 2 is not serving" in nodes.run(*ORDER, f"--once={spent}").stderr
+        repeat = nodes.run(*ORDER, f"--once={spent}", check=False)
+        assert repeat.returncode and "version 2 is not serving" in repeat.stderr
         assert models(nodes)[0]["current"] == "1"
         nodes.run(*ORDER, f"--once={fresh}")
         assert models(nodes)[0]["current"] == "2"

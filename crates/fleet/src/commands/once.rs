@@ -68,13 +68,12 @@ pub async fn repeat(
         );
     }
     let Model { name, current, .. } = &status.model;
-    if current != version {
-        eprintln!(
-            "warning: version {version} is not serving, but this order was given before and is not \
-             repeated; see `tailcut status`, and to try again, pass another `--once`, which is \
-             `bundle.attempt` in the chart"
-        );
-    }
+    ensure!(
+        current == version || is_under_way(&status.model),
+        "version {version} is not serving, but this order was given before and is not repeated\n\
+         hint: name version {current}, which is serving, or to try again, pass another `--once`, \
+         which is `bundle.attempt` in the chart"
+    );
     println!("{name}: version {current} is serving");
     Ok(())
 }
