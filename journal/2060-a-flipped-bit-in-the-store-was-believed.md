@@ -11,3 +11,5 @@ A value that an older release wrote has no checksum until it is next written. A 
 Tests: `tests/test_damaged_stores.py`, and `no_flipped_bit_changes_what_is_read`.
 
 An independent test of this fix found that damaged metadata, or a damaged key, passed for none. The next command wrote over it, and a repeated `--once` brought back a version that had been rolled back. Commands now fail until that key is restored or deleted, and `status` names it. Test: `test_no_order_writes_over_damaged_metadata`.
+
+**Cost.** Each value grows by about 30 bytes, and is hashed as it is read. That was not measured, and is on no query's path.

@@ -7,3 +7,5 @@ A second start of one version was taken for a repeat. It now replaces the plan, 
 Test: `a_second_start_replaces_the_plan_or_fails`.
 
 An independent test of this fix found that `start 2 --manual` still exited 0 once version 2 had been promoted, and cancelled a rollback that was under way. Both now fail. With `--replace` the first still succeeds, since the chart gives the same flags with every version. Test: `test_a_serving_version_cannot_be_held_and_its_rollback_stands`.
+
+**Cost.** A script that repeats `start` with other flags now changes the plan, or fails. No query's path is touched.

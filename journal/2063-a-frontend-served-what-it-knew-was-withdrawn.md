@@ -9,3 +9,5 @@ Each link was judged alone, and the lease was a flag that another task set. Now 
 The last two tests in `tests/test_quorums.py` cover these. The first fails on 5ad347da. The second is of a race, which that release won in our one run.
 
 An independent test of this fix found an outage. After a wiped store was refilled differently, one restarted server announced the new store's terms, and those bound every link. Terms now bind no other link if the frontend has itself read that model's record and declined it. Test: `test_one_server_that_follows_a_refilled_store_stops_no_other`.
+
+**Cost.** A frontend checks each offer against the latest terms, and under `--needs-store` reads the clock for each answer. Neither was measured by itself.

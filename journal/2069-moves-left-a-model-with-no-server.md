@@ -6,3 +6,5 @@ A review of the code at 5ad347da suspected two faults. An independent test of th
 - A move that followed an interrupted one remembered only the oldest placement. It now keeps the model on both earlier ones until it has arrived, and stays on both if it fails.
 
 Tests: the last two in `tests/test_new_homes.py`.
+
+**Cost.** After an interrupted move, more servers hold the model until the next one ends. That memory was not measured.

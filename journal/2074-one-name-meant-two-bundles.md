@@ -7,3 +7,5 @@ A node now refuses a version whose name the store gives to another bundle, and `
 To have the new nodes refuse would have kept the model serving. We did not build that, because a new frontend may have no link to an old server, and so cannot be sure to find out.
 
 Test: `test_a_name_that_now_means_another_bundle_is_refused_until_an_order`.
+
+**Cost.** The refusals above, until an operator acts. No other query's path is touched.

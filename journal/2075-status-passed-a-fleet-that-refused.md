@@ -5,3 +5,5 @@ Independent tests of the operator's tools found it passing when the only fronten
 Each version that has traffic must now be in service on a server that is not fenced, and loaded on every frontend. It also asks etcd for a write on a condition that never holds, which a full etcd refuses.
 
 Tests: `tests/test_status_check.py`.
+
+**Cost.** `status` makes one more call to etcd, which was not measured.

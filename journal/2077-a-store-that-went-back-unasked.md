@@ -15,3 +15,5 @@ A node that sees the store's latest order fall, in the same cluster and a term t
 Tests: `tests/test_restores.py`.
 
 An independent test of this fix found two things. After a restore that passed for a loss, `status` did not say how to bring back an undeployed model, and now does. And any order that reaches the store before the nodes look hides the loss. That is open, with an expected failure. A model's own epoch might show it.
+
+**Cost.** None on a query's path. A restore that passes for a loss takes a command.

@@ -8,3 +8,5 @@ An independent test at 5ad347da ran the Prometheus set-up that we ship.
 Tests: `tests/test_outage_signals.py`, and `deploy/monitoring/alerts_test.yml`.
 
 An independent test of this fix found that a lost node's successor at the same address was scraped twice. The lost one now goes with its lease if its address is taken.
+
+**Cost.** The hour of alerts and the later restart above. No query's path is touched.

@@ -8,3 +8,5 @@ A review of the chart and the documents at 5ad347da found four faults.
 - With `helm template`, turning autoscaling on cuts the pods to one. This is not mended. A template cannot know the live count, and any count that it names would be set again at every later apply. The manual gives Kubernetes' own way round.
 
 Tests: three in `tests/test_helm.py`, and `test_a_frontends_metrics_port_says_whether_it_is_ready`. These changes were not run on a real cluster.
+
+**Cost.** A frontend may use 2 GiB more before it is killed. Nothing was measured.

@@ -8,3 +8,5 @@ A review of the documents at 5ad347da found this admitted. Any node's key can wr
 Neither closes the hole, because etcd's roles are by kind of node: the same key can delete the record itself. A fix needs an etcd user for each node.
 
 An expected failure in `tests/test_secured_rollouts.py` shows it.
+
+**Cost.** None, since nothing changed.

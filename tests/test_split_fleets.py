@@ -11,7 +11,7 @@ from clients import INFER, json_request, request
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, Fleet, wait_until
 from monitoring import get
-from test_upgrade import oldest  # noqa: F401
+from test_upgrade import oldest, previous  # noqa: F401
 
 
 @pytest.fixture
@@ -37,9 +37,9 @@ def is_compact(etcd) -> bool:
     return '"memories":{"fashion"' not in "".join(it for it in stored.split("\n") if '"kind"' in it)
 
 
-def start_frontend(nodes, name: str):
+def start_frontend(nodes, name: str, **options):
     ports = ["--http=127.0.0.1:0", "--grpc=127.0.0.1:0", "--policy=plain", "--deadline-ms=20000"]
-    return nodes.start("frontend", f"--name={name}", *ports)
+    return nodes.start("frontend", f"--name={name}", *ports, **options)
 
 
 def servers_of(frontend) -> set[str]:
@@ -88,6 +88,27 @@ def test_another_frontend_deals_out_the_servers_when_the_first_dies(nodes, etcd,
     nodes.server("--name=new").ready()
     wait_until(lambda: all("new" in servers_of(it) for it in frontends[1:]), "the new server")
     assert keys(etcd, "frontend-[cell]0of2-server-new")
+
+
+def test_a_fleet_in_cells_serves_as_it_goes_back_a_release(nodes, etcd, images, previous):  # noqa: F811
+    def start(name, **options):
+        if name in "abc":
+            return start_frontend(nodes, name, **options)
+        return nodes.start("server", f"--name={name}", "--listen=127.0.0.1:0", **options)
+
+    def all_have(server):
+        return all(server in servers_of(fleet[it]) for it in "abc")
+
+    fleet = {name: start(name) for name in ["a", "s0", "s1", "s2", "b", "c"]}
+    wait_until(lambda: keys(etcd, "frontend-[cell]1of2-server-") and is_compact(etcd), "the layout")
+    wait_until(lambda: all(map(all_have, ["s0", "s1", "s2"])), "the servers")
+    for name, node in list(fleet.items()):
+        node.process.terminate()
+        node.process.wait()
+        fleet[name] = start(heir := name.replace("s", "old"), program=previous)
+        if heir != name:
+            wait_until(lambda it=heir: all_have(it), "the new server")
+        assert {version_at(nodes, fleet[it], images) for it in "abc"} == {"1"}
 
 
 def test_the_cells_come_back_after_a_wipe(nodes, etcd, frontends, images):
