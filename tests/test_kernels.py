@@ -8,10 +8,12 @@ import onnxruntime
 import pytest
 from onnx import helper, numpy_helper
 
+import processors
 from bit_flips import flip
 from clients import Triton, json_request, request
 from fleets import wait_until
 from handmade import export
+from test_known_answers import server_on
 
 ON_KERNELS = "its convolutions run on tailcut's kernels"
 
@@ -96,7 +98,7 @@ def residual(net, start=lambda: "image", conv=None, relu=None, pooled=lambda x: 
     return net.add("ReduceMean", x, axes=[2, 3])
 
 
-def residual_in_int8(net):
+def residual_in_int8(net, channels=4):
     """In the form that `train --serve int8` writes."""
     scales = {}
 
@@ -114,8 +116,9 @@ def residual_in_int8(net):
         std, mean = np.float32([[58, 57, 59], [124, 116, 104]]).reshape(2, 3, 1, 1)
         x = net.add("Add", net.add("Mul", "image", std), mean)
         x = net.add("QuantizeLinear", x, np.float32(1), np.uint8(0))
-        x = dequantised(net.add("Pad", x, [0, 0, 0, 0, 0, 1, 0, 0], np.uint8(255)), 0.017, 114)
-        net.channels[x] = 4
+        if channels == 4:
+            x = net.add("Pad", x, [0, 0, 0, 0, 0, 1, 0, 0], np.uint8(255))
+        net.channels[x := dequantised(x, 0.017, 114)] = channels
         return x
 
     def conv(x, outputs, size=1, stride=1, bias=0.0):
@@ -174,6 +177,21 @@ def test_the_kernels_give_the_runtimes_bits(nodes, build, size):
         scores = client.infer(images, model="net").scores
     assert np.array_equal(scores, run_directly(path, images))
     assert len(np.unique(scores, axis=0)) == len(images)
+
+
+def test_sums_that_saturate_on_avx2_for_no_probe_give_the_runtimes_bits(nodes):
+    """A server with two threads leaves everything to the runtime."""
+    net, scores = Network(33, 31), []
+    path = net.save(nodes.folder / "net.onnx", residual_in_int8(net, channels=3))
+    nodes.run("deploy", path, "--mean=128", "--std=1000", "--no-known-answers")
+    images = np.float32(net.random.choice([-2, 2], [5, *net.shape]))
+    for threads in (1, 2):
+        (server := server_on(nodes, processors.AVX2, f"--inference-threads={threads}")).ready()
+        with Triton(nodes.frontend(), "http") as client:
+            scores.append(client.infer(images, model="net").scores)
+        server.process.terminate()
+        server.process.wait()
+    assert np.array_equal(*scores)
 
 
 def test_a_network_that_has_no_kernels_is_served_by_the_runtime(nodes):

@@ -8,7 +8,11 @@ use crate::layers::Rounding;
 use crate::network::Layer;
 use crate::product::Matrix;
 use crate::quantised::{Addition, Bytes, QuantisedConvolution, Scale};
+use crate::simd::InstructionSet;
 use crate::tensor::Tensor;
+
+/// Two products of a byte and such a weight fit in 16 bits.
+const SAFE_WEIGHT: u8 = 64;
 
 impl<'a> Planner<'a> {
     /// Takes the operators with which `train --serve int8` turns a model's input into bytes, if it
@@ -83,6 +87,14 @@ impl<'a> Planner<'a> {
         ensure!(inputs.div_ceil(4) == words && weights.len() == outputs * inputs * taps);
         ensure!(operator.list::<i8>(5, outputs)?.iter().all(|&it| it == 0));
         ensure!(outputs.is_multiple_of(self.lanes));
+        // AVX2 saturates the sum of each pair of products. With an odd number of channels, the runtime's
+        // pairs span two taps, and ours do not.
+        ensure!(
+            self.lanes != InstructionSet::Avx2.lanes()
+                || inputs.is_multiple_of(2)
+                || weights.iter().all(|it| it.unsigned_abs() <= SAFE_WEIGHT),
+            "its sums could saturate otherwise than the runtime's"
+        );
         let (scales, bias) =
             (operator.list::<f32>(4, outputs)?, operator.list_or_zeros::<i32>(8, outputs)?);
         let padded = self.pad(input.tensor, window, u32::from_le_bytes([from.zero; 4]));
