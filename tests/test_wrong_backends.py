@@ -172,6 +172,7 @@ def test_near_ties_cost_no_answer_and_no_server(nodes):
     [server] = start_behind(nodes, [OffOnQueries(bundle, ties, lambda it: 1 - it)])
     fleet = nodes.frontend()
     assert [np.ravel(scores_for(fleet, tie)).tolist() for tie in ties] == [[0]] * len(ties)
+    assert "until the next load" not in server.log.read_text()
     assert "out of service" not in server.log.read_text()
 
 

@@ -261,20 +261,28 @@ impl Reference {
         } else {
             (format!("its output for a query is {}", Off(difference)), "--tolerance")
         };
+        // Other answers must not leave uncompared while we find out how bad this one is.
+        record.doubt();
+        drop(record);
+        // It may be a draw that is too rare for us to have seen, which is no reason to leave.
+        let is_beyond_rounding = difference.share > ROUNDING;
+        let is_a_tie = !may_draw
+            && !is_mislabelled
+            && (is_flipped && is_close
+                || is_beyond_rounding && self.is_near_tie(runner, input, &given));
+        let is_far_off = !may_draw && (is_mislabelled || is_beyond_rounding);
+        let record = &mut *self.record.lock().unwrap();
+        if is_a_tie {
+            record.was_odd(input);
+            return Ok(right);
+        }
         if !record.is_caught {
             tracing::warn!(
                 bundle = %self.bundle.digest(),
                 "{how}, so each answer is compared with the CPU's until the next load (see `{flag}`)"
             );
         }
-        // Other answers must not leave uncompared while we find out how bad this one is.
-        record.doubt();
-        drop(record);
-        // It may be a draw that is too rare for us to have seen, which is no reason to leave.
-        let is_far_off = !may_draw
-            && (is_mislabelled
-                || difference.share > ROUNDING && !self.is_near_tie(runner, input, &given));
-        match self.record.lock().unwrap().was_wrong(input, is_far_off) {
+        match record.was_wrong(input, is_far_off) {
             // Unless the probes then pass.
             true => Err(Mishap::Wrong(Wrong { how, is_steady: true }.into())),
             false => Ok(right),
@@ -393,13 +401,19 @@ impl Record {
         });
     }
 
-    /// Returns whether it must leave service.
-    fn was_wrong(&mut self, input: &Bytes, is_far_off: bool) -> bool {
-        self.is_caught = true;
+    /// A sound engine may round a near tie the other way, so that starts only a probation.
+    fn was_odd(&mut self, input: &Bytes) -> &mut Probation {
         self.odd.truncate(KEPT - 1);
         self.odd.push_front(input.clone());
         let probation = self.doubt();
         probation.compared += 1;
+        probation
+    }
+
+    /// Returns whether it must leave service.
+    fn was_wrong(&mut self, input: &Bytes, is_far_off: bool) -> bool {
+        self.is_caught = true;
+        let probation = self.was_odd(input);
         probation.far_off += u32::from(is_far_off);
         let Probation { compared, far_off, .. } = *probation;
         let must_leave = far_off >= WRONG_INPUTS && far_off >= compared / WRONG_ONE_IN;
@@ -473,13 +487,25 @@ mod tests {
         assert!(record.probation.is_none());
     }
 
+    #[test]
+    fn sampling_resumes_after_a_near_tie_and_not_after_a_wrong_answer() {
+        let (mut tied, mut wrong, input) = (Record::default(), Record::default(), "odd".into());
+        tied.was_odd(&input);
+        wrong.was_wrong(&input, false);
+        let is_compared = [tied, wrong].map(|mut record| {
+            (0..15).for_each(|_| record.was_right(TOOK));
+            [&input, &Bytes::new()].map(|it| record.must_compare(it, 0, 0))
+        });
+        assert_eq!(is_compared, [[true, false], [true, true]]);
+    }
+
     /// One query in 21 is a new input that the backend rounds in its own way. Only the CPU can settle it.
     #[test]
     #[should_panic(expected = "the others' answers are still compared")]
     fn known_issue_one_clients_near_ties_do_not_keep_a_backend_at_the_cpus_speed() {
         let mut record = Record::default();
         let costs = Vec::from_iter((0..30).map(|tie| {
-            assert!(!record.was_wrong(&tie.to_string().into(), false));
+            record.was_odd(&tie.to_string().into());
             let compared = [(); 20].map(|()| {
                 let is_compared = record.must_compare(&Bytes::new(), 0, 0);
                 record.was_right(Duration::from_millis(10));
