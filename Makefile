@@ -20,7 +20,7 @@ export UV_TLS_CA_STORE ?= system
 TEST_JOBS ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
 
 # Tests fail if what they need cannot be installed. To skip them instead, name it here: `backends`
-# (Triton, MLServer, perf_analyzer), `debian` (Prometheus and Chromium) or `previous` (earlier releases).
+# (Triton, MLServer, perf_analyzer), `debian` (Prometheus and Chromium), `docker` or `previous` (earlier releases).
 # Those are built from git's history, which an archive or a shallow clone does not have.
 override WITHOUT += $(shell git cat-file -e $(OLDEST) 2>/dev/null || echo previous)
 export WITHOUT

@@ -9,3 +9,5 @@
 **Fix.** It keeps them, and copies them if the bundle store changes. Nothing on a query's path changed.
 
 **Test.** `test_deploying_again_with_none_keeps_the_stored_ones` in `tests/test_known_answers.py`.
+
+**Cost.** None on a query's path. A deploy to another bundle store copies one more file.

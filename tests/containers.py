@@ -11,12 +11,11 @@ from ipaddress import IPv4Address
 from pathlib import Path
 from urllib.parse import urlencode
 
-import pytest
-
 from debian import prometheus_program
 from etcd import ETCD_PROGRAMS
 from fleets import ROOT, TAILCUT, free_ports
 from monitoring import get
+from needs import lacking
 
 PORTS = ["HTTP_1", "GRPC_1", "HTTP_2", "GRPC_2", "PROXY_HTTP", "PROXY_GRPC", "PROMETHEUS_PORT"]
 
@@ -28,7 +27,7 @@ def run(*command, **options) -> str:
 
 
 def compose_command() -> list[str]:
-    """Skips the test if this machine cannot run it."""
+    """Fails the test if this machine cannot run it."""
 
     def works(*command) -> bool:
         return (
@@ -36,11 +35,11 @@ def compose_command() -> list[str]:
         )
 
     if not works("docker", "info"):
-        pytest.skip("there is no Docker engine in reach")
+        lacking("docker", "there is no Docker engine in reach")
     for command in (["docker", "compose"], ["docker-compose"]):
         if works(*command, "version"):
             return command
-    pytest.skip("Docker Compose is not installed")
+    return lacking("docker", "Docker Compose is not installed")
 
 
 class Project:
