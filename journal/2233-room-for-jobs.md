@@ -6,6 +6,6 @@
 
 **Fix.** Each loaded version holds a reserve of what its workers give back, and loads must leave the largest reserve free. It is not their sum, since versions share lanes. Under a limit, a running job's worker is weighed every 20 ms, and one that has taken twice what the probes did is treated as if it had overrun. A limit on each worker's address space would need no watching, but would fail inputs that fit.
 
-**Tests.** The last two in `tests/test_memory_limits.py`. Those in `crates/bundle/src/memory.rs` also cover two fixes that had none: caches that can be reclaimed, and taking turns.
+**Tests.** `test_later_models_leave_the_room_…` and `test_an_input_that_takes_all_memory_…`. Those in `crates/bundle/src/memory.rs` also cover two fixes that had none: caches that can be reclaimed, and taking turns.
 
 **Cost.** Under a limit, one read of `/proc` for each 20 ms of a job. Fewer models fit, and a load beside running jobs counts their memory twice. A worker that takes over 96 MiB between two looks can still be killed.

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import containers
+from bit_flips import flip
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
 from nodes import ANY_PORT
@@ -94,3 +95,31 @@ def test_later_models_leave_the_room_that_an_earlier_ones_jobs_need(nodes, image
     assert "limit of 500 MiB" in log()
     assert request(nodes.frontend(), INFER, json_request(images[:16]))[0] == 200
     assert "the model failed" not in log()
+
+
+def test_a_restarted_server_loads_all_that_it_held_before(nodes, image):
+    def wait_for_loads(server, count: int):
+        log = server.log.read_text
+        wait_until(
+            lambda: log().count("loaded version") == count or "cannot load" in log(), "loads"
+        )
+        assert "cannot load" not in log()
+
+    deploy_weights(nodes, 0, 2 << 20)
+    first = server_in_500_mib(nodes, image)
+    wait_for_loads(first, 1)
+    for seed in range(1, 5):
+        deploy_weights(nodes, seed, 1 << 19)
+        wait_for_loads(first, seed + 1)
+    wait_for_loads(server_in_500_mib(nodes, image), 5)
+
+
+def test_a_damaged_copy_makes_room_for_its_successor(nodes, image):
+    deploy_weights(nodes, 0, 5 << 19)
+    (server := server_in_500_mib(nodes, image, f"--cidfile={nodes.folder}/id")).ready()
+    container = (nodes.folder / "id").read_text()
+    pid = int(containers.run("docker", "inspect", "--format={{.State.Pid}}", container))
+    assert flip(pid, np.float32(2.48287947061529e-01).tobytes(), bit=22, library="libonnxruntime")
+    log = server.log.read_text
+    wait_until(lambda: "serves again" in log() or "exiting" in log(), "a reload")
+    assert "exiting" not in log()

@@ -17,6 +17,7 @@ struct Names {
     controller: &'static str,
     limit: &'static str,
     usage: &'static str,
+    events: &'static str,
     /// In `memory.stat`, the pages that the kernel can take back.
     caches: &'static [&'static str],
 }
@@ -26,12 +27,14 @@ const VERSIONS: [Names; 2] = [
         controller: "memory",
         limit: "memory.limit_in_bytes",
         usage: "memory.usage_in_bytes",
+        events: "memory.oom_control",
         caches: &["total_active_file", "total_inactive_file"],
     },
     Names {
         controller: "",
         limit: "memory.max",
         usage: "memory.current",
+        events: "memory.events",
         caches: &["active_file", "inactive_file", "slab_reclaimable"],
     },
 ];
@@ -44,6 +47,8 @@ static OURS: LazyLock<Cgroups> = LazyLock::new(|| {
 #[derive(Default)]
 struct Cgroups {
     limited: Vec<(PathBuf, &'static Names)>,
+    /// The nearest file that counts kills, though there be no limit.
+    events: Option<PathBuf>,
     reserves: Mutex<Vec<Weak<u64>>>,
     turn: Mutex<()>,
 }
@@ -83,6 +88,11 @@ pub fn reserve(bytes: u64) -> Result<Reserve, NoMemory> {
     OURS.reserve(bytes)
 }
 
+/// How many processes of this cgroup the kernel has killed for want of memory.
+pub fn oom_kills() -> Option<u64> {
+    OURS.oom_kills()
+}
+
 pub fn is_limited() -> bool {
     !OURS.limited.is_empty()
 }
@@ -94,19 +104,21 @@ pub fn in_turn<T>(work: impl FnOnce() -> T) -> T {
 
 impl Cgroups {
     fn find(root: &Path, memberships: &str) -> Self {
-        let mut limited = Vec::new();
+        let (mut limited, mut events) = (Vec::new(), None);
         for (controller, path) in
             memberships.lines().filter_map(|it| it.split_once(':')?.1.split_once(":/"))
         {
             for names in VERSIONS.iter().filter(|it| it.controller == controller) {
                 let dirs = Path::new(path).ancestors().map(|it| root.join(controller).join(it));
+                events =
+                    events.or(dirs.clone().map(|it| it.join(names.events)).find(|it| it.exists()));
                 // The first version writes the lack of a limit as a huge number.
                 let has_limit =
                     |dir: &PathBuf| number(dir, names.limit).is_some_and(|it| it < 1 << 60);
                 limited.extend(dirs.filter(has_limit).map(|dir| (dir, names)));
             }
         }
-        Self { limited, ..Self::default() }
+        Self { limited, events, ..Self::default() }
     }
 
     fn room_after(&self, bytes: u64) -> Result<u64, NoMemory> {
@@ -125,6 +137,13 @@ impl Cgroups {
             Some(room.ok_or(NoMemory { limit_mib: limit >> 20 }))
         });
         rooms.try_fold(u64::MAX, |least, room| Ok(least.min(room?)))
+    }
+
+    /// The root cgroup has no count but the machine's.
+    fn oom_kills(&self) -> Option<u64> {
+        let counts =
+            fs::read_to_string(self.events.as_deref().unwrap_or("/proc/vmstat".as_ref())).ok()?;
+        counts.lines().find_map(|it| it.strip_prefix("oom_kill ")?.parse().ok())
     }
 
     fn reserved(&self) -> u64 {
@@ -161,6 +180,8 @@ mod tests {
         fs::create_dir_all(root.join("pod/server")).unwrap();
         for (file, text) in [
             ("pod/server/memory.max", "max".into()),
+            ("pod/server/memory.events", "oom 9\noom_kill 7\n".into()),
+            ("pod/memory.events", "oom_kill 8\n".into()),
             ("pod/memory.max", mib(1000)),
             ("pod/memory.current", mib(900)),
             ("pod/memory.stat", statistics),
@@ -187,6 +208,12 @@ mod tests {
         assert_eq!(cgroups.reserved(), 300 << 20);
         drop(large);
         assert_eq!(cgroups.reserved(), 200 << 20);
+    }
+
+    #[test]
+    fn kills_in_other_containers_are_not_counted() {
+        let root = tempfile::tempdir().unwrap();
+        assert_eq!(nearly_full(root.path()).oom_kills(), Some(7));
     }
 
     #[test]

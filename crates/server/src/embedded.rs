@@ -10,7 +10,7 @@ use anyhow::{Context, Error, Result};
 use rand::seq::IndexedRandom;
 use rustix::thread::sched_getcpu;
 use tailcut_bundle::Bundle;
-use tailcut_bundle::memory::Reserve;
+use tailcut_bundle::memory::{NoMemory, Reserve};
 use tailcut_core::{Output, Role};
 use tailcut_runtime::Provider;
 
@@ -169,6 +169,30 @@ impl Embedded {
         if self.pool().source.forks() { 1 } else { self.settings.workers() as u32 }
     }
 
+    fn load_again(&self, probes: &[&Probe], priority: Priority) -> Result<()> {
+        let Self { bundle, settings, .. } = self;
+        let mut fresh = Runner::load(bundle, settings.device, settings, priority)?;
+        let pool = start_pool(
+            &mut fresh,
+            settings,
+            (self.cost, self.footprint),
+            &self.wake,
+            &self.prober,
+        )?;
+        for _ in 0..self.copies() {
+            check(bundle, &mut fresh, settings.drift_on(settings.device), probes)?;
+            pool.exchange_with(&mut fresh);
+        }
+        // The old one is let go of outside the lock, which the serving loop takes.
+        let _old = std::mem::replace(&mut *self.pool.lock().unwrap(), pool);
+        *self.checker.lock().unwrap() = fresh;
+        // They may be the answers of a copy that was wrong.
+        self.samples.lock().unwrap().clear();
+        self.reloads.fetch_add(1, Relaxed);
+        (self.wake)();
+        Ok(())
+    }
+
     /// A copy is checked just before its turn in service, so one that is wrong never has another.
     fn check_copies(&self, checker: &mut Runner, probes: &[&Probe]) -> Result<()> {
         checker.source.check()?;
@@ -221,28 +245,15 @@ impl Engine for Embedded {
         Ok(())
     }
 
+    /// Only a model that is in service reloads at low priority. Any other can do without its old copy.
     fn reload(&self, probes: &[&Probe], priority: Priority) -> Result<()> {
-        let Self { bundle, settings, .. } = self;
-        let mut fresh = Runner::load(bundle, settings.device, settings, priority)?;
-        let pool = start_pool(
-            &mut fresh,
-            settings,
-            (self.cost, self.footprint),
-            &self.wake,
-            &self.prober,
-        )?;
-        for _ in 0..self.copies() {
-            check(bundle, &mut fresh, settings.drift_on(settings.device), probes)?;
-            pool.exchange_with(&mut fresh);
+        match self.load_again(probes, priority) {
+            Err(error) if error.is::<NoMemory>() && !priority.is_low() => {
+                self.pool().close(&mut self.checker.lock().unwrap());
+                self.load_again(probes, priority)
+            }
+            result => result,
         }
-        // The old one is let go of outside the lock, which the serving loop takes.
-        let _old = std::mem::replace(&mut *self.pool.lock().unwrap(), pool);
-        *self.checker.lock().unwrap() = fresh;
-        // They may be the answers of a copy that was wrong.
-        self.samples.lock().unwrap().clear();
-        self.reloads.fetch_add(1, Relaxed);
-        (self.wake)();
-        Ok(())
     }
 
     fn give_up(&self, why: &Error) {

@@ -23,6 +23,7 @@ mod handle;
 mod idle_time;
 mod jobs;
 mod label_budget;
+mod load_order;
 mod mailbox;
 mod manager;
 mod meter;

@@ -20,6 +20,7 @@ use tailcut_fleet::{Announcement, Findings, GRACE, Host, Partners, Pushes};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout_at;
 
+use crate::load_order::LoadOrder;
 use crate::model::Model;
 use crate::process::is_the_machines;
 use crate::{Handle, Priority, idle_time};
@@ -36,6 +37,7 @@ pub struct ModelManager {
     held: Arc<Mutex<Held>>,
     changed: Arc<Notify>,
     short_of_memory: Arc<Mutex<()>>,
+    order: Arc<LoadOrder>,
 }
 
 #[derive(Default)]
@@ -79,6 +81,7 @@ impl ModelManager {
             held: Arc::default(),
             changed: Arc::default(),
             short_of_memory: Arc::default(),
+            order: Arc::default(),
         }
     }
 
@@ -159,6 +162,7 @@ impl Host for ModelManager {
 
     fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {
         self.server.backend.iter().for_each(|it| it.forget_unless(|it| wanted.contains(it)));
+        self.order.keep(&wanted);
         let held = &mut *self.held.lock().unwrap();
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
         self.changed.notify_one();
@@ -190,7 +194,13 @@ impl Host for ModelManager {
             let priority =
                 if gives_way { Priority::low_beside(busy, is_urgent) } else { Priority::normal() };
             let standby = self.held.lock().unwrap().take_standby(bundle);
-            let model = standby.map_or_else(|| self.load_afresh(bundle, priority), Ok)?;
+            let awaited = || {
+                let held = self.held.lock().unwrap();
+                if held.models.is_empty() { held.wanted.clone() } else { BTreeSet::new() }
+            };
+            let load =
+                || self.order.in_turn(bundle, awaited, || self.load_afresh(bundle, priority));
+            let model = standby.map_or_else(load, Ok)?;
             let mut held = self.held.lock().unwrap();
             // It may have been withdrawn or moved while it loaded.
             if lacks(&held) && held.wanted.contains(bundle.digest_hex()) {
@@ -280,6 +290,16 @@ pub(crate) mod tests {
         let held = [now, now + GRACE].map(|time| held_at(&manager, time, false));
         manager.load(&old, false).unwrap();
         assert_eq!([&held[1], &held_at(&manager, now + GRACE, false)], ["2", "2"]);
+    }
+
+    #[test]
+    fn a_load_whose_files_have_left_the_cache_ends_so_that_they_are_fetched_again() {
+        let (manager, _) = manager();
+        let (cache, source) = (tempfile::tempdir().unwrap(), demo(1));
+        std::os::unix::fs::symlink(source.dir(), cache.path().join("1")).unwrap();
+        let bundle = Arc::new(Bundle::open(cache.path().join("1")).unwrap());
+        drop(cache);
+        assert!(manager.load_afresh(&bundle, Priority::normal()).is_err());
     }
 
     #[test]

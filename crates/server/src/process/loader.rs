@@ -104,6 +104,13 @@ impl Loader {
         }
     }
 
+    /// Its workers end with it.
+    pub fn kill(&self) {
+        if !self.has_ended() {
+            _ = kill_process(self.pid, Signal::KILL);
+        }
+    }
+
     /// It says nothing more once it has loaded, so anything to read is its end.
     pub fn has_ended(&self) -> bool {
         self.channel.is_ready_within(Duration::ZERO)

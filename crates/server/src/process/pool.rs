@@ -38,6 +38,7 @@ pub struct Pool {
     /// One message for each worker that is to be replaced.
     losses: Sender<()>,
     cannot_replace: AtomicBool,
+    is_closed: AtomicBool,
     wake: Wake,
     prober: Prober,
     to_probe: Sender<Request>,
@@ -74,6 +75,7 @@ impl Pool {
             idle,
             losses,
             cannot_replace: false.into(),
+            is_closed: false.into(),
             wake,
             prober,
             to_probe,
@@ -127,6 +129,14 @@ impl Pool {
             true => Err(Failure::NoWorker(anyhow!("those that ended cannot be replaced"))),
             false => Ok(None),
         }
+    }
+
+    /// Frees the memory of its load, with that of its checker.
+    pub fn close(&self, checker: &mut Runner) {
+        self.source.loader.iter().for_each(|it| it.kill());
+        self.is_closed.store(true, Relaxed);
+        self.idle.lock().unwrap().clear();
+        checker.worker = None;
     }
 
     /// Takes the runner's worker for the one that has waited longest, so that checks reach each in turn.

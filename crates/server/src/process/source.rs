@@ -21,7 +21,7 @@ pub struct Source {
     pub device: Device,
     settings: Arc<Settings>,
     /// If there is none, each worker loads a copy of its own.
-    loader: Option<Arc<Loader>>,
+    pub(super) loader: Option<Arc<Loader>>,
     damage: OnceLock<Damaged>,
     /// Or every lane could need the memory for a further copy at once.
     replaying: Mutex<()>,

@@ -43,12 +43,6 @@ fn status_bytes(process: Pid, field: &str) -> u64 {
     line.and_then(|it| it.trim().parse().ok()).unwrap_or(0_u64) << 10
 }
 
-/// How many processes the kernel has killed for want of memory, in any cgroup.
-pub fn oom_kills() -> Option<u64> {
-    let counts = fs::read_to_string("/proc/vmstat").ok()?;
-    counts.lines().find_map(|it| it.strip_prefix("oom_kill ")?.parse().ok())
-}
-
 /// Of a process that is ending. It is false once its parent has waited for it.
 pub fn was_killed(process: Pid) -> bool {
     /// In proc_pid_stat(5), counted from the state.

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tailcut_bundle::memory::oom_kills;
 use tailcut_core::{Role, Time};
 use tailcut_runtime::Alignment;
 
@@ -17,7 +18,7 @@ use super::failure::{Damaged, Failure, LoaderEnded};
 use super::footprint::Footprint;
 use super::loader::Loader;
 use super::messages::{Reply, Run, Started};
-use super::system::{enter_idle_class, oom_kills, peak_bytes, resident_bytes, was_killed};
+use super::system::{enter_idle_class, peak_bytes, resident_bytes, was_killed};
 use super::timer::{Limits, Timer};
 use crate::priority::Priority;
 

@@ -3,16 +3,18 @@
 //! No seal covers all of a worker's own memory, and no other process can show a fault in that.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tailcut_wire::Vital;
 
 use super::{Pool, Runner, Worker};
 use crate::probes::Wrong;
+use crate::process::LoaderEnded;
 
 /// Each is drawn from this, so that a server's workers are not all probed at once.
 pub const TERM: Range<Duration> = Duration::from_millis(2500)..Duration::from_millis(3300);
@@ -59,6 +61,7 @@ pub fn run(pool: &Weak<Pool>, requests: &Receiver<Request>) {
 impl Pool {
     /// Once this fails, only another load will do.
     pub fn check(&self) -> Result<()> {
+        ensure!(!self.is_closed.load(Relaxed), LoaderEnded);
         self.fault.get().map_or(Ok(()), |wrong| Err(wrong.clone().into()))
     }
 
