@@ -1,16 +1,20 @@
 """The short form of `make audit`, and proof that each of its checks can fail."""
 
+import json
 import pickle
 import subprocess
 import sys
 from dataclasses import dataclass, replace
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import onnxruntime
+import pytest
 
 from audit import groups, responses, timing
-from audit.drills.fleet import IMAGES, Fleet, Outcome
+from audit.drills.fleet import IMAGES, Fleet, Node, Outcome
+from audit.drills.real_time import PATIENT_US, Client
 from audit.packed import PACKINGS
 from audit.plan import FULL, SHORT, Plan
 from audit.record import (
@@ -46,6 +50,80 @@ def test_one_wrong_answer_would_fail_the_drill_of_a_flipped_bit(tmp_path):
     fleet.outcomes[0].scores = right + 3e-4
     fleet.check_answers()
     assert fleet.breaches
+
+
+class SlowScene:
+    """A sound record of a drill with a slow model. One answer is rebuilt, from a group of two."""
+
+    def __init__(self, folder):
+        self.fleet = Fleet(Path("tailcut"), folder, seed=0)
+        self.fleet.nodes = [Node("server-0", folder, [])]
+
+        class OfTheDemo(Version):
+            images = IMAGES
+
+        version = OfTheDemo(self.fleet.bundle)
+        self.client = Client(self.fleet, [], {"fashion": version})
+        door = SimpleNamespace(name="frontend-0", process=SimpleNamespace(pid=1))
+        marks = {"model_name": "fashion", "model_version": "1", "digest": version.digest}
+        for number, timeout in enumerate([None] * 20 + [PATIENT_US]):
+            name, image = str(number), IMAGES[number]
+            scores = np.log(version.probabilities(version.run(image[None])[0]))[0]
+            asked = name, door.name, image, {"model": "fashion", "timeout": timeout}
+            self.fleet.outcomes.append(Outcome(*asked, 9, 9, "exact", marks | {"id": name}, scores))
+            exchange = Exchange(name, door.name, "png", [], "", timeout, {}, stamps=(9, 9.3))
+            self.client.exchanges.append((exchange, door))
+        self.rebuilt, _, self.exact, *_, self.patient = self.fleet.outcomes
+
+        at, size = next(each for each in enumerate(version.sizes) if each[1]["members"] == 2)
+        right = version.rebuild(np.array([[0, 1]]), 0, size)
+        self.rebuilt.kind, self.rebuilt.scores = "reconstructed", np.log(right[0])
+        self.rebuilt.marks |= {"group": "g", "confidence": version.confidence(right, size)[0]}
+        self.line = {"group": "g", "version": "1", "digest": version.digest, "size": at, "slot": 0}
+        self.line["members"] = [{"id": "0", "arrived": False}, {"id": "1", "arrived": True}]
+
+    def breaches(self):
+        (self.fleet.folder / "groups-0").write_text(json.dumps(self.line))
+        self.client.check_nodes()
+        self.client.check_answers()
+        self.client.check_deadlines()
+        return self.fleet.breaches
+
+
+def change(*things, **fields):
+    for thing in things:
+        for name, value in fields.items():
+            setattr(thing, name, value)
+
+
+SLOW_BREACHES = {
+    "dropped": lambda it: change(it.exact, kind="no response", scores=None),
+    "another's response": lambda it: it.exact.marks.update(id="another"),
+    "6 ms late": lambda it: change(it.client.exchanges[0][0], stamps=(9, 9.306)),
+    "not timed": lambda it: change(*(each for each, _ in it.client.exchanges), stamps=None),
+    "a score is off": lambda it: change(it.exact, scores=it.exact.scores + 3e-4),
+    "another digest": lambda it: it.exact.marks.update(digest="0" * 64),
+    "another version": lambda it: it.exact.marks.update(model_version="2"),
+    "another model": lambda it: it.exact.marks.update(model_name="quick"),
+    "an unknown kind": lambda it: change(it.exact, kind="partial", scores=it.patient.scores),
+    "wrongly rebuilt": lambda it: change(it.rebuilt, scores=it.exact.scores),
+    "a wrong confidence": lambda it: it.rebuilt.marks.update(confidence=0),
+    "a group of another version": lambda it: it.line.update(version="2", digest="0" * 64),
+    "two members lost": lambda it: it.line["members"][1].update(arrived=False),
+    "nothing rebuilt": lambda it: change(it.rebuilt, kind="deadline", scores=None),
+    "a good input is blamed": lambda it: change(it.exact, kind="quarantined", scores=None),
+    "a server ends by itself": lambda it: it.fleet.nodes[0].exits.append(9),
+    "refused with 10 s": lambda it: change(it.patient, kind="overloaded", scores=None),
+    "many refused": lambda it: change(*it.fleet.outcomes[2:5], kind="deadline", scores=None),
+}
+
+
+@pytest.mark.parametrize("breach", SLOW_BREACHES)
+def test_a_breach_would_fail_a_drill_with_a_slow_model(tmp_path, breach):
+    scene = SlowScene(tmp_path)
+    assert not scene.breaches()
+    SLOW_BREACHES[breach](scene)
+    assert scene.breaches()
 
 
 def test_the_promises_hold_and_a_breach_would_show(tmp_path):

@@ -49,6 +49,7 @@ class Node:
     def __init__(self, name: str, folder: Path, command: list):
         self.name, self.command, self.log = name, command, folder / f"{name}.log"
         self.exits: list[float] = []
+        self.kills = 0
 
     def start(self):
         with self.log.open("a") as log:

@@ -100,16 +100,20 @@ class Client:
         def is_wrong(each: Outcome) -> bool:
             version = self.versions[each.options["model"]]
             if each.scores is None:
-                return each.kind not in REFUSALS
-            if (each.marks["digest"], each.marks["id"]) != (version.digest, each.id):
+                # Every input is good, and its server's stall or death must not count against it.
+                return each.kind not in REFUSALS or each.kind == "quarantined"
+            marks = [each.marks.get(it) for it in ("model_name", "model_version", "digest", "id")]
+            if marks != [version.model, version.name, version.digest, each.id]:
                 return True
+            if each.kind != "exact":
+                return each.kind != "reconstructed"
             right = np.log(version.probabilities(version.run(each.image[None])[0]))
-            return each.kind == "exact" and not np.abs(each.scores - right).max() <= 2 * TOLERANCE
+            return not np.abs(each.scores - right).max() <= 2 * TOLERANCE
 
         wrong = [each for each in self.fleet.outcomes if is_wrong(each)]
         self.fleet.expect(not wrong, f"{len(wrong)} outcomes were wrong or missing {tally(wrong)}")
-        for version in self.versions.values():
-            check_reconstructions(self.fleet, version.bundle)
+        if not sum(check_reconstructions(self.fleet, it.bundle) for it in self.versions.values()):
+            self.fleet.breaches.append("the scene brought no reconstruction")
         for model in sorted({each.options["model"] for each in self.fleet.outcomes}):
             usual = self.outcomes(model=model, timeout=None)
             answered = sum(each.scores is not None for each in usual)
@@ -121,6 +125,10 @@ class Client:
 
     def outcomes(self, **options: object) -> list[Outcome]:
         return [each for each in self.fleet.outcomes if each.options == options]
+
+    def check_nodes(self) -> None:
+        ended = [node.name for node in self.fleet.nodes if len(node.exits) > node.kills]
+        self.fleet.expect(not ended, f"{len(ended)} nodes ended by themselves {ended or ''}")
 
     def check_deadlines(self) -> None:
         deadlines = Deadlines(Pauses(self.fleet.folder), FULL, counts := Counter(), [])
@@ -197,6 +205,7 @@ async def _scene(fleet: Fleet) -> AsyncIterator[Client]:
         for process in watchers:
             process.kill()
             process.communicate()
+    client.check_nodes()
     client.check_answers()
     client.check_deadlines()
 
@@ -205,14 +214,15 @@ async def _faults(fleet: Fleet) -> None:
     """One server at a time is frozen, or now and then killed."""
     while True:
         await asyncio.sleep(1)
-        server = fleet.random.choice(fleet.servers).process
+        server = fleet.random.choice(fleet.servers)
         if fleet.random.random() < 0.1:
-            server.kill()
+            server.process.kill()
+            server.kills += 1
             await asyncio.sleep(5)
         else:
-            server.send_signal(signal.SIGSTOP)
+            server.process.send_signal(signal.SIGSTOP)
             await asyncio.sleep(fleet.random.choice((0.05, 0.2, 1)))
-            server.send_signal(signal.SIGCONT)
+            server.process.send_signal(signal.SIGCONT)
 
 
 def _bundle(version: str, folder: Path, model: onnx.ModelProto | None = None) -> Version:

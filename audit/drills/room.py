@@ -132,6 +132,8 @@ def check_reconstructions(fleet: Fleet, bundle: Path | None = None) -> int:
         right = version.rebuild(np.array([[numbers[it] for it in members]]), line["slot"], size)
         wrong += not (
             members[line["slot"]] == each.id
+            and (line["version"], line["digest"]) == (version.name, version.digest)
+            and all(it["arrived"] or it["id"] == each.id for it in line["members"])
             and np.abs(np.exp(each.scores) - right).max() <= TOLERANCE
             and abs(confidence - version.confidence(right, size)[0]) <= 10 * TOLERANCE
         )
