@@ -11,3 +11,5 @@
 **Test.** `test_a_breach_would_fail_a_drill_with_a_slow_model` plants 18 breaches. It starts no process and reads no clock.
 
 **Cost.** None to the product, and a few seconds of `make test`.
+
+**What they still miss.** Release 0.4 passes all three, though it has known bugs in late binding. With `--policy plain`, over 98% of queries with the default deadline are still answered, so the limit of nine in ten does not show that stalls are covered. That policy fails them because it rebuilds nothing.
