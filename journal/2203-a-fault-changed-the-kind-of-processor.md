@@ -13,6 +13,8 @@
 | Fix the kind for the version's life | A move to new machines would end in an outage. |
 | **Store the choice, and make it again only when servers are added or drained** | Chosen. A loss is told from a drain by the server's goodbye. |
 
+An independent test then showed that restarting one server of five changed 60 answers of 60, and four labels. So a drain moves the choice only once another kind has over three times as many servers.
+
 The store has the choice under `suspects/processors`, and only for a fleet that has had two kinds. Running frontends write it back after a wipe.
 
 **Tests.** `test_only_the_commonest_kind_serves_a_model_in_int8_even_while_it_is_lost` replaces a test that expected the other kind to answer. `test_an_operator_can_move_it_to_another_kind` guards a move.

@@ -7,8 +7,9 @@ import pytest
 
 import processors
 from fleets import DEMO_BUNDLE, wait_until
+from open_bugs import final_check, open_bug
 from test_known_answers import in_int8, scores, server_on
-from wrong_servers import runs, wait_for_links
+from wrong_servers import runs, stop, wait_for_links
 
 
 def distinct_answers(frontend, images) -> int:
@@ -41,6 +42,17 @@ def test_only_the_commonest_kind_serves_a_model_in_int8_even_while_it_is_lost(no
     assert runs(rare) == 0
 
 
+def test_nor_does_a_restart_of_most_of_its_servers_change_the_kind(nodes, images):
+    common, _, frontend = mixed_fleet(nodes, images)
+    for kind in [processors.SSE, processors.AVX2]:
+        server_on(nodes, kind).ready()
+    wait_for_links(frontend, 5)
+    first = scores(frontend, images[:100])
+    stop(*common)
+    wait_for_links(frontend, 3)
+    assert first and all(scores(it, images[:100]) == first for it in [frontend, nodes.frontend()])
+
+
 @pytest.mark.parametrize("order", ["drain", "add"])
 def test_an_operator_can_move_it_to_another_kind(nodes, images, order):
     common, rare, frontend = mixed_fleet(nodes, images)
@@ -50,6 +62,14 @@ def test_an_operator_can_move_it_to_another_kind(nodes, images, order):
         for _ in range(2):
             server_on(nodes, processors.AVX2)
     wait_until(lambda: scores(frontend, images[:100]) and runs(rare), "the other kind to serve")
+
+
+@open_bug("the other kind rounds differently, and is all that is left")
+def test_such_a_move_changes_no_score(nodes, images):
+    common, _, frontend = mixed_fleet(nodes, images)
+    first = scores(frontend, images[:100])
+    stop(*common)
+    final_check(wait_until(lambda: scores(frontend, images[:100]), "answers") == first, first)
 
 
 @pytest.mark.parametrize("is_int8", [False, True], ids=["floats", "int8 with a tolerance"])

@@ -249,7 +249,7 @@ impl Code for Bundle {
         let scores = code::decode(self.manifest(), size, slot, parity, outputs);
         let spec = &self.manifest().output;
         let confidence = confidence::estimate(size, spec.gap(&scores));
-        let output = spec.in_range(scores);
-        Rebuilt { output: output.into(), confidence }
+        let is_steered = code::is_steered(self.manifest(), (slot, &scores), parity, outputs);
+        Rebuilt { output: spec.in_range(scores).into(), confidence, is_steered }
     }
 }

@@ -130,4 +130,6 @@ pub struct Rebuilt<O> {
     pub output: O,
     /// The chance, from 0 to 1, that its label is the one the model would have given.
     pub confidence: f32,
+    /// Whether another member may have given it its label, so that no client is to have it.
+    pub is_steered: bool,
 }

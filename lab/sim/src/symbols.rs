@@ -162,6 +162,6 @@ impl Code for SymbolCode {
             Symbol::One(all) => Symbol::One(all.wrapping_sub(sum(outputs.iter().flatten()))),
             Symbol::Slots(slots) => slots[slot].clone(),
         };
-        Rebuilt { output, confidence: self.sizes[size.index()].agreement }
+        Rebuilt { output, confidence: self.sizes[size.index()].agreement, is_steered: false }
     }
 }

@@ -214,7 +214,6 @@ fn known_issue_nor_does_auto_long_after_that() {
 }
 
 #[test]
-#[should_panic(expected = "redundancy did harm")]
-fn known_issue_nor_does_parity_on_a_fleet_of_three_lanes() {
+fn parity_costs_nothing_on_a_fleet_of_three_lanes() {
     assert_no_worse_than_plain(7_601_588, Policy::Coded, 7..17);
 }

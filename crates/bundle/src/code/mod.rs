@@ -12,5 +12,5 @@ mod grid;
 mod query;
 mod window;
 
-pub use self::decode::{adds, decode, parity_output};
+pub use self::decode::{adds, decode, is_steered, parity_output};
 pub use self::query::Query;

@@ -221,3 +221,28 @@ fn garbage_is_not_plausible() {
         }
     }
 }
+
+#[test]
+fn a_label_that_a_siblings_misplaced_probability_explains_is_steered() {
+    let bundle = learned("parity", 1).open().unwrap();
+    let (a, b, c) = ([0.8, 0.1, 0.1, 0.0], [0.0, 1.0, 0.0, 0.0], [0.1, 0.1, 0.1, 0.7]);
+    let rebuild = |a: [f32; 4], seen: [f32; 4]| {
+        let parity = [
+            a[0] + c[2],
+            a[1] + seen[3],
+            seen[0] + a[2],
+            seen[1] + c[3],
+            c[0] + seen[2],
+            c[1] + a[3],
+        ];
+        let it = bundle.decode(FULL, 0, &parity.into(), &[None, Some(b.into()), Some(c.into())]);
+        (tailcut_bundle::top_class(&it.output), it.is_steered)
+    };
+    assert_eq!(rebuild(a, b), (0, false));
+    assert_eq!(rebuild(a, [1.0, 0.0, 0.0, 0.0]), (2, true));
+    assert_eq!(
+        rebuild([0.1, 0.1, 0.8, 0.0], [0.0, 0.0, 1.0, 0.0]),
+        (2, false),
+        "it lies elsewhere"
+    );
+}

@@ -14,11 +14,13 @@ use rustc_hash::FxHashMap;
 use super::api::Tenant;
 use super::servers::{Place, Servers};
 use crate::point::ServerId;
-use crate::protocol::LinkId;
+use crate::protocol::{JobId, LinkId};
 use crate::{Digest, Time};
 
 /// A tenant is confined while it is blamed for this many losses in living [`MEMORY`].
 const LOSSES: usize = 3;
+/// More are remembered, as the latest may yet be excused.
+const MOST_LOSSES: usize = 16;
 /// For both a loss and a tenant's last query.
 const MEMORY: Duration = Duration::from_secs(600);
 /// The jobs that one backend loses this close together are one loss.
@@ -55,10 +57,16 @@ struct Record {
     asked_at: Time,
     /// The time that its recent answers took to compute.
     work: Duration,
-    losses: VecDeque<Time>,
+    losses: VecDeque<Loss>,
     choices: FxHashMap<Digest, Choice>,
     /// Its request whose rows are coming. Others' may come between them.
     request: Option<(u64, KeptBack)>,
+}
+
+struct Loss {
+    at: Time,
+    /// The tenant's queries that were there, and have yet to be answered elsewhere.
+    unproven: Vec<JobId>,
 }
 
 struct Choice {
@@ -81,7 +89,7 @@ enum Standing {
 
 impl Record {
     fn is_blamed(&self, now: Time) -> bool {
-        self.losses.len() == LOSSES && now - self.losses[0] < MEMORY
+        self.losses.iter().nth_back(LOSSES - 1).is_some_and(|it| now - it.at < MEMORY)
     }
 }
 
@@ -140,7 +148,7 @@ impl Isolation {
                 && !is_deprived(it)
         };
         if record.choices.get(&bundle).filter(stands).is_some() {
-            let has_settled = record.losses.back().is_some_and(|&at| now - at > 2 * ONE_LOSS);
+            let has_settled = record.losses.back().is_some_and(|it| now - it.at > 2 * ONE_LOSS);
             let choices = &mut self.tenants.entry(tenant).or_default().choices;
             let choice = choices.get_mut(&bundle).expect("it stands");
             if standing == Standing::Confined && has_settled {
@@ -178,14 +186,21 @@ impl Isolation {
         listed.iter().map(|it| it.server).filter(|it| !theirs.contains(it)).collect()
     }
 
-    pub fn answered(&mut self, tenant: Tenant, ran: Duration) {
-        self.tenants.entry(tenant).or_default().work += ran.max(LEAST_WORK);
+    /// A loss was not its doing if all of its inputs that were there have proved harmless.
+    pub fn answered(&mut self, tenant: Tenant, query: Option<JobId>, ran: Duration) {
+        let Record { work, losses, .. } = self.tenants.entry(tenant).or_default();
+        losses.retain_mut(|loss| {
+            loss.unproven.extract_if(.., |it| Some(*it) == query).count() == 0
+                || !loss.unproven.is_empty()
+        });
+        *work += ran.max(LEAST_WORK);
         self.work += ran.max(LEAST_WORK);
     }
 
-    /// A backend has been lost with jobs of these `tenants`. The one with the least work is the least
-    /// likely to have been there by chance.
-    pub fn blame(&mut self, link: LinkId, tenants: impl Iterator<Item = Tenant>, now: Time) {
+    /// A backend has been lost with these tenants' `jobs`, each with its query unless it was a parity's.
+    /// The tenant with the least work is the least likely to have been there by chance.
+    pub fn blame(&mut self, link: LinkId, jobs: &[(Tenant, Option<JobId>)], now: Time) {
+        let tenants = jobs.iter().map(|it| it.0);
         self.latest_losses.retain(|&(_, at)| now - at < ONE_LOSS);
         let is_new = self.latest_losses.iter().all(|&(lost, _)| lost != link);
         let likeliest =
@@ -194,8 +209,9 @@ impl Isolation {
             self.latest_losses.push((link, now));
             let Record { losses, choices, .. } = self.tenants.entry(tenant).or_default();
             choices.values_mut().for_each(|it| it.left = it.left.saturating_sub(1));
-            losses.push_back(now);
-            if losses.len() > LOSSES {
+            let unproven = jobs.iter().filter(|it| it.0 == tenant).filter_map(|it| it.1).collect();
+            losses.push_back(Loss { at: now, unproven });
+            if losses.len() > MOST_LOSSES {
                 losses.pop_front();
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailcut_core::Code;
 use tailcut_core::frontend::{Disconnect, Event, Policy, Refusal};
 
-use crate::harness::{DEADLINE_MS, Harness, LANES, Multiply, Outcome, Sent, sizes};
+use crate::harness::{DEADLINE_MS, HOSTILE, Harness, LANES, Multiply, Outcome, Sent, sizes};
 
 /// A full group whose members and parity have all been running for 30 ms.
 pub fn running_group(policy: Policy) -> Harness {
@@ -320,4 +320,16 @@ fn no_min_confidence_is_met_by_a_code_that_a_neighbour_can_steer() {
         h.run_until(100, &[]);
         assert_eq!(h.outcome(1) == Some(&Outcome::Rebuilt(1)), is_rebuilt);
     }
+}
+
+#[test]
+fn a_reconstruction_that_a_neighbour_has_steered_gives_way_to_another_job() {
+    let h = &mut Harness::new(Policy::Coded, 12, 6);
+    for input in [1, 10, 100, HOSTILE] {
+        h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(2));
+    }
+    h.sent.clone().iter().filter(|it| it.job.input != 1).for_each(|it| h.complete(it));
+    h.handle(Event::LinkDown(h.jobs(1)[0].link));
+    h.jobs(1).iter().skip(1).for_each(|sent| h.complete(sent));
+    assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
 }

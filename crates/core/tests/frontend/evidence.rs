@@ -350,3 +350,16 @@ fn one_class_in_a_thousand_stops_them_if_it_drifts_or_is_always_lost() {
     assert!(is_withheld_among_many_classes([5, 1]));
     assert!(is_withheld_among_many_classes([0, 0]));
 }
+
+#[test]
+fn one_busy_input_that_is_always_lost_does_not_stop_them() {
+    let h = &mut Harness::new(Policy::Coded, 12, 6);
+    for client in 0..4000 {
+        h.query_with(client, |it| it.input = if client % 29 == 0 { RARE } else { client });
+        for sent in Vec::from_iter(h.sent.extract_if(.., |_| client % 4 == 3)) {
+            let loses = sent.job.role.is_parity() && sent.job.input >= RARE;
+            h.reply(&sent, sent.job.bundle, sent.job.input - RARE * i64::from(loses));
+        }
+    }
+    assert!(!h.frontend.status().versions[0].withheld);
+}

@@ -14,6 +14,7 @@ use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId,
 pub const DEADLINE_MS: u64 = 60;
 const CHECK_TIME: Duration = Duration::from_secs(1);
 pub const LANES: u16 = 10;
+pub const HOSTILE: i64 = 666_666_666;
 pub const RARE: i64 = 1 << 40;
 
 thread_local!(pub static HASHED: Cell<usize> = const { Cell::new(0) });
@@ -115,7 +116,8 @@ impl Code for Multiply {
     }
 
     fn decode(&self, _: SizeId, _: usize, parity: &i64, outputs: &[Option<i64>]) -> Rebuilt<i64> {
-        Rebuilt { output: parity - outputs.iter().flatten().sum::<i64>(), confidence: 0.9 }
+        let output = parity - outputs.iter().flatten().sum::<i64>();
+        Rebuilt { output, confidence: 0.9, is_steered: outputs.contains(&Some(HOSTILE)) }
     }
 }
 

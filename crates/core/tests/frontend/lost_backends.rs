@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use tailcut_core::Role;
 use tailcut_core::frontend::{Event, Policy, Refusal, Tenant};
 use tailcut_core::protocol::{DropReason, Update};
+use tailcut_core::{Code, Role};
 
-use crate::harness::{Harness, Outcome, Sent};
+use crate::harness::{Harness, LANES, Outcome, Sent};
 
 const POISON: i64 = 7;
 
@@ -184,15 +184,24 @@ fn one_batch_of_the_largest_tenant_cannot_reach_every_server() {
     assert!(reached_by_a_batch_of(0) < 16, "none is left for the others");
 }
 
-#[test]
-#[should_panic(expected = "none is left for the others")]
-fn known_issue_many_requests_of_the_largest_tenant_cannot_reach_every_busy_server() {
+fn reached_by_the_largest_tenant(busy_percent: u8) -> usize {
     let h = &mut Harness::with_backends(Policy::Auto, 16, 4);
-    h.load.busy_percent = 80;
+    h.load.busy_percent = busy_percent;
     answer_one_of(h, 1);
     h.warm_up_with(100, 10);
     ask(h, 0, 100..164);
-    assert!(reached(h) < 16, "none is left for the others");
+    reached(h)
+}
+
+#[test]
+fn no_server_is_kept_from_the_largest_tenant_while_they_are_busy() {
+    assert_eq!([20, 80].map(reached_by_the_largest_tenant), [15, 16]);
+}
+
+#[test]
+#[should_panic(expected = "none is left for the others")]
+fn known_issue_many_requests_of_the_largest_tenant_cannot_reach_every_busy_server() {
+    assert!(reached_by_the_largest_tenant(80) < 16, "none is left for the others");
 }
 
 #[test]
@@ -320,4 +329,57 @@ fn so_it_does_if_they_had_been_lost_under_its_jobs_and_come_back() {
     theirs.iter().for_each(|&server| h.handle(Event::LinkDown(h.link_to(server))));
     ask(h, 1, 200..201);
     assert!(!h.jobs(200).is_empty());
+}
+
+/// How many servers are left to tenant 1, which has 40 answers to the other's 100, once three have
+/// died under its jobs. It has a model of its own, which takes `service_ms` on so many `servers`.
+fn left_after_three_deaths(service_ms: u64, servers: usize) -> usize {
+    let h = &mut Harness::with_backends(Policy::Resend, 32, 4);
+    for (link, _) in h.servers.clone().into_iter().filter(|it| it.1 >= servers) {
+        h.tell(link, Update::Serving { lanes: LANES, bundles: vec![h.versions[0].digest()] });
+    }
+    let ask = |h: &mut Harness, input| {
+        let code = h.versions[1].clone();
+        h.query_with(input, |query| (query.tenant, query.code) = (Tenant(1), code));
+    };
+    for input in 0..40 {
+        ask(h, input);
+        h.run_until(h.now_ms() + service_ms, &[]);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+    }
+    h.warm_up_with(100, 2);
+    ask(h, 100);
+    assert_eq!(crash_all_reached(h), 3);
+    (200..400).for_each(|input| ask(h, input));
+    reached(h)
+}
+
+#[test]
+fn a_tenant_that_is_blamed_for_a_fault_keeps_the_servers_that_its_heavy_model_needs() {
+    let left = left_after_three_deaths(40, 32);
+    assert!((26..29).contains(&left), "it does most of the work, and has {left} of 29 servers");
+}
+
+#[test]
+fn a_tenant_that_is_blamed_for_a_fault_keeps_them_where_its_model_is_on_a_few_servers() {
+    let left = left_after_three_deaths(2, 11);
+    assert!(left >= 7, "it does over a quarter of the work, and has {left} of 8 servers");
+}
+
+#[test]
+fn backends_that_restart_in_turn_get_no_tenant_confined() {
+    for policy in [Policy::Resend, Policy::Auto] {
+        let h = &mut Harness::with_backends(policy, 16, 4);
+        h.warm_up_with(100, 10);
+        for input in 0..8 {
+            ask(h, 1, input..input + 1);
+            let lost = h.sent.remove(0);
+            crash(h, &lost);
+            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+            h.dead.clear();
+            h.run_until(h.now_ms() + 3000, &[]);
+        }
+        ask(h, 1, 100..164);
+        assert_eq!(reached(h), 14, "{policy}");
+    }
 }

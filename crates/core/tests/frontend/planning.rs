@@ -1,5 +1,6 @@
 //! One rule, and what it makes of different hardware.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -206,4 +207,26 @@ fn a_query_whose_parity_found_no_room_may_still_get_one() {
     }
     h.handle(Event::LinkDown(own));
     assert!(h.sent.iter().any(|sent| sent.job.role.is_parity()));
+}
+
+#[test]
+fn a_query_that_joins_its_group_late_shares_no_rack_with_it() {
+    let mut late_groups = 0;
+    for (query_ms, busy_percent) in [(20.0, 50), (30.0, 80)] {
+        let h = &mut Stream::new(query_ms, ACCELERATOR, Load { busy_percent, ..Load::default() })
+            .settled();
+        for round in 0..20 {
+            let (start, inputs) = (h.now_ms(), (0..16).map(|bit| 1 << (20 + bit)));
+            inputs.clone().for_each(|it| h.query_with(it + round, |query| query.input = it));
+            h.run_until(start + 40, &[]);
+            for parity in h.sent.iter().filter(|it| it.job.input.count_ones() > 1) {
+                let members = inputs.clone().filter(|it| it & parity.job.input != 0);
+                let racks = BTreeSet::from_iter(members.map(|it| h.jobs(it)[0].server % 8));
+                assert_eq!(racks.len() as u32, parity.job.input.count_ones());
+                late_groups += 1;
+            }
+            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        }
+    }
+    assert!(late_groups > 10, "{late_groups}");
 }

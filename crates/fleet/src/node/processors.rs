@@ -62,10 +62,14 @@ impl Choice {
         let runner_up = |to: &Kind| counts.iter().filter(|it| it.0 != to).map(|it| *it.1).max();
         let is_chosen = |kind: &Kind| last.is_some_and(|it| it.kind == *kind);
         let was_drained = drained.iter().filter_map(Kind::of).any(|it| is_chosen(&it));
-        if !was_drained && last.is_some_and(|it| runner_up(&it.kind) <= Some(it.runner_up)) {
+        let has_grown = last.is_none_or(|it| runner_up(&it.kind) > Some(it.runner_up));
+        if !was_drained && !has_grown {
             return last.cloned();
         }
-        let (kind, _) = counts.iter().max_by_key(|&(kind, count)| (count, is_chosen(kind)))?;
+        // Drained servers may only be restarting.
+        let weight = |kind| if is_chosen(kind) && !has_grown { 3 } else { 1 };
+        let (kind, _) =
+            counts.iter().max_by_key(|&(kind, n)| (n * weight(kind), is_chosen(kind)))?;
         Some(Self { kind: kind.clone(), runner_up: runner_up(kind).unwrap_or(0) })
     }
 

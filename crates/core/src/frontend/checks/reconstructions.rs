@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::frontend::api::{Action, Tenant};
 use crate::frontend::context::{CHECK_TIME, Context};
+use crate::frontend::groups::Compared;
 use crate::frontend::servers::{Flight, Needs};
 use crate::point::ServerId;
 use crate::protocol::{JobId, Priority};
@@ -19,6 +20,7 @@ use crate::{Code, Role, Time};
 pub struct Unchecked<C: Code> {
     pub code: Arc<C>,
     pub tenant: Tenant,
+    pub input: C::Input,
     pub rebuilt: C::Output,
     /// Whether the job was sent for this alone.
     pub is_check: bool,
@@ -27,12 +29,12 @@ pub struct Unchecked<C: Code> {
 pub struct Reconstructions<C: Code>(FxHashMap<JobId, Unchecked<C>>);
 
 impl<C: Code> Unchecked<C> {
-    /// Counts it as served, and now and then sends a job to check it, if its `input` may be run again.
-    /// That comes with the servers that it is kept from.
+    /// Counts it as served, and now and then sends a job to check it, if its input may be run again.
+    /// Then it comes with the servers that are `kept_back` from it.
     pub fn served<T>(
         &self,
         cx: &mut Context<C, T>,
-        input: Option<(&C::Input, &[ServerId])>,
+        kept_back: Option<&[ServerId]>,
         takes: Duration,
         now: Time,
     ) -> Option<JobId> {
@@ -44,8 +46,7 @@ impl<C: Code> Unchecked<C> {
         if !is_due {
             return None;
         }
-        let (input, kept_back) = input.unzip();
-        let kept_back = kept_back.unwrap_or_default();
+        let (input, kept_back) = (kept_back.map(|_| &self.input), kept_back.unwrap_or_default());
         let needs = Needs { kept_back, safe_wait: CHECK_TIME, ..Needs::any_server(bundle, takes) };
         let Some((input, route)) = input.zip(cx.servers.route(&needs, &mut cx.rng, now)) else {
             cx.versions.get_or_add(&self.code).tenants.stream(self.tenant).agreement.check_failed();
@@ -74,10 +75,14 @@ impl<C: Code> Reconstructions<C> {
         now: Time,
     ) {
         if flight.role == Role::Model
-            && let Some(Unchecked { code, tenant, rebuilt, is_check }) = self.0.remove(&flight.job)
+            && let Some(Unchecked { code, tenant, input, rebuilt, is_check }) =
+                self.0.remove(&flight.job)
         {
             let news = cx.versions.get_or_add(&code).watch(tenant, |it| match exact {
-                Some(exact) => it.compare_late(&*code, exact, &rebuilt, is_check, now),
+                Some(exact) => {
+                    let both = Compared { input, exact: exact.clone(), rebuilt };
+                    it.compare_late(&*code, &both, is_check, now)
+                }
                 None if is_check => it.check_failed(),
                 None => {}
             });

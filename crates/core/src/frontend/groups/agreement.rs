@@ -37,6 +37,13 @@ pub enum ParityMode {
     Withhold,
 }
 
+/// A query's exact output, and its reconstruction.
+pub struct Compared<C: Code> {
+    pub input: C::Input,
+    pub exact: C::Output,
+    pub rebuilt: C::Output,
+}
+
 #[derive(Clone)]
 pub struct Agreement {
     floor: f32,
@@ -160,12 +167,12 @@ impl Agreement {
             let rarity = |output| self.classes.least_checks(&code.classes(output));
             let rarest = group.outputs().map(|(slot, output)| (rarity(output), slot)).min();
             let rarest = rarest.filter(|&(checks, slot)| checks < u64::MAX && Some(slot) != turn);
-            if let Some((exact, rebuilt)) = rarest.and_then(|(_, slot)| group.rehearse(slot)) {
-                self.count_classes(&*code, &exact, &rebuilt, now);
+            if let Some(both) = rarest.and_then(|(_, slot)| group.rehearse(slot)) {
+                self.count_classes(&*code, &both, now);
             }
         }
-        if let Some((exact, rebuilt)) = turn.and_then(|slot| group.rehearse(slot)) {
-            self.compare(&*code, &exact, &rebuilt, now);
+        if let Some(both) = turn.and_then(|slot| group.rehearse(slot)) {
+            self.compare(&*code, &both, now);
         }
     }
 
@@ -173,8 +180,7 @@ impl Agreement {
     pub fn compare_late<C: Code>(
         &mut self,
         code: &C,
-        exact: &C::Output,
-        rebuilt: &C::Output,
+        both: &Compared<C>,
         is_check: bool,
         now: Time,
     ) {
@@ -182,7 +188,7 @@ impl Agreement {
             return;
         }
         self.is_spurned = false;
-        let (agrees, floor) = (code.same_label(exact, rebuilt), self.floor);
+        let (agrees, floor) = (code.same_label(&both.exact, &both.rebuilt), self.floor);
         // It sinks no further than the floor, so that a few checks can show that it has recovered.
         let add_to = |kept: &mut f32| {
             let average = *kept + (f32::from(u8::from(agrees)) - *kept) / WINDOW;
@@ -199,26 +205,21 @@ impl Agreement {
             self.average = average;
             self.rest(now);
         }
-        self.compare(code, exact, rebuilt, now);
+        self.compare(code, both, now);
     }
 
-    fn compare<C: Code>(&mut self, code: &C, exact: &C::Output, rebuilt: &C::Output, now: Time) {
+    fn compare<C: Code>(&mut self, code: &C, both: &Compared<C>, now: Time) {
         if self.mode(now) != ParityMode::Withhold {
-            self.count_classes(code, exact, rebuilt, now);
+            self.count_classes(code, both, now);
         }
         if self.mode(now) != ParityMode::Withhold {
-            self.count(code.same_label(exact, rebuilt), now);
+            self.count(code.same_label(&both.exact, &both.rebuilt), now);
         }
     }
 
-    fn count_classes<C: Code>(
-        &mut self,
-        code: &C,
-        exact: &C::Output,
-        rebuilt: &C::Output,
-        now: Time,
-    ) {
-        if let Some(kept) = self.classes.count(&code.classes(exact), &code.classes(rebuilt)) {
+    fn count_classes<C: Code>(&mut self, code: &C, both: &Compared<C>, now: Time) {
+        let (exact, rebuilt) = (code.classes(&both.exact), code.classes(&both.rebuilt));
+        if let Some(kept) = self.classes.count(&exact, &rebuilt, || code.fingerprint(&both.input)) {
             self.average = kept;
             self.rest(now);
         }

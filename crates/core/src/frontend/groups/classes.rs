@@ -1,7 +1,11 @@
 //! Whether reconstructions keep each class. A rare one, such as a moderation model's flag, can be
 //! lost altogether without moving the average over all queries.
 
+use std::cell::LazyCell;
+
 use rustc_hash::FxHashMap;
+
+use crate::Fingerprint;
 
 /// A class's average spans about this many of its checks.
 const WINDOW: f32 = 48.0;
@@ -26,6 +30,8 @@ struct Class {
     checks: u64,
     /// Whether it has ever done as well as training measured, so that doing badly is a change.
     was_easy: bool,
+    /// One busy input may be most of its queries, and says no more about it than any other.
+    last_lost_on: Option<Fingerprint>,
 }
 
 impl Classes {
@@ -40,14 +46,23 @@ impl Classes {
     }
 
     /// Counts one check. If it lost a class that is below its floor, returns that class's average.
-    pub fn count(&mut self, exact: &[usize], rebuilt: &[usize]) -> Option<f32> {
+    pub fn count(
+        &mut self,
+        exact: &[usize],
+        rebuilt: &[usize],
+        input: impl FnOnce() -> Fingerprint,
+    ) -> Option<f32> {
         // The more classes there are, the worse the hardest is kept though nothing is wrong.
         let floor_if_hard = self.floor / (self.seen.len() as f32).log10().max(1.0);
-        let unseen = Class { kept: self.trained, checks: 0, was_easy: false };
-        let mut too_low = None;
+        let unseen = Class { kept: self.trained, checks: 0, was_easy: false, last_lost_on: None };
+        let (input, mut too_low) = (LazyCell::new(input), None);
         for class in exact {
             let is_kept = rebuilt.contains(class);
-            let Class { kept, checks, was_easy } = self.seen.entry(*class).or_insert(unseen);
+            let Class { kept, checks, was_easy, last_lost_on } =
+                self.seen.entry(*class).or_insert(unseen);
+            if !is_kept && last_lost_on.replace(*input) == Some(*input) {
+                continue;
+            }
             *checks += 1;
             *kept += (f32::from(u8::from(is_kept)) - *kept) / WINDOW;
             *was_easy |= *checks >= SETTLED_AFTER && *kept >= self.trained;

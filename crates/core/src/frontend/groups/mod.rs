@@ -5,12 +5,12 @@ mod classes;
 
 use std::sync::Arc;
 
-pub use agreement::{Agreement, ParityMode};
+pub use agreement::{Agreement, Compared, ParityMode};
 use rustc_hash::FxHashMap;
 
 use super::api::{Answer, Reconstruction, Tenant};
 use crate::protocol::JobId;
-use crate::{Code, Digest, SizeId};
+use crate::{Code, Digest, Rebuilt, SizeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GroupId(pub u64);
@@ -125,17 +125,10 @@ impl<C: Code> Group<C> {
         }
     }
 
-    /// An answer for the member, unless more is missing than the code covers.
+    /// An answer for the member, unless more is missing than the code covers or it was steered.
     pub fn rebuild_member(&self, member: JobId) -> Option<Answer<C>> {
-        self.rebuild(self.members.iter().position(|&it| it == member)?)
-    }
-
-    fn rebuild(&self, slot: usize) -> Option<Answer<C>> {
-        let Parity::Arrived(size, ref parity) = self.parity else { return None };
-        if !self.can_rebuild() {
-            return None;
-        }
-        let rebuilt = self.code.decode(size, slot, parity, &self.outputs);
+        let slot = self.members.iter().position(|&it| it == member)?;
+        let (size, rebuilt) = self.rebuild(slot).filter(|it| !it.1.is_steered)?;
         let reconstruction = Some(Reconstruction {
             group: self.id.0,
             size,
@@ -145,6 +138,11 @@ impl<C: Code> Group<C> {
             arrived: self.outputs.iter().map(Option::is_some).collect(),
         });
         Some(Answer { output: rebuilt.output, reconstruction })
+    }
+
+    fn rebuild(&self, slot: usize) -> Option<(SizeId, Rebuilt<C::Output>)> {
+        let Parity::Arrived(size, ref parity) = self.parity else { return None };
+        self.can_rebuild().then(|| (size, self.code.decode(size, slot, parity, &self.outputs)))
     }
 
     /// Whether every member's output came, and the parity's.
@@ -158,12 +156,12 @@ impl<C: Code> Group<C> {
     }
 
     /// One member's exact output, and what it would have been rebuilt as had it been lost.
-    pub fn rehearse(&mut self, turn: usize) -> Option<(C::Output, C::Output)> {
+    pub fn rehearse(&mut self, turn: usize) -> Option<Compared<C>> {
         let slot = turn % self.outputs.len();
         let exact = self.outputs[slot].take()?;
         let rebuilt = self.rebuild(slot);
         self.outputs[slot] = Some(exact.clone());
-        Some((exact, rebuilt?.output))
+        Some(Compared { input: self.inputs[slot].clone(), exact, rebuilt: rebuilt?.1.output })
     }
 }
 

@@ -10,6 +10,8 @@ use crate::frontend::servers::Usage;
 pub struct Budget {
     most_lanes: f32,
     most_on_cores: f32,
+    /// What a query costs if it finds no room.
+    price_of_a_miss: f32,
     usage: Usage,
     /// How many in a row have found the servers saturated.
     saturated_reviews: u32,
@@ -53,6 +55,12 @@ impl Budget {
                 ALLOWANCE.1
             } else {
                 ALLOWANCE_ON_CORES
+            },
+            // Other policies plan less redundancy by themselves.
+            price_of_a_miss: if rules.parity == Use::Always && rules.is_budgeted() {
+                MOST_SAVED
+            } else {
+                0.0
             },
             usage: Usage::default(),
             saturated_reviews: 0,
@@ -167,6 +175,7 @@ impl Budget {
         // In lasting overload there is no redundancy to blame, and it says nothing of ordinary times.
         if self.needed() < FULL {
             self.overflow.count(true);
+            self.spend(self.price_of_a_miss);
         }
     }
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
+
 use super::lag::{self, Compared};
 use super::link::{Link, State};
 use super::{Flight, Health, Needs, Place, ServerInfo, Servers};
@@ -77,6 +79,11 @@ impl Servers {
     pub fn holding_nearby(&self, bundle: Digest) -> usize {
         let near = self.links.iter().filter(|it| it.serves(bundle) && it.remote.is_none()).count();
         if near > 1 { near } else { self.holding(bundle) }
+    }
+
+    pub fn racks_nearby(&self, bundle: Digest) -> usize {
+        let near = self.links.iter().filter(|it| it.serves(bundle) && it.remote.is_none());
+        FxHashSet::from_iter(near.map(|it| it.rack)).len()
     }
 
     /// Whether our zone has a healthy server for the job, and is no fuller than the others.

@@ -71,7 +71,7 @@ impl<C: Code, T> Tasks<C, T> {
         // A group that must be full takes whoever comes, though they share a server.
         let must_fill = self.rules.is_blind;
         let filling = self.groups.filling(code.digest(), tenant);
-        let group = match filling.filter(|&it| must_fill || self.fits_in(id, it, seat.trial)) {
+        let group = match filling.filter(|&it| must_fill || self.fits_in(id, it, seat)) {
             Some(group) => group,
             None if can_spend || must_fill => {
                 filling.into_iter().for_each(|previous| self.seal(previous, now));
@@ -94,11 +94,15 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// One stall must not take two members.
-    fn fits_in(&self, id: JobId, group: GroupId, trial: Option<SizeId>) -> bool {
-        let places = self.places_of(group);
-        self.groups.get(group).is_some_and(|group| group.trial() == trial)
-            && !self.flights_of(id).any(|(own, _)| places.iter().any(|it| it.server == own.server))
+    /// One stall must not take two members, and nor must one rack's if there are enough of those.
+    fn fits_in(&self, id: JobId, group: GroupId, seat: Seat) -> bool {
+        let (places, bundle) = (self.places_of(group), self.table[&id].code.digest());
+        let clash = |a: &Place, b: &Place| {
+            a.server == b.server
+                || a.rack == b.rack && self.cx.servers.racks_nearby(bundle) > seat.members
+        };
+        self.groups.get(group).is_some_and(|group| group.trial() == seat.trial)
+            && !self.flights_of(id).any(|(own, _)| places.iter().any(|it| clash(it, &own)))
     }
 
     /// Where the jobs of a group's members and its parity run.

@@ -260,15 +260,17 @@ impl<C: Code, T> Tasks<C, T> {
         };
         let Some(rebuilt) = rebuilt else { return };
         let task = &self.table[&id];
-        let unchecked =
-            Unchecked { code: task.code.clone(), tenant: task.owner, rebuilt, is_check: false };
+        let (code, input) = (task.code.clone(), task.input.clone());
+        let unchecked = Unchecked { code, tenant: task.owner, input, rebuilt, is_check: false };
         // Its input may have caused the trouble, so the check is one of its query's servers.
         let is_barred = task.had_trouble() && task.servers_left == 0
             || self.limit_of(id, now) == Limit::Quarantined;
-        let (input, takes) =
-            ((!is_barred).then_some((&task.input, task.kept_back())), task.schedule.timing.median);
-        let check =
-            outcome.as_ref().ok().and_then(|_| unchecked.served(&mut self.cx, input, takes, now));
+        let (kept_back, takes) =
+            ((!is_barred).then_some(task.kept_back()), task.schedule.timing.median);
+        let check = outcome
+            .as_ref()
+            .ok()
+            .and_then(|_| unchecked.served(&mut self.cx, kept_back, takes, now));
         if let Some(job) = check.or(is_running.then_some(id)) {
             let is_check = check.is_some();
             self.checks.reconstructions.expect(job, Unchecked { is_check, ..unchecked });

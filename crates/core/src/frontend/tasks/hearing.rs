@@ -39,8 +39,12 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 let flight = self.cx.servers.land(link, job, now).expect("it has been checked");
                 self.note_for_copies(job);
-                if let Some(task) = self.table.get(&job).filter(|it| it.isolation.is_some()) {
-                    self.isolation.answered(task.owner, ran.min(now - flight.sent_at));
+                if let Some(task) = self.any_task(job).filter(|it| it.isolation.is_some()) {
+                    self.isolation.answered(
+                        task.owner,
+                        (flight.role == Role::Model).then_some(job),
+                        ran.min(now - flight.sent_at),
+                    );
                 }
                 self.time_job(
                     link,
@@ -201,11 +205,13 @@ impl<C: Code, T> Tasks<C, T> {
             self.inputs_of(flight).for_each(|input| self.quarantine.report(input, &report, now));
         }
         if why == DropReason::Lost {
-            let tasks =
-                self.cx.servers.jobs_on(link).chain([id]).filter_map(|it| self.any_task(it));
-            let tenants =
-                Vec::from_iter(tasks.filter(|it| it.isolation.is_some()).map(|it| it.owner));
-            self.isolation.blame(link, tenants.into_iter(), now);
+            let job = |id| {
+                let task = self.any_task(id).filter(|it| it.isolation.is_some())?;
+                Some((task.owner, (task.role == Role::Model).then_some(id)))
+                    .filter(|_| !task.has_run)
+            };
+            let jobs = Vec::from_iter(self.cx.servers.jobs_on(link).chain([id]).filter_map(job));
+            self.isolation.blame(link, &jobs, now);
         }
         if matches!(why, DropReason::Lost | DropReason::Crashed) {
             // Nobody's parity is worth a second crash.
