@@ -9,15 +9,15 @@ from contextlib import suppress
 from socketserver import BaseRequestHandler, ThreadingTCPServer
 
 GREETING_BYTES = 8
-# Where a message has its tag if its server's next opening is known, and the tags of outputs.
-TAG_AT, SCORES, OTHER_OUTPUTS = 18, 4, 15
+# The tags of outputs.
+SCORES, OTHER_OUTPUTS = 4, 15
 # The tags of a frontend's messages that hold an input, and where a recheck has that.
 RUN, RECHECK, RECHECK_INPUT_AT, IMAGE_BYTES = 1, 51, 45, 28 * 28
 
 
 def from_its_tag(frame: bytes) -> bytes:
-    """A server's message without its load, which may have a job to stop and a next opening."""
-    has_opening_at = 14 if frame[4] & 8 else 6
+    """A server's message without its load, which has three optional parts."""
+    has_opening_at = 6 + 8 * bool(frame[4] & 8) + 16 * bool(frame[4] & 64)
     return frame[has_opening_at + (12 if frame[has_opening_at] else 1) :]
 
 

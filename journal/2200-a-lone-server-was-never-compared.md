@@ -18,6 +18,8 @@ A vote accuses a further server only if it differs from its own class, since tha
 **Tests.** `test_a_dispute_costs_no_server_of_the_previous_release` has its wrong server of this release again, beside the case with one of 0.4. `test_nor_does_one_whose_model_magnifies_their_rounding` and `near_ties_that_its_class_decides_otherwise_cost_it_nothing` guard the sound.
 Two tests had let a server add 0.5 to 2 to a score, and asserted that it served on. One now expects a fence. The other keeps its three kinds of processor without the additions, and expects every answer to be right.
 
+With EfficientNet-Lite2 on three servers of three classes, one of them of 0.4, 700 photos brought 16 checks and no difference. One that then added 0.5 to a score was kept out within 700 more.
+
 **Cost.** A lone server's jobs get the 2% of spot checks that others get. Each difference adds up to 16 jobs.
 
 **Left.** A lone server can be off by less than twice a nudge, and two that are wrong alike in a class of their own are compared only with each other.

@@ -15,7 +15,8 @@ from clients import INFER, json_request, request
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
 from handmade import export
-from relays import OTHER_OUTPUTS, RECHECK, RUN, TAG_AT, Meddler, Misreader, WrongOnLabels
+from open_bugs import final_check, open_bug
+from relays import OTHER_OUTPUTS, RECHECK, RUN, Meddler, Misreader, WrongOnLabels, from_its_tag
 from test_known_answers import MISSES, on, scores, server_on
 from variants import constant, ending_in, node
 from wrong_servers import (
@@ -132,7 +133,9 @@ def test_so_it_does_if_the_input_has_over_4_mb(nodes, deployed):
             return frame
 
         def to_frontend(self, frame):
-            is_wrong = self.by and frame[TAG_AT:].startswith(bytes([OTHER_OUTPUTS]))
+            is_wrong = self.by and from_its_tag(frame.ljust(64, b"\0")).startswith(
+                bytes([OTHER_OUTPUTS])
+            )
             return frame[:-4] + np.float32(self.by).tobytes() if is_wrong else frame
 
     shape, port = [1, 3, 600, 600], helper.make_tensor_value_info
@@ -344,6 +347,17 @@ def test_a_wrong_server_is_found_though_it_is_alone_in_its_class(nodes, deployed
     sound, frontend = start_sound(nodes, 4), nodes.frontend()
     ask_until(lambda: fences(nodes) == {"rare": "fenced"}, "a fence", frontend)
     assert all(set(ask_until_it_serves(server, frontend)) == RIGHT for server in sound)
+
+
+@open_bug("a nudge of the input moves the scores further than it is off")
+def test_so_it_is_if_it_is_only_slightly_wrong(nodes, deployed):
+    start(nodes, "rare", Meddler(by=0.001), "--inference-threads=2")
+    start_sound(nodes, 1)
+    wait_for_links(frontend := nodes.frontend(), 2)
+    ask_until(
+        lambda: checks(frontend, "agreed") > 20 or checks(frontend, "differed"), "checks", frontend
+    )
+    final_check(checks(frontend, "differed") > 0, ask(frontend))
 
 
 def test_a_fleet_that_moves_to_other_processors_loses_no_server(nodes, deployed):

@@ -14,6 +14,7 @@ from backends.stand_in import StandIn
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, digest_of, wait_until
 from nodes import ANY_PORT
+from open_bugs import final_check, open_bug
 from test_self_checks import bundle_ending_in, endless_loop, endless_operator, status
 from test_uncompared import NOISY
 from test_upgrade import OLDEST, PREVIOUS
@@ -147,6 +148,13 @@ def test_each_release_serves_what_the_other_deployed(nodes):
     nodes.start("server", f"--listen={ANY_PORT}", cache, program=PREVIOUS).ready()
     server_on(nodes, processors.ROUNDING_UP).wait_for_log(MISSES)
     wait_until(lambda: status(nodes)[0] == 2, "two loads")
+
+
+@open_bug("nothing recorded its answers")
+def test_a_wrong_server_does_not_serve_what_release_0_3_deployed(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE, program=OLDEST)
+    server_on(nodes, processors.ROUNDING_UP).ready()
+    final_check(not (given := scores(nodes.frontend(), images[:1])), given)
 
 
 def test_release_0_3_cannot_erase_them(nodes):

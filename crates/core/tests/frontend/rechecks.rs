@@ -524,3 +524,13 @@ fn a_tie_is_settled_though_its_version_was_unloaded_meanwhile() {
     h.restart(1);
     assert_eq!(serve(h, 100, is_odd), right_from(1));
 }
+
+#[test]
+#[should_panic(expected = "it needs an operator")]
+fn known_issue_a_tie_ends_though_its_input_was_lost_with_its_frontend() {
+    let h = &mut successor_in_a_tie(usize::MAX);
+    serve(h, 5000, |_, _| false);
+    h.dead = vec![0, 1, 3, 4];
+    h.dead.clone().into_iter().for_each(|server| h.restart(server));
+    assert_eq!(serve(h, 100, |_, _| false), right_from(1), "it needs an operator");
+}
