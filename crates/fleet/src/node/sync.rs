@@ -14,7 +14,9 @@ use crate::records::{Announcement, Bundles, Contents, Epoch, GRACE, Kind, LeaseE
 use crate::server_link::TIME_TO_CONTRADICT;
 use crate::session::{Partners, Registered, Replica};
 
-const HEED_SERVERS_EVERY: Duration = Duration::from_secs(2);
+/// How long a member of the store may be silent once a server has told of news. Another must have
+/// answered within the [`GRACE`].
+const TIME_TO_READ: Duration = Duration::from_millis(700);
 /// While there is no lease. It is well within the time for which a server keeps a model that has moved.
 const REPEAT_EVERY: Duration = Duration::from_secs(8);
 
@@ -76,9 +78,16 @@ pub async fn follow_servers(context: Arc<Context>, partners: Partners) {
     let Context { session, view, .. } = &*context;
     loop {
         let announced = partners.next_epoch().await;
+        // A large fleet's frontends take this long to read a change in turn.
+        sleep(session.layout().spread() / 3).await;
         if announced > view.borrow().number {
+            let heard_at = Some(Instant::now());
             session.reread.notify_one();
-            sleep(HEED_SERVERS_EVERY).await;
+            sleep(TIME_TO_READ + 3 * session.layout().spread()).await;
+            if view.borrow().asked_at < heard_at && view.borrow().number < announced {
+                session.store.move_on();
+            }
+            sleep(GRACE - TIME_TO_READ).await;
         }
     }
 }
@@ -140,6 +149,7 @@ pub async fn announce(context: Arc<Context>, mut announced: Announcement) {
         lease_end.set(until.map(Instant::into_std));
         let mut next =
             Announcement { has_lease: until.is_some(), round, partners, ..announced.clone() };
+        next.coming = latest.number.order;
         let needs_votes = quorums.iter().any(|it| !it.is_trivial());
         next.vouched = Some(vouched.borrow_and_update().clone()).filter(|_| needs_votes);
         next = next.corrected().unwrap_or(next);

@@ -131,6 +131,9 @@ pub struct Announcement {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<(ServerId, String)>,
     pub(crate) epoch: Epoch,
+    /// The latest order that a server has heard of. It binds only once its epoch has it, after the [`GRACE`].
+    #[serde(default)]
+    pub(crate) coming: u64,
     pub(crate) has_lease: bool,
     #[serde(skip)]
     pub(crate) lease_end: Option<LeaseEnd>,
@@ -197,7 +200,8 @@ impl Announcement {
     }
 
     pub fn lease(&self) -> LeaseState {
-        let (process, number) = (self.process.clone(), self.epoch.number);
+        let (process, number) =
+            (self.process.clone(), self.epoch.number.max(Number { order: self.coming, steps: 0 }));
         LeaseState { process, is_held: self.has_lease, round: self.round, number }
     }
 

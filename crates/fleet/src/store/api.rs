@@ -201,6 +201,9 @@ pub trait Store: Send + Sync {
     /// Tells it how long a large fleet's calls may queue when all nodes make one at once.
     fn set_spread(&self, _spread: Duration) {}
 
+    /// Takes our calls to another of its members, if it has one, since this one is silent.
+    fn move_on(&self) {}
+
     /// What gives us the right to write, if nodes that can read lack it.
     fn admin_token(&self) -> Option<&str> {
         None

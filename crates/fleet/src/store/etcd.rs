@@ -304,6 +304,10 @@ impl Store for Etcd {
         self.connection.set_spread(spread);
     }
 
+    fn move_on(&self) {
+        self.connection.move_on();
+    }
+
     fn admin_token(&self) -> Option<&str> {
         self.connection.admin_token()
     }

@@ -14,7 +14,7 @@ use etcd_client::{
 };
 use futures::future::join_all;
 use tailcut_secure::{Pems, Reloading};
-use tokio::sync::{Mutex, OnceCell, watch};
+use tokio::sync::{Mutex, Notify, OnceCell, watch};
 use tokio::time::timeout;
 use tonic::Code;
 
@@ -53,6 +53,8 @@ struct Shared {
     /// Counts moves from member to member. Watches follow it, which is how they leave a member
     /// that went silent without closing the connection.
     turn: watch::Sender<usize>,
+    /// Ends the calls' wait for a member that we have left.
+    has_left: Notify,
     client: Mutex<Option<(usize, Client)>>,
     /// As in [`Store::set_spread`](super::Store::set_spread).
     spread: watch::Sender<Duration>,
@@ -70,6 +72,7 @@ impl Connection {
             keeps_writes: OnceCell::new(),
             may_batch_reads: AtomicBool::new(true),
             turn: watch::Sender::new(rand::random_range(0..endpoints.len())),
+            has_left: Notify::new(),
             client: Mutex::default(),
             spread: watch::Sender::default(),
             renewals: Mutex::default(),
@@ -252,6 +255,13 @@ impl Connection {
         });
     }
 
+    pub fn move_on(&self) {
+        if self.0.endpoints.len() > 1 {
+            self.0.turn.send_modify(|turn| *turn += 1);
+            self.0.has_left.notify_waiters();
+        }
+    }
+
     /// Tries each member once. In a large fleet it tries only one, and leaves the next to the next call,
     /// or an election would be met by a storm of new connections.
     pub async fn call<T, F>(&self, request: impl Fn(Client) -> F + Sync) -> Result<T>
@@ -268,7 +278,12 @@ impl Connection {
                     Err(refusal) => Ok(Err(refusal)),
                 }
             };
-            problem = match timeout(CALL_TIMEOUT + 3 * self.spread(), attempt).await {
+            let outcome = tokio::select! {
+                biased;
+                outcome = attempt => Ok(outcome),
+                _ = timeout(CALL_TIMEOUT + 3 * self.spread(), self.0.has_left.notified()) => Err(()),
+            };
+            problem = match outcome {
                 Ok(Ok(Ok(reply))) => return Ok(reply),
                 // While etcd is being upgraded, another member may do.
                 Ok(Ok(Err(error))) => refusal.insert(error).to_string(),
@@ -286,7 +301,7 @@ impl Connection {
                 }
                 Ok(Err(Error::GRpcStatus(status))) => status.message().to_owned(),
                 Ok(Err(error)) => error.to_string(),
-                Err(_) => "no answer in time".to_owned(),
+                Err(()) => "no answer in time".to_owned(),
             };
             self.give_up_on(turn);
         }

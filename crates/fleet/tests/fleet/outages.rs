@@ -41,6 +41,20 @@ async fn reads_that_are_cancelled_end_no_member() {
 }
 
 #[tokio::test]
+async fn a_call_leaves_a_silent_member_when_it_is_told_to() {
+    let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let silent = [bind().await, bind().await];
+    let members = silent.iter().map(|it| it.local_addr().unwrap().to_string());
+    let store = Address::etcd(members.collect()).open().unwrap();
+    let mut call = store.list(Models);
+    for _ in &silent {
+        assert!(futures::poll!(&mut call).is_pending());
+        store.move_on();
+    }
+    assert!(futures::poll!(&mut call).is_ready(), "it has tried both");
+}
+
+#[tokio::test]
 async fn a_watch_outlives_each_member() {
     let mut fleet = Harness::etcd().await;
     let mut mirror = Mirror(fleet.address.open().unwrap().watch(Models, ""), Entries::new());
