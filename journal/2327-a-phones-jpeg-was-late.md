@@ -13,6 +13,8 @@ The second thread gains nothing once the memory is kept, and was taken back. Res
 
 The forecast for this photo was 38 ms, which by itself refused it beside a model of over 20 ms. It is now 27. A refusal names `--reduce-to` if that would reduce the photo. Test: `test_a_phones_jpeg_reuses_the_last_ones_memory_and_its_refusal_names_the_flag`.
 
+We repeated the first test twice, in turn with 0.4, on a machine whose other load varied widely. In the calmer round 32 of 40 were answered, and 28 by 0.4. In the other, where even a small photo took 37 ms in our turn and 24 in the release's, 4 were, and 40 by 0.4.
+
 **Cost.** A frontend holds such a photo's memory for up to four seconds longer. The pixels are the same.
 
 **Still open.** The first photo after each sweep pays for its pages, and any takes about 10 ms longer than a reduced one. So a slow model or a busy frontend can refuse a photo that 0.4 answered.

@@ -311,3 +311,11 @@ def test_up_points_to_what_it_was_given_in_a_fleet_that_has_served_before(tmp_pa
 
     said, answer = follow_up(tmp_path, *mine, "--version=1.1")
     assert answer["model_version"] == "1" and "rollout start 1.1 --model mine" in said
+
+
+def test_up_starts_with_the_same_command_after_an_upgrade(tmp_path):
+    mine = ["--bundle", DEMO_BUNDLE / "model.onnx"]
+    # These are what release 0.4 assumed.
+    _, before = follow_up(tmp_path, *mine, "--form=logits", "--reduce-to=256")
+    said, after = follow_up(tmp_path, *mine)
+    assert after == before and "reduces large JPEGs" in said

@@ -32,7 +32,7 @@ pub struct Flags {
     #[arg(long, value_name = "HxW", value_parser = height_x_width)]
     size: Option<[usize; 2]>,
     #[command(flatten)]
-    recipe: recipe::Flags,
+    pub recipe: recipe::Flags,
 }
 
 impl Flags {

@@ -45,6 +45,12 @@ pub struct Args {
     labels: Option<PathBuf>,
 }
 
+impl Args {
+    pub fn reduces_photos(&self) -> bool {
+        self.input.recipe.reduce_to.is_some()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum FormFlag {
     Scores(Form),

@@ -32,7 +32,7 @@ pub struct Flags {
     // labels then differ from the model's own. Turn it on if frontends are short of CPU or memory
     // and near ties do not matter (journal 1361).
     #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u32).range(1..))]
-    reduce_to: Option<u32>,
+    pub reduce_to: Option<u32>,
 }
 
 impl Flags {
