@@ -12,6 +12,7 @@ import pytest
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, copy_of, frozen, wait_until
 from monitoring import is_ready
+from open_bugs import final_check, open_bug
 from test_cut_off import island
 from test_lost_stores import classifier, wait_for_nodes_to_follow, wipe_unseen
 from test_withdrawals import answer, cut_off
@@ -203,6 +204,22 @@ def test_a_lost_order_holds_for_nodes_that_start_afterwards(nodes, images):
     nodes.run("rollout", "rollback")
     nodes.run("rollout", "start", "2", "--hold-s=1")
     assert answer(fleet, images[:1]) == "2"
+
+
+@open_bug("nothing is left that remembers the order")
+def test_a_lost_order_holds_though_every_node_is_lost_with_it(nodes, images):
+    @contextmanager
+    def killed(*pids):
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        yield
+
+    lose_an_order(nodes, ["rollout", "rollback"], killed)
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    wait_until(lambda: answer(fleet, images[:1]) in {"1", "2"}, "an answer")
+    seen = answer(fleet, images[:1])
+    final_check(seen == "1", seen)
 
 
 def test_a_lost_removal_holds_for_them_too_until_the_model_is_deployed_again(nodes, images):

@@ -111,6 +111,7 @@ impl LostOrder {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::records::Contents;
 
     #[test]
     fn only_an_order_that_settles_makes_up_for_one_that_was_lost() {
@@ -121,6 +122,25 @@ mod tests {
             assert!(!common.clone().then(id, false).supersedes(&lost));
             assert!(common.clone().then(id, true).then(5, false).supersedes(&lost));
         }
+    }
+
+    #[test]
+    fn a_reported_order_is_heeded_only_if_the_admin_signed_it_and_no_restore_undid_it() {
+        let admin = Some("an admin token that is long enough");
+        let key = StoreKey::for_next_order(None, admin).unwrap();
+        let election = Election { cluster: 1, term: 3, was_restored: Some(false) };
+        let (history, settings) = (History::default().then(1, true), Settings::default());
+        let order =
+            Order { store: key.id(), election, name: "m".into(), history, model: None, settings };
+        let is_heeded = |token, now| {
+            let signed = SignedOrder::new(&order, &key.signer(token).unwrap()).unwrap();
+            let store =
+                Contents { key: Some(key.clone()), election: Some(now), ..Contents::default() };
+            store.vouches_for(&LostOrder { signed, serving: None })
+        };
+        assert!(is_heeded(admin, election) && !is_heeded(None, election));
+        assert!(!is_heeded(admin, Election { cluster: 2, ..election }));
+        assert!(!is_heeded(admin, Election { was_restored: Some(true), ..election }));
     }
 
     #[test]
