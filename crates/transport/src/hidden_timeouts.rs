@@ -36,3 +36,18 @@ impl HiddenTimeouts {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic = "it was refused unread"]
+    async fn known_issue_a_patient_body_outlasts_hasty_ones() {
+        let (others, came) = (HiddenTimeouts::default(), Instant::now());
+        let (hasty, patient) = (Duration::from_millis(1), Duration::from_secs(60));
+        others.note(Some(hasty));
+        let waited = tokio::time::timeout(patient, others.run_out(came, hasty, 1.0)).await;
+        assert!(waited.is_err(), "it was refused unread");
+    }
+}

@@ -20,6 +20,7 @@ mod admission;
 mod api;
 mod checks;
 mod config;
+mod congestion;
 mod context;
 mod groups;
 mod isolation;

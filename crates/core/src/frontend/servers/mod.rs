@@ -181,10 +181,14 @@ impl Servers {
     }
 
     fn size_needed(&mut self) -> usize {
-        let flights: usize = self.links.iter().map(|link| link.flights().len()).sum();
-        self.peak_flights = (self.peak_flights * PEAK_DECAY).max(flights as f32);
+        self.peak_flights = (self.peak_flights * PEAK_DECAY).max(self.jobs() as f32);
         let lanes = self.links.iter().map(|link| link.lanes).max().unwrap_or(1);
         (self.peak_flights / OWN_SHARE / f32::from(lanes)) as usize
+    }
+
+    /// How many are in flight.
+    pub fn jobs(&self) -> usize {
+        self.links.iter().map(|link| link.flights().len()).sum()
     }
 
     /// Marks the first servers that it is dealt as wanted, with one more for each that is out or gray.

@@ -1,5 +1,7 @@
 //! What servers say of their jobs, and what follows when they say nothing.
 
+use std::time::Duration;
+
 use super::Tasks;
 use super::task::{Cover, Setback, Task, Why};
 use crate::frontend::api::{Action, Refusal};
@@ -38,6 +40,7 @@ impl<C: Code, T> Tasks<C, T> {
                     return self.cut_off(link, fault, now);
                 }
                 let flight = self.cx.servers.land(link, job, now).expect("it has been checked");
+                self.note_trip(link, &flight, queued + ran, now);
                 self.note_for_copies(job);
                 if let Some(task) = self.any_task(job).filter(|it| it.isolation.is_some()) {
                     self.isolation.answered(
@@ -62,7 +65,15 @@ impl<C: Code, T> Tasks<C, T> {
                 }
             }
             Update::Dropped { job, why } => match self.cx.servers.land(link, job, now) {
-                Some(flight) => self.job_dropped(link, &flight, why, now),
+                Some(flight) => {
+                    // For all we know, its server held it until it was of no use.
+                    if matches!(why, DropReason::Busy | DropReason::Cancelled)
+                        && now > flight.expires + (flight.expires - flight.sent_at)
+                    {
+                        self.note_trip(link, &flight, flight.expires - flight.sent_at, now);
+                    }
+                    self.job_dropped(link, &flight, why, now);
+                }
                 None => self.cut_off(link, Disconnect::Garbage, now),
             },
             update @ (Update::Class(_) | Update::Tolerates(_)) => {
@@ -93,6 +104,13 @@ impl<C: Code, T> Tasks<C, T> {
             Some((_, flight)) if is_plausible(flight.role) => None,
             _ => Some(Disconnect::Garbage),
         }
+    }
+
+    /// For a job that its server `held` for so long.
+    fn note_trip(&mut self, link: LinkId, flight: &Flight, held: Duration, now: Time) {
+        let allowed = flight.expires - flight.sent_at;
+        let [spare, trip] = [allowed, now - flight.sent_at].map(|it| it.saturating_sub(held));
+        self.congestion.record(link, [allowed, spare, trip], now);
     }
 
     fn time_job(&mut self, link: LinkId, flight: &Flight, sample: Sample, now: Time) {

@@ -29,9 +29,10 @@ use rustc_hash::FxHashMap;
 use task::{Task, Waiting, Why};
 use timers::{Timer, Timers};
 
-use super::api::{Action, Query, Refusal};
+use super::api::{Action, Cause, Query, Refusal};
 use super::checks::Checks;
 use super::config::Config;
+use super::congestion::Congestion;
 use super::context::Context;
 use super::groups::{Group, Groups};
 use super::isolation::Isolation;
@@ -69,6 +70,7 @@ pub struct Tasks<C: Code, T> {
     arriving: Option<(u64, Time)>,
     timers: Timers,
     pauses: Pauses,
+    congestion: Congestion,
 }
 
 impl<C: Code, T> Tasks<C, T> {
@@ -90,6 +92,7 @@ impl<C: Code, T> Tasks<C, T> {
             arriving: None,
             timers: Timers::default(),
             pauses: Pauses::default(),
+            congestion: Congestion::default(),
             config,
         }
     }
@@ -101,6 +104,12 @@ impl<C: Code, T> Tasks<C, T> {
         }
         let Query { client, code, input, tenant, deadline, min_confidence, claim, .. } = query;
         let (expires, fingerprint) = (self.config.expiry(deadline, now), OnceCell::new());
+        if !self.rules.is_blind
+            && self.congestion.sheds(expires - now, || self.cx.servers.jobs(), now)
+        {
+            let miss = Refusal::Overloaded.because(Cause::Socket);
+            return self.cx.actions.push_back(Action::respond(client, deadline, Err(miss), now));
+        }
         let limit =
             self.quarantine.limit(|| *fingerprint.get_or_init(|| code.fingerprint(&input)), now);
         let version = self.cx.versions.get_or_add(&code);
@@ -121,6 +130,7 @@ impl<C: Code, T> Tasks<C, T> {
             stall_risk: self.cx.servers.stall_risk(),
             false_alarms: self.cx.servers.false_alarms(),
             lateness: self.pauses.lateness,
+            is_network_full: self.congestion.is_full(),
             trial: self
                 .groups
                 .filling(code.digest(), tenant)

@@ -64,6 +64,7 @@ pub struct PlanInputs<'a> {
     pub false_alarms: f32,
     /// Of the frontend's own timers.
     pub lateness: Duration,
+    pub is_network_full: bool,
     /// The size that the tenant's group is filling up to try, if any.
     pub trial: Option<SizeId>,
 }
@@ -195,7 +196,8 @@ impl<C: Code> Version<C> {
         let stream = self.tenants.stream(tenant);
         stream.count_query(now);
         // On a full network every alarm is false, and every extra message makes the rest later.
-        let is_congested = self.latency.congestion() > (schedule.expires - now) / CONGESTED;
+        let is_congested = inputs.is_network_full
+            || self.latency.congestion() > (schedule.expires - now) / CONGESTED;
         if is_congested && rules.is_budgeted() && rules.parity != Use::Always {
             return Plan { cover: 0.0, ..Plan::NONE };
         }
