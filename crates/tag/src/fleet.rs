@@ -150,6 +150,8 @@ impl<'a> Fleet<'a> {
         let socket = format!("tailcut-tag-{:x}", rand::random::<u128>());
         let mut proxy = Command::new(env::current_exe()?);
         proxy.args(["proxy", "--until-stdin-ends", &format!("--http=unix:@{socket}")]);
+        // Our own uploads delay replies, and a frontend that passes for silent costs a second upload.
+        proxy.arg("--patience=0.5");
         proxy.arg(format!("--frontends={}", args.frontends.join(",")));
         proxy.arg(format!("--max-body-mb={}", args.max_body_mb));
         proxy.arg(format!("--max-buffered-mb={}", 256 + 4 * args.max_body_mb));

@@ -27,6 +27,7 @@ use crate::protocol::LinkId;
 
 /// Any less, and the scheduler's hiccups would pass for stalls.
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
+/// It grows with a share that is above the default.
 const MOST_PATIENCE: Duration = Duration::from_millis(250);
 /// With a receipt in hand there is no hurry, so a response is overdue only after this many
 /// patiences. That must leave time for one ping, and for a collector that is frozen too.
@@ -93,7 +94,8 @@ impl Schedule {
 }
 
 fn patience_for(timeout: Duration, share: f32) -> Duration {
-    timeout.mul_f32(share).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    let most = MOST_PATIENCE.mul_f32((share / Config::DEFAULT_PATIENCE).max(1.0));
+    timeout.mul_f32(share).clamp(LEAST_PATIENCE, most)
 }
 
 impl<C: Payload> Client<C> {
