@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from contextlib import ExitStack
+from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
@@ -17,6 +18,7 @@ from etcd import own_host
 from fleets import DEMO_BUNDLE, SECOND, TAILCUT, copy_of, frozen, wait_until
 from proxies import counter, running_proxy
 from secured import Secured
+from test_withdrawals import name_of
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
@@ -157,3 +159,22 @@ def test_thousands_of_undeployed_names_do_not_keep_a_frontend_from_the_store(nod
         wait_until(lambda: status() == 404, "a 404")
         nodes.run("deploy", copy_of(DEMO_BUNDLE, tmp_path / "again", model="other", version="2"))
         wait_until(lambda: status() == 200, "the model to be back")
+
+
+def test_a_proxy_shakes_hands_with_frontends_on_another_thread(tmp_path):
+    with ExitStack() as stack:
+        secured = Secured(tmp_path, stack)
+        frontends = [f"https://{secured.frontend['http']}"]
+        proxy = stack.enter_context(running_proxy(frontends, "--frontends-ca=ca.crt", cwd=tmp_path))
+        shown = {"authorization": f"Bearer {next(iter(secured.tokens.values()))}"}
+        wait_until(lambda: request(proxy, "/v2/health/ready", method="GET")[0] == 200, "a link")
+
+        def time_used() -> str | None:
+            for thread in Path(f"/proc/{proxy.process.pid}/task").iterdir():
+                if name_of(thread) == "handshakes" and ") S " in (thread / "stat").read_text():
+                    return (thread / "schedstat").read_text()
+
+        before = wait_until(time_used, "the thread to sleep")
+        # A large request gets a link of its own.
+        request(proxy, "/classify?timeout=1000000", bytes(2 << 20), shown)
+        wait_until(lambda: time_used() not in (None, before), "its handshake")

@@ -67,13 +67,14 @@ def test_every_row_of_a_refused_batch_is_counted_as_refused(nodes, images):
     assert counts == [("refused", "32")]
 
 
-def test_a_full_disk_leaves_no_part_of_a_line_in_the_audit_log(nodes, tmp_path, images):
+@pytest.mark.parametrize("limit", [1_000_000, 999_000])
+def test_a_full_disk_leaves_no_part_of_a_line_in_the_audit_log(nodes, tmp_path, images, limit):
     (log := tmp_path / "audit").write_text(earlier := json.dumps("x" * 999_950) + "\n")
     nodes.run("deploy", DEMO_BUNDLE)
     servers = [nodes.server(f"--rack={rack}", lanes=2) for rack in range(5)]
     assert all(server.ready() for server in servers)
     fleet = nodes.frontend(policy="parm", flags=[f"--audit-log={log}"])
-    resource.prlimit(fleet.pids("frontends")[0], resource.RLIMIT_FSIZE, (1_000_000, 1_000_000))
+    resource.prlimit(fleet.pids("frontends")[0], resource.RLIMIT_FSIZE, (limit, limit))
 
     def has_withheld() -> bool:
         request(fleet, INFER, json_request(images[:4], {"timeout": 1_000_000}))

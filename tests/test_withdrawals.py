@@ -5,7 +5,7 @@ import json
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -292,7 +292,10 @@ def held_up(pid: int, name: str):
 
 
 def name_of(thread: Path) -> str:
-    return (thread / "comm").read_text().strip()
+    """Nothing, if it has just ended."""
+    with suppress(OSError):
+        return (thread / "comm").read_text().strip()
+    return ""
 
 
 def test_a_rollout_leaves_its_version_to_a_request_that_is_still_being_parsed(nodes, images):

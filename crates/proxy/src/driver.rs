@@ -35,7 +35,8 @@ impl Payload for Relayed {
     /// Its caller owns it, so one that has ended is neither kept for a frozen frontend nor sent.
     type Request = Weak<(RequestHead, Bytes)>;
     type Receipt = Bytes;
-    type Response = link::Response;
+    /// Boxed, since every call that waits keeps room for two.
+    type Response = Box<link::Response>;
 }
 
 /// All of the proxy shares one thread, so nobody ever waits for its lock.

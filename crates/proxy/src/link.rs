@@ -1,6 +1,7 @@
 //! One connection to a frontend: the core's messages as frames, both ways.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,6 +15,7 @@ use tailcut_transport::Io;
 use tailcut_transport::relay::{
     self, CHECKSUMS, FromProxy, NEEDS_TOKENS, PROTOCOL, Reader, ResponseHead, ToProxy, malformed,
 };
+use tailcut_transport::runtime::{Owned, handshakes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -41,19 +43,25 @@ pub struct Dialing {
 
 impl Dialing {
     /// With the `host` that its certificate must name, it speaks TLS.
-    async fn connect(&self, address: &str, host: Option<&str>) -> io::Result<Box<dyn Io>> {
+    async fn connect(
+        self: &Arc<Self>,
+        address: &str,
+        host: Option<&str>,
+    ) -> io::Result<Box<dyn Io>> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        Ok(match self.tls.as_ref().zip(host) {
-            None => Box::new(socket),
-            Some((tls, host)) => Box::new(tls.connect(host, socket).await?),
-        })
+        let Some(host) = self.tls.as_ref().and(host) else { return Ok(Box::new(socket)) };
+        let (this, host) = (self.clone(), host.to_owned());
+        let handshake = async move {
+            this.tls.as_ref().expect("it was just seen").connect(&host, socket).await
+        };
+        Ok(Box::new(Owned(handshakes().spawn(handshake)).await??))
     }
 }
 
 /// Runs until the connection fails.
 pub async fn run(
-    dialing: &Dialing,
+    dialing: &Arc<Dialing>,
     address: &str,
     host: Option<&str>,
     outgoing: UnboundedReceiver<FromClient<Relayed>>,
@@ -160,7 +168,8 @@ pub fn decode(head: ToProxy, body: Bytes, is_remote: bool) -> io::Result<FromFro
                 .find(|refusal| headers.get("reason").is_some_and(|it| it == refusal.reason()));
             let is_unknown = (headers.get("reason"))
                 .is_some_and(|reason| reason == "unknown_model" || reason == "unknown_version");
-            let (id, response) = (CallId(id), Response { status, headers, body, trailers });
+            let (id, response) =
+                (CallId(id), Box::new(Response { status, headers, body, trailers }));
             if is_unknown {
                 FromFrontend::Unknown { id, response }
             } else {

@@ -83,7 +83,8 @@ impl Service for Proxy {
             _ => {}
         }
         let outcome = async {
-            let body = self.read(head, body, origin).await?;
+            // Each step is boxed, so that a request that waits for its frontend keeps no room for it.
+            let body = Box::pin(self.read(head, body, origin)).await?;
             origin.add_trailers_to(&mut head.headers);
             tokio::select! {
                 biased;
@@ -226,7 +227,7 @@ impl Proxy {
     ) -> Result<Response, Error> {
         self.check_token_again(head, origin);
         let Peeked { model, version, timeout, .. } =
-            self.peek(protocol, head, &body, &origin.due).await.unwrap_or_default();
+            Box::pin(self.peek(protocol, head, &body, &origin.due)).await.unwrap_or_default();
         if origin.turn.is_shed(timeout.unwrap_or_else(|| self.gate.deadline())) {
             return Err(Error::shed(Self::NAME).because(Cause::Client));
         }
@@ -266,7 +267,7 @@ impl Proxy {
         }
         let frontend = HeaderValue::from_str(&frontend).expect("an address is plain text");
         response.headers.insert(&FRONTEND, frontend);
-        Ok(response)
+        Ok(*response)
     }
 
     /// A frontend may have taken its token since the acceptor looked.

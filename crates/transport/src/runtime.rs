@@ -20,7 +20,10 @@ use tokio::task::{JoinError, JoinHandle};
 pub fn build() -> io::Result<Runtime> {
     load_code();
     handshakes();
-    Builder::new_current_thread().global_queue_interval(2).enable_all().build()
+    let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
+    // The handler stays, so a log that reaches `ulimit -f` fails its write and ends nothing.
+    _ = runtime.block_on(async { signal(SignalKind::from_raw(libc::SIGXFSZ)) })?;
+    Ok(runtime)
 }
 
 /// Reads the executable into the page cache. Or a request that takes a new path waits for the disk,
@@ -48,7 +51,7 @@ pub fn cpu_time() -> Duration {
 }
 
 /// A task that ends when this is dropped.
-pub(crate) struct Owned<T>(pub JoinHandle<T>);
+pub struct Owned<T>(pub JoinHandle<T>);
 
 impl<T> Future for Owned<T> {
     type Output = Result<T, JoinError>;

@@ -55,7 +55,8 @@ impl<C: Payload> Call<C> {
 }
 
 pub struct Calls<C: Payload> {
-    calls: BTreeMap<CallId, (Call<C>, Time)>,
+    /// Boxed, since the tree's nodes are half empty.
+    calls: BTreeMap<CallId, (Box<Call<C>>, Time)>,
     checks: BTreeSet<(Time, CallId)>,
 }
 
@@ -65,17 +66,17 @@ impl<C: Payload> Calls<C> {
     }
 
     pub fn add(&mut self, id: CallId, call: Call<C>) {
-        self.calls.insert(id, (call, Time::ZERO));
+        self.calls.insert(id, (call.into(), Time::ZERO));
     }
 
     pub fn get_mut(&mut self, id: CallId) -> Option<&mut Call<C>> {
-        self.calls.get_mut(&id).map(|(call, _)| call)
+        self.calls.get_mut(&id).map(|(call, _)| &mut **call)
     }
 
     pub fn remove(&mut self, id: CallId) -> Option<Call<C>> {
         let (call, check_at) = self.calls.remove(&id)?;
         self.checks.remove(&(check_at, id));
-        Some(call)
+        Some(*call)
     }
 
     pub fn len(&self) -> usize {

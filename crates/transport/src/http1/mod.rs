@@ -5,7 +5,6 @@ mod body;
 mod head;
 
 use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -69,7 +68,7 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
                     [Activity::Request, Activity::Unread].map(|it| self.connection.begin(it));
                 // For all that we know, a `timeout` that does not show is short.
                 let timeout = move || Head::timeout_in(&start).unwrap_or(Some(Duration::ZERO));
-                gate.turn(arrived, timeout).await
+                Box::pin(gate.turn(arrived, timeout)).await
             };
             // Boxed, so that an idle connection keeps no room for it.
             match Box::pin(self.exchange(arrival, turn)).await {
@@ -138,7 +137,7 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
             }
         }
         let (version, has_body) = (head.parts.version, head.parts.method != Method::HEAD);
-        let mut writing = pin!(self.write(response, version, has_body, after));
+        let mut writing = Box::pin(self.write(response, version, has_body, after));
         if let Poll::Ready(after) = futures::poll!(&mut writing) {
             return after;
         }
