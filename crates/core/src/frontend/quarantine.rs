@@ -22,6 +22,8 @@ use crate::{Fingerprint, Time};
 const LOSS: u32 = 3;
 const HANG: u32 = LOSS + 1;
 const CRASH: u32 = 2 * LOSS;
+/// For a backend's error that no control backs up. Only the first two count.
+const DOUBT: u32 = LOSS - 1;
 /// This puts an input in a short quarantine, and any more in a full one.
 const FULL_BLAME: u32 = 3 * LOSS;
 const SHORT_QUARANTINE: Duration = Duration::from_secs(3);
@@ -158,9 +160,10 @@ impl Quarantine {
         self.failed.iter().any(|failed| !failed.is_empty() && failed.contains(&input()))
     }
 
-    /// See [`Job::is_suspect`](crate::protocol::Job::is_suspect).
+    /// See [`Job::is_suspect`](crate::protocol::Job::is_suspect). Every job in a backend that dies
+    /// has one loss, and its rescue must not be slowed.
     pub fn needs_a_control(&self, input: Fingerprint) -> bool {
-        self.has_failed(|| input) || self.blame(input) >= CRASH
+        self.has_failed(|| input) || !matches!(self.blame(input), 0 | LOSS)
     }
 
     /// How many inputs are being refused.
@@ -170,12 +173,11 @@ impl Quarantine {
 
     pub fn report(&mut self, input: Fingerprint, report: &Report, now: Time) {
         let Report { why, link, flight, is_one_of_few } = *report;
-        if matches!(why, DropReason::Failed | DropReason::Faulty) {
+        if why == DropReason::Failed {
             if self.failed[0].len() >= MOST_FAILED {
                 self.failed[1] = std::mem::take(&mut self.failed[0]);
             }
-            self.failed[0]
-                .extend(Some(input).filter(|it| why == DropReason::Faulty || !it.is_in_parity()));
+            self.failed[0].extend(Some(input).filter(|it| !it.is_in_parity()));
             return;
         }
         let record = self.crashed.entry(input).or_default();
@@ -183,15 +185,20 @@ impl Quarantine {
         let is_same_fault = flight.sent_at < record.reported_at
             && record.job.is_none_or(|(_, job)| job != flight.job)
             && (!is_one_of_few || record.job.is_some_and(|(at, _)| at == link));
-        if why == DropReason::Lost && is_same_fault {
+        if why == DropReason::Lost && is_same_fault
+            || why == DropReason::Faulty && record.blame > DOUBT
+        {
             return;
         }
         let more = match why {
             DropReason::Crashed => CRASH,
+            DropReason::Faulty => DOUBT,
             _ if now >= flight.hangs_at => HANG,
             _ => LOSS,
         };
-        let [blame, own] = [record.blame, record.own].map(|it| it.saturating_add(more));
+        let blame = record.blame.saturating_add(more);
+        // Frontends' own parts are summed, and no number of doubts may quarantine an input.
+        let own = record.own.saturating_add(if why == DropReason::Faulty { 0 } else { more });
         let until = now + (QUARANTINE - (now - flight.sent_at).min(MOST_SERVED));
         *record = Record { blame, own, reported_at: now, until, job: Some((link, flight.job)) };
         self.answered.remove(&input);

@@ -383,3 +383,18 @@ fn backends_that_restart_in_turn_get_no_tenant_confined() {
         assert_eq!(reached(h), 14, "{policy}");
     }
 }
+
+#[test]
+fn a_backends_errors_quarantine_an_input_only_once_a_control_backs_one_up() {
+    let h = &mut warm_fleet();
+    for client in 0..10 {
+        ask_copies(h, client..client + 1, 1);
+        assert_eq!(h.sent[0].job.is_suspect, client > 0);
+        let why = if client < 9 { DropReason::Faulty } else { DropReason::Crashed };
+        while let Some(Sent { link, job, .. }) = h.sent.pop() {
+            h.tell(link, Update::Dropped { job: job.id, why });
+        }
+    }
+    ask_copies(h, 10..11, 1);
+    assert_eq!(h.outcome(10), Some(&Outcome::Refused(Refusal::Quarantined)));
+}

@@ -5,6 +5,7 @@
 //! files do. docs/backends.md says what that proves, and what it does not.
 
 mod client;
+mod company;
 mod connections;
 mod loading;
 mod loads;

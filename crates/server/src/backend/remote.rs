@@ -4,7 +4,7 @@ mod suspects;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -18,6 +18,7 @@ use super::Backend;
 use super::client::{
     Crossed, Crowded, Extensions, Unreachable, has_lost_a_worker, is_down, status_of,
 };
+use super::company::Company;
 use super::connections::{Closed, Lane};
 use super::loads::{Loads, Reloaded, Seen, Uncounted};
 use super::tensors::Job;
@@ -49,7 +50,7 @@ pub struct Remote {
     /// Our uploads, and the times that nothing listened at the backend's port.
     fresh_starts: AtomicU64,
     /// A suspect input runs with no other query beside it.
-    company: RwLock<()>,
+    company: Company,
     upload_again_at: Mutex<Option<Instant>>,
 }
 
@@ -103,7 +104,7 @@ impl Remote {
             extensions: Mutex::default(),
             is_known: false.into(),
             fresh_starts: 0.into(),
-            company: RwLock::default(),
+            company: Company::default(),
             upload_again_at: Mutex::default(),
         }
     }
@@ -337,8 +338,9 @@ impl Remote {
 
 impl Engine for Remote {
     fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
-        let _shared = self.company.read().unwrap();
-        self.answer(role, input).map_err(|error| self.mishap(role, error))
+        self.company
+            .run(false, || self.answer(role, input))
+            .map_err(|error| self.mishap(role, error))
     }
 
     fn run_suspect(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {

@@ -72,6 +72,7 @@ impl<C: Code, T> Tasks<C, T> {
                     {
                         self.note_trip(link, &flight, flight.expires - flight.sent_at, now);
                     }
+                    self.report_inputs(link, &flight, why, now);
                     self.job_dropped(link, &flight, why, now);
                 }
                 None => self.cut_off(link, Disconnect::Garbage, now),
@@ -208,7 +209,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.try_again(id, if is_crowded { Refusal::Overloaded } else { Refusal::Deadline }, now);
     }
 
-    fn job_dropped(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
+    fn report_inputs(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
         let id = flight.job;
         // A backend's timeout often comes after another server's answer.
         let is_cleared =
@@ -222,6 +223,10 @@ impl<C: Code, T> Tasks<C, T> {
             let report = Report { why, link, flight, is_one_of_few };
             self.inputs_of(flight).for_each(|input| self.quarantine.report(input, &report, now));
         }
+    }
+
+    fn job_dropped(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
+        let id = flight.job;
         if why == DropReason::Lost {
             let job = |id| {
                 let task = self.any_task(id).filter(|it| it.isolation.is_some())?;

@@ -11,21 +11,22 @@ use tailcut_core::protocol::DropReason;
 use tailcut_core::{Output, Role};
 
 use super::{INTERNAL_ERROR, Remote};
-use crate::backend::client::{Crowded, status_of};
+use crate::backend::client::{Crowded, Unreachable, status_of};
 use crate::engine::Mishap;
 
-/// With so many, a backend that fails any share of its requests at random gets under one input in a
+/// With so many, a backend that fails any share of its requests at random gets a few inputs in a
 /// million quarantined.
 const CONTROLS_AFTER: usize = 64;
 
 impl Remote {
     pub(super) fn run_between_controls(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
-        if !self.answers_a_control(role) {
-            return Err(Mishap::Declined);
-        }
-        let alone = self.company.write().unwrap();
-        let result = self.answer(role, input);
-        drop(alone);
+        self.send_a_control(role).map_err(|error| {
+            // The CPU's answer would clear an input that may just have killed the backend.
+            let lives =
+                may_be_a_crash(&error) || error.downcast_ref().is_some_and(Unreachable::is_timeout);
+            if lives { Mishap::Declined } else { Mishap::Dropped(DropReason::NotServing) }
+        })?;
+        let result = self.company.run(true, || self.answer(role, input));
         result.map_err(|error| match (may_be_a_crash(&error), self.mishap(role, error)) {
             (true, Mishap::Dropped(DropReason::Failed | DropReason::Faulty)) => {
                 if self.fails_at_random(role) { Mishap::Declined } else { Mishap::FailedAgain }
@@ -38,13 +39,13 @@ impl Remote {
     fn fails_at_random(&self, role: Role) -> bool {
         let until = Instant::now() + self.backend.settings.timeout();
         let controls = (0..CONTROLS_AFTER).take_while(|_| Instant::now() < until);
-        controls.map(|_| self.answers_a_control(role)).skip_while(|it| !it).any(|it| !it)
+        controls.map(|_| self.send_a_control(role).is_ok()).skip_while(|it| !it).any(|it| !it)
     }
 
-    fn answers_a_control(&self, role: Role) -> bool {
+    fn send_a_control(&self, role: Role) -> anyhow::Result<Output> {
         let probe = self.probes.iter().find(|it| it.role == role).unwrap_or(&self.probes[0]);
-        let _shared = self.company.read().unwrap();
-        self.send(&mut self.turn(probe.role, true), true, probe.role, &probe.input).is_ok()
+        let send = || self.send(&mut self.turn(probe.role, true), true, probe.role, &probe.input);
+        self.company.run(false, send)
     }
 }
 
