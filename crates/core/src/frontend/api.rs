@@ -54,6 +54,8 @@ pub enum Event<C: Code, T> {
     Unreachable(LinkId),
     /// Our right to use the servers has lapsed, as it does in a long pause. It may be renewed by then.
     AwaitingRenewal(Time),
+    /// We have learnt of an order, which may have withdrawn the versions of the queries that wait for that.
+    NewOrder,
     /// The fleet's membership, at the start and whenever it changes.
     Fleet(Arc<Ring>),
     /// All that the other frontends say in [`Action::Share`], whenever that changes.

@@ -309,3 +309,16 @@ fn only_a_query_with_time_to_spare_waits_for_a_renewal_and_only_until_that_is_du
         assert_eq!(h.outcome(5), Some(if is_renewed { &Outcome::Exact(5) } else { &refused }));
     }
 }
+
+#[test]
+fn a_query_that_awaits_a_renewal_is_not_sent_after_an_order() {
+    let h = &mut Harness::new(Policy::Auto, 1, 1);
+    h.handle(Event::AwaitingRenewal(Time::ZERO + Duration::from_secs(2)));
+    h.tell(h.link_to(0), Update::Serving { lanes: LANES, bundles: Vec::new() });
+    patient(h, 5, Priority::LIVE);
+    h.handle(Event::NewOrder);
+    h.offer(h.link_to(0));
+    h.run_until(500, &[]);
+    assert!(h.sent.is_empty());
+    assert_eq!(h.outcome(5), Some(&Outcome::Refused(Refusal::Unavailable)));
+}

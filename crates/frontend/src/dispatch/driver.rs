@@ -227,6 +227,9 @@ impl Driver {
         for link in self.offers.links_to_tell(&ours) {
             self.links.send(link.0, &Notice::Lease(ours.lease()).message());
         }
+        if self.offers.is_new_order(&ours) {
+            self.handle(Event::NewOrder, now());
+        }
         self.offers.announce(ours);
         self.review_offers();
     }

@@ -67,6 +67,10 @@ impl Offers {
         (self.ours, self.needs_review) = (ours, true);
     }
 
+    pub fn is_new_order(&self, next: &Announcement) -> bool {
+        !self.ours.has_epoch_of(next)
+    }
+
     /// Our announcement, if time has changed it.
     pub fn corrected(&self) -> Option<Announcement> {
         self.ours.corrected()

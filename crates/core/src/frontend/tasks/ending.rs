@@ -208,6 +208,14 @@ impl<C: Code, T> Tasks<C, T> {
         self.retry_later(id, now);
     }
 
+    pub fn stop_awaiting_renewal(&mut self, now: Time) {
+        self.renewal_due = now;
+        let waiting = self.table.iter().filter(|(_, task)| task.awaits_renewal);
+        for id in Vec::from_iter(waiting.map(|(&id, _)| id)) {
+            self.refuse(id, Refusal::Unavailable, now);
+        }
+    }
+
     /// Drops the clients that have gone, and ends their work unless a group needs it for another.
     pub fn abandon(&mut self, is_gone: impl Fn(&T) -> bool, now: Time) {
         let take_client = |(&id, task): (&JobId, &mut Task<C, T>)| {
