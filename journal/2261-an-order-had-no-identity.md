@@ -28,5 +28,5 @@ A lost `--place-on` was undone too. In the other direction, a restore that neede
 **What is left.**
 
 - If every node that read an order has gone before etcd loses it, nothing remembers it, as an expected failure shows. The same holds for a node that reaches none of those, until one of them reaches etcd.
-- Orders from commands of release 0.4 have no identity.
+- Orders from commands of release 0.4 have no identity, and nor do a rollout's steps. Only running nodes [keep those](2269-steps-and-unsigned-orders-were-lost.md).
 - A second restore of one cluster is told from a loss by its term alone, as is any restore if etcd refuses us its status. So it can still pass for a loss, which `deploy` or `rollout start` settles. A new `--initial-cluster-token` rules that out.

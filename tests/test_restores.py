@@ -15,6 +15,7 @@ from monitoring import is_ready
 from open_bugs import final_check, open_bug
 from test_cut_off import island
 from test_lost_stores import classifier, wait_for_nodes_to_follow, wipe_unseen
+from test_upgrade import previous  # noqa: F401
 from test_withdrawals import answer, cut_off
 
 
@@ -96,7 +97,9 @@ def test_a_restore_is_followed_though_the_store_was_refilled_first(nodes, images
     wait_until(lambda: answer(fleet, images[:1]) == "1", "the backup's version")
 
 
-def lose_an_order(nodes, order, meanwhile=lambda *pids: nullcontext()):
+def lose_an_order(
+    nodes, order, meanwhile=lambda *pids: nullcontext(), plan="--hold-s=0", **options
+):
     """Version 2 serves until the order, and etcd then returns with its disk from before that."""
     etcd, old_disk = nodes.enter_context(Etcd(nodes.folder)), nodes.folder / "old-disk"
     nodes.environment["TAILCUT_STORE"] = etcd.address
@@ -104,10 +107,10 @@ def lose_an_order(nodes, order, meanwhile=lambda *pids: nullcontext()):
         nodes.run("deploy", bundle, f"--bundle-store={nodes.folder}/bundles")
     (server := nodes.server()).ready()
     fleet = nodes.frontend()
-    nodes.run("rollout", "start", "2", "--hold-s=0")
+    nodes.run("rollout", "start", "2", plan)
     with frozen(etcd.process.pid):
         shutil.copytree(etcd.data, old_disk)
-    nodes.run(*order)
+    nodes.run(*order, **options)
     with meanwhile(server.process.pid, *fleet.pids("frontends")):
         etcd.__exit__()
         shutil.rmtree(etcd.data)
@@ -135,6 +138,30 @@ def test_an_order_holds_though_etcd_returns_with_an_old_disk(nodes, images, orde
     assert answer(fleet, images[:1]) in kept
     nodes.run("rollout", "start", "2", "--model=fashion", "--hold-s=0")
     wait_until(lambda: answer(fleet, images[:1]) == "2", "them to follow when they are told to")
+
+
+def test_so_does_an_order_of_the_previous_release(nodes, images, previous):  # noqa: F811
+    _, fleet = lose_an_order(nodes, ["rollout", "rollback"], program=previous)
+    wait_until_noticed(nodes)
+    assert answer(fleet, images[:1]) == "1"
+    nodes.run("rollout", "rollback")
+    wait_until_noticed(nodes, count=0)
+
+
+@pytest.mark.parametrize("plan", ["--hold-s=0", "--manual"])
+def test_lost_settings_hold_up_no_rollback_and_outlast_it(nodes, images, plan):
+    order = ["configure", "fashion", "--default-min-confidence=0.9"]
+    _, fleet = lose_an_order(nodes, order, plan=plan)
+    wait_until_noticed(nodes)
+    nodes.run("rollout", "rollback")
+    assert {answer(fleet, it[None]) for it in images[:60]} == {"1"}
+    assert "min_confidence 0.9" in nodes.run("status").stdout
+
+
+def test_a_lost_promotion_that_is_given_again_says_what_to_run(nodes):
+    lose_an_order(nodes, ["rollout", "promote"], plan="--manual")
+    wait_until_noticed(nodes)
+    assert "rollout start 2" in nodes.run("rollout", "promote", check=False).stderr
 
 
 def test_a_lost_order_can_be_given_again(nodes, images):

@@ -5,7 +5,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use tailcut_bundle::{Bundle, Manifest};
 
-use crate::records::{Model, Plan, Report, Transaction};
+use crate::records::{Model, Plan, Report, Settings, Transaction};
 use crate::status::warnings;
 use crate::store::Store;
 
@@ -63,10 +63,7 @@ pub async fn rejoin(
 ) -> Result<()> {
     let Some(warning) = warnings::foreign(model, fleet) else { return Ok(()) };
     let (name, digest) = (&model.name, &model.version(version)?.digest);
-    let mut foreign = fleet.iter().filter(|node| node.foreign.contains(name));
-    let is_theirs =
-        foreign.all(|node| node.memories.get(name).is_some_and(|it| it.digest == *digest));
-    ensure!(is_theirs || !plan.has_trial(), warning);
+    ensure!(is_theirs(fleet, name, digest) || !plan.has_trial(), warning);
     let settle = |transaction: &mut Transaction| {
         let model = transaction.existing_model()?;
         transaction.settle();
@@ -75,16 +72,41 @@ pub async fn rejoin(
     Model::transact(store, name, settle).await.map(drop)
 }
 
-/// Before a rollback, if nodes do not follow the record. They would take none of its steps, so it is
-/// only stored, if it ends on the version that they serve.
+/// Before a rollback, if nodes do not follow the record. Lost settings are first given again. If more was
+/// lost, the nodes would take none of its steps, so it is only stored, if it ends on their version.
 pub async fn roll_back_again(store: &dyn Store, fleet: &[Report], model: &Model) -> Result<()> {
-    let Some(warning) = warnings::foreign(model, fleet) else { return Ok(()) };
+    let (Some(warning), name) = (warnings::foreign(model, fleet), &model.name) else {
+        return Ok(());
+    };
+    if let Some(lost) = Transaction::of(store, name).await?.lost.filter(|it| it.model.is_some()) {
+        let restore = |it: &mut Settings| {
+            *it =
+                Settings { epoch: it.epoch, retired: it.retired.clone(), ..lost.settings.clone() };
+        };
+        Settings::update(store, name, restore).await?;
+        if Transaction::of(store, name).await?.lost.is_none() {
+            return Ok(());
+        }
+    }
     let finish = |transaction: &mut Transaction| {
         let model = transaction.existing_model()?.roll_back(0).ok().and_then(|it| it.rolled_back());
-        let theirs = transaction.lost.as_ref().and_then(|it| it.model.as_ref());
+        transaction.settle();
         model
-            .filter(|it| theirs.is_some_and(|theirs| theirs.current == it.current))
+            .filter(|it| is_theirs(fleet, name, &it.default_version().digest))
             .context(warning.clone())
     };
-    Model::transact(store, &model.name, finish).await.map(drop)
+    Model::transact(store, name, finish).await.map(drop)
+}
+
+/// For an order that goes on with a rollout, and would wait for ever for nodes that do not follow it.
+pub fn check_followed(fleet: &[Report], model: &Model) -> Result<()> {
+    let foreign = fleet.iter().filter(|node| node.foreign.contains(&model.name)).count();
+    ensure!(2 * foreign <= fleet.len(), warnings::foreign(model, fleet).unwrap_or_default());
+    Ok(())
+}
+
+/// Whether all the nodes that do not follow the model's record serve this bundle.
+fn is_theirs(fleet: &[Report], model: &str, digest: &str) -> bool {
+    let mut foreign = fleet.iter().filter(|node| node.foreign.contains(model));
+    foreign.all(|node| node.memories.get(model).is_some_and(|it| it.digest == digest))
 }

@@ -279,8 +279,10 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
             make_way(store, &name, version, &fleet).await?;
         }
     }
-    if let Order::Rollback(_) = order {
-        lost::roll_back_again(store, &fleet, &before).await?;
+    match order {
+        Order::Rollback(_) => lost::roll_back_again(store, &fleet, &before).await?,
+        Order::Canary { .. } | Order::Promote { .. } => lost::check_followed(&fleet, &before)?,
+        Order::Start(_) => {}
     }
     if order.needs_agreement() && mirror_of(&before).is_some() {
         (before, fleet) = ask_for_counts(store, &name).await?;

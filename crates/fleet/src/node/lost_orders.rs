@@ -1,11 +1,15 @@
-//! Keeps a node to the [orders that the store has lost](LostOrder).
+//! Keeps a node to the [orders that the store has lost](LostOrder), and to what else it has read
+//! and the store has forgotten: a rollout's steps, and the unsigned orders of the previous release.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
 
-use crate::records::{Contents, Kind, LostOrder, Model, Order, SignedOrder};
-use crate::store::{Section, Snapshot, Store};
+use crate::records::{
+    Contents, History, Kind, LostOrder, Model, Number, Order, Placement, SignedOrder, StoreId,
+    Terms,
+};
+use crate::store::{Election, Section, Snapshot, Store};
 
 /// All are by model.
 #[derive(Clone, Default)]
@@ -16,6 +20,49 @@ pub struct LostOrders {
     lost: BTreeMap<String, Order>,
     /// Those that no node has reported yet.
     unreported: BTreeMap<String, LostOrder>,
+    /// The last that we followed.
+    readings: BTreeMap<String, Reading>,
+}
+
+/// How far the store had come with one model.
+#[derive(Clone)]
+struct Reading {
+    store: StoreId,
+    election: Election,
+    history: History,
+    /// Those of its settings and of its record. The second starts anew only as the first grows.
+    epochs: (u64, u64),
+    terms: Terms,
+    placement: Placement,
+    is_lost: bool,
+}
+
+impl Reading {
+    fn of(name: &str, store: &Contents) -> Option<Self> {
+        let (key, settings, model) =
+            (store.key.as_ref()?, store.settings.get(name)?, store.models.get(name));
+        let number = Number { order: key.order, steps: 0 };
+        let terms = model.map(|it| Terms::of(it, settings.defaults, number));
+        (!store.damage.contains_key(name)).then_some(Self {
+            store: key.id(),
+            election: store.election?,
+            history: store.history_of(name),
+            epochs: (settings.epoch, model.map_or(0, |it| it.epoch)),
+            terms: terms.unwrap_or(Terms { number, ..Terms::default() }),
+            placement: settings.placement.clone(),
+            is_lost: false,
+        })
+    }
+
+    /// A store that has no record of the model has either removed it, or leaves the nodes to keep it.
+    fn is_lost_by(&self, now: &Self) -> bool {
+        now.store == self.store
+            && now.election.follows(self.election)
+            && (self.is_lost || now.epochs < self.epochs)
+            && !now.history.is_settled_since(&self.history)
+            && !now.terms.shares.is_empty()
+            && !(now.terms.are_like(&self.terms) && now.placement == self.placement)
+    }
 }
 
 impl LostOrders {
@@ -39,7 +86,14 @@ impl LostOrders {
                 }
             }
         }
-        for model in self.lost.keys().filter(|name| !before.concern(name)) {
+        for name in fresh.settings.keys().filter(|name| !self.lost.contains_key(*name)) {
+            let Some(now) = Reading::of(name, fresh) else { continue };
+            let lost = before.readings.get(name).filter(|it| it.is_lost_by(&now));
+            let kept = lost.map_or(now, |it| Reading { is_lost: true, ..it.clone() });
+            self.readings.insert(name.clone(), kept);
+        }
+        let names = self.lost.keys().chain(self.readings.keys());
+        for model in names.filter(|name| self.concern(name) && !before.concern(name)) {
             tracing::error!(
                 model,
                 "the store has lost orders that it confirmed; see `tailcut status`"
@@ -55,13 +109,17 @@ impl LostOrders {
     }
 
     pub fn concern(&self, model: &str) -> bool {
-        self.lost.contains_key(model)
+        self.lost.contains_key(model) || self.readings.get(model).is_some_and(|it| it.is_lost)
     }
 
     /// The models whose removal was lost, each with that order's id.
     pub fn undeployed(&self) -> impl Iterator<Item = (String, u64)> {
         let removals = self.lost.values().filter(|it| it.model.is_none());
-        removals.map(|it| (it.name.clone(), it.history.latest()))
+        let unsigned =
+            self.readings.iter().filter(|(_, it)| it.is_lost && it.terms.shares.is_empty());
+        removals
+            .map(|it| (it.name.clone(), it.history.latest()))
+            .chain(unsigned.map(|(name, it)| (name.clone(), it.terms.number.order)))
     }
 
     /// Tells the other nodes, unless one has since the store was `read`.

@@ -42,7 +42,11 @@ impl History {
 
     /// Whether this goes on from the `other`, or has been settled since the two parted.
     pub fn supersedes(&self, other: &Self) -> bool {
-        self.has(other.latest()) || self.settled_by.is_some_and(|id| !other.has(id))
+        self.has(other.latest()) || self.is_settled_since(other)
+    }
+
+    pub fn is_settled_since(&self, other: &Self) -> bool {
+        self.settled_by.is_some_and(|id| !other.has(id))
     }
 }
 
