@@ -249,6 +249,15 @@ def test_a_lost_order_holds_though_every_node_is_lost_with_it(nodes, images):
     final_check(seen == "1", seen)
 
 
+@open_bug("a node's word must not change a version, and nobody signed that order")
+def test_a_lost_order_of_the_previous_release_holds_for_later_nodes(nodes, previous):  # noqa: F811
+    lose_an_order(nodes, ["rollout", "rollback"], program=previous)
+    wait_until_noticed(nodes)
+    (server := nodes.server()).ready()
+    server.wait_for_log("loaded version")
+    final_check("loaded version 2" not in server.log.read_text(), server.log.read_text())
+
+
 def test_a_lost_removal_holds_for_them_too_until_the_model_is_deployed_again(nodes, images):
     _, old = lose_an_order(nodes, ["undeploy", "fashion", "--force"])
     wait_until_noticed(nodes)
