@@ -456,10 +456,8 @@ def test_two_that_differ_with_no_third_raise_an_alert(nodes, deployed):
     assert "wrong" not in ask(frontend, times=10) and not fences(nodes) and not is_out(nodes)
 
     start(nodes, "rare", None, "--inference-threads=2")
-    wait_for_links(frontend, 3)
-    wait_until(lambda: ask(frontend)["right"], "a server of another class to answer")
+    assert "wrong" not in ask_until(lambda: list(fences(nodes)) == ["bad"], "its vote", frontend)
     assert set(ask(frontend, times=10)) == RIGHT
-    assert set(ask_until(lambda: list(fences(nodes)) == ["bad"], "its vote", frontend)) == RIGHT
 
 
 def test_past_a_fifth_of_the_fleet_a_wrong_server_raises_an_alert_and_stays_out(nodes, deployed):

@@ -9,7 +9,8 @@ import processors
 from fleets import DEMO_BUNDLE, wait_until
 from open_bugs import final_check, open_bug
 from test_known_answers import in_int8, scores, server_on
-from wrong_servers import runs, stop, wait_for_links
+from test_models import is_ready
+from wrong_servers import kill, runs, stop, wait_for_links
 
 
 def distinct_answers(frontend, images) -> int:
@@ -62,6 +63,35 @@ def test_an_operator_can_move_it_to_another_kind(nodes, images, order):
         for _ in range(2):
             server_on(nodes, processors.AVX2)
     wait_until(lambda: scores(frontend, images[:100]) and runs(rare), "the other kind to serve")
+
+
+def test_so_does_placing_it_there(nodes, images):
+    _, rare, frontend = mixed_fleet(nodes, images)
+    assert scores(frontend, images[:1])
+    nodes.run("configure", "fashion", "--place-on=rare")
+    wait_until(lambda: scores(frontend, images[:1]) and runs(rare), "the other kind to serve")
+
+
+def test_so_does_starting_the_fleet_again_with_only_that_kind(nodes, images):
+    common, rare, frontend = mixed_fleet(nodes, images)
+    stored = nodes.folder / "store/suspects/processors"
+    wait_until(stored.exists, "the choice to be stored")
+    kill(frontend)
+    stop(*common, rare)
+    server_on(nodes, processors.AVX2).ready()
+    frontend = nodes.frontend()
+    wait_until(lambda: '"has_avx2":true' in stored.read_text(), "another choice")
+    wait_until(lambda: scores(frontend, images[:1]), "the other kind to serve")
+
+
+def test_servers_that_crash_and_return_under_new_names_do_not_count_twice(nodes, images):
+    _, rare, frontend = mixed_fleet(nodes, images)
+    first = scores(frontend, images[:100])
+    for _ in range(2):
+        rare.process.kill()
+        (rare := server_on(nodes, processors.AVX2)).ready()
+        wait_until(lambda it=rare: is_ready(it.ready()["metrics"]), "the frontend to reach it")
+    assert first and scores(frontend, images[:100]) == first
 
 
 @open_bug("the other kind rounds differently, and is all that is left")

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::cleanup::Peers;
 use super::context::{Context, publish};
@@ -26,6 +26,7 @@ const LONGEST_REBUILD_INTERVAL: Duration = Duration::from_secs(2);
 /// Between those, it rests this many times as long as a rebuild takes.
 const REST_FACTOR: u32 = 100;
 const CONFIRM_IN_TURN: Duration = Duration::from_secs(3);
+const DIAL_WITHIN: Duration = Duration::from_secs(2);
 const FORGET_INTERVAL: Duration = Duration::from_secs(5);
 
 pub async fn follow(context: Arc<Context>) {
@@ -88,7 +89,23 @@ pub async fn follow(context: Arc<Context>) {
         // Frontends that see other members would otherwise overrule each other without end.
         let (inputs, drained) = ((servers.clone(), placements.clone()), roster.take_drained());
         if inputs != chosen_for {
-            placements.choose(&mut choices, &cell, &servers, &drained);
+            // The dead stay listed for a while beside their successors, and must not make a majority.
+            let (mut trial, mut counted, mut dials) = (choices.clone(), Vec::new(), JoinSet::new());
+            placements.choose(&mut trial, &cell, &servers, &drained);
+            let mut addresses = BTreeSet::new();
+            for server in servers.iter().cloned() {
+                if !trial.promote(&choices, &server) {
+                    counted.push(server);
+                } else if addresses.insert(server.address.clone()) {
+                    let dialer = dialer.clone();
+                    dials.spawn(async move {
+                        let is_alive = timeout(DIAL_WITHIN, answers(&dialer, &server)).await;
+                        (is_alive == Ok(true)).then_some(server)
+                    });
+                }
+            }
+            counted.extend(dials.join_all().await.into_iter().flatten());
+            placements.choose(&mut choices, &cell, &counted, &drained);
             chosen_for = inputs;
         }
         let chosen = choices.of_cell(&cell);

@@ -2,7 +2,7 @@
 //!
 //! Sound processors of two kinds give such a model scores that are up to 0.18 apart, and both cannot be
 //! exact. The commonest kind is chosen, and the store keeps that choice. It is made again when servers
-//! are added or drained, and never because some were lost.
+//! are added, drained or placed, or the others have all restarted, and never because some were lost.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,13 +14,14 @@ use tailcut_core::Digest;
 use tokio::sync::watch;
 
 use super::context::Context;
-use crate::records::Member;
 use crate::records::checksum::Checksum;
+use crate::records::{Member, Placement};
 use crate::store::{Section, Store};
 
 /// It is among the suspects, where frontends may write.
 pub const KEY: &str = "processors";
-const MOST_REMEMBERED: usize = 1024;
+const MOST_REMEMBERED: usize = 512;
+const MOST_BYSTANDERS: usize = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// What the runtime chooses its integer kernels by. Unlike a numeric class, no upgrade changes it.
@@ -50,18 +51,28 @@ pub struct Choice {
     kind: Kind,
     /// How many servers the next commonest kind had.
     runner_up: usize,
+    placed: Vec<Placement>,
+    /// Processes of other kinds. If all have gone, ours may have been drained while no frontend ran.
+    bystanders: Vec<String>,
 }
 
 impl Choice {
     /// Chooses among a model's `servers`, unless the `last` choice stands.
-    pub fn new(servers: &[&Member], last: Option<&Self>, drained: &[Member]) -> Option<Self> {
+    pub fn new(
+        servers: &[&Member],
+        placed: &[Placement],
+        last: Option<&Self>,
+        drained: &[Member],
+    ) -> Option<Self> {
         let mut counts = BTreeMap::<Kind, usize>::new();
         for kind in servers.iter().filter_map(|it| Kind::of(it)) {
             *counts.entry(kind).or_default() += 1;
         }
         let runner_up = |to: &Kind| counts.iter().filter(|it| it.0 != to).map(|it| *it.1).max();
         let is_chosen = |kind: &Kind| last.is_some_and(|it| it.kind == *kind);
-        let was_drained = drained.iter().filter_map(Kind::of).any(|it| is_chosen(&it));
+        let runs = |process| servers.iter().any(|it| it.process.as_ref() == Some(process));
+        let was_drained = drained.iter().filter_map(Kind::of).any(|it| is_chosen(&it))
+            || last.is_some_and(|it| it.placed != placed || !it.bystanders.iter().any(runs));
         let has_grown = last.is_none_or(|it| runner_up(&it.kind) > Some(it.runner_up));
         if !was_drained && !has_grown {
             return last.cloned();
@@ -70,7 +81,13 @@ impl Choice {
         let weight = |kind| if is_chosen(kind) && !has_grown { 3 } else { 1 };
         let (kind, _) =
             counts.iter().max_by_key(|&(kind, n)| (n * weight(kind), is_chosen(kind)))?;
-        Some(Self { kind: kind.clone(), runner_up: runner_up(kind).unwrap_or(0) })
+        let others = servers.iter().filter(|it| Kind::of(it).is_some_and(|it| it != *kind));
+        Some(Self {
+            kind: kind.clone(),
+            runner_up: runner_up(kind).unwrap_or(0),
+            placed: placed.to_vec(),
+            bystanders: others.filter_map(|it| it.process.clone()).take(MOST_BYSTANDERS).collect(),
+        })
     }
 
     pub fn bars(&self, server: &Member) -> bool {
@@ -93,6 +110,13 @@ impl Choices {
     pub fn of_cell(&self, cell: &str) -> BTreeMap<Digest, Choice> {
         let own = self.choices.iter().filter(|it| it.0.0 == cell);
         own.map(|it| (it.0.1, it.1.clone())).collect()
+    }
+
+    /// Whether the server would get a bundle that it was barred from `before`.
+    pub fn promote(&self, before: &Self, server: &Member) -> bool {
+        let was_barred = |key| before.choices.iter().any(|it| &it.0 == key && it.1.bars(server));
+        let mut changed = self.choices.iter().filter(|it| !before.choices.contains(it));
+        changed.any(|(key, choice)| !choice.bars(server) && was_barred(key))
     }
 
     pub fn set(&mut self, key: (String, Digest), choice: Choice) {

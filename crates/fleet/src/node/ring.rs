@@ -30,7 +30,7 @@ impl Placements {
         let last = choices.of_cell(cell);
         for (bundle, own) in &self.coarse {
             let holders = Vec::from_iter(holders(servers, own));
-            if let Some(choice) = Choice::new(&holders, last.get(bundle), drained) {
+            if let Some(choice) = Choice::new(&holders, own, last.get(bundle), drained) {
                 choices.set((cell.to_owned(), *bundle), choice);
             }
         }
@@ -61,7 +61,7 @@ pub fn build(
     };
     let known = placements.coarse.iter().map(|it| it.0).chain(choices.keys().copied());
     let unlike = known.map(|bundle| (bundle, choices.get(&bundle).map(barred).unwrap_or_default()));
-    let otherwise = Choice::new(&Vec::from_iter(servers), None, &[]);
+    let otherwise = Choice::new(&Vec::from_iter(servers), &[], None, &[]);
     let ring =
         ring.with_unlike(unlike.collect(), otherwise.as_ref().map(barred).unwrap_or_default());
     if placements.all.iter().all(Placement::is_everywhere) {
