@@ -33,6 +33,7 @@ from variants import constant, ending_in, node, run
 
 # A library with bugs, which an image's brightest pixel brings out. No probe's is that dark.
 CRASHES, HANGS, WAITS, READS_A_TABLE, IS_SLOW = 7, 9, 11, 13, 15
+LOST_AT_THE_DOOR = {"deadline (frontend_pause)", "deadline (client)", "overloaded (socket)"}
 BUGGY = f"""
     #define _GNU_SOURCE
     #include <dlfcn.h>
@@ -331,11 +332,13 @@ def flood(nodes, images, kinds: list[int], deadline_ms: int, queries: int) -> tu
 
     def use(index: int) -> str:
         time.sleep(max(0, began + index / 200 - time.monotonic()))
-        query, sent = (fleets[index % 3], "g", images[index % len(images), None]), time.monotonic()
-        outcome = ask(*query)
-        # Nothing can answer while the machine is away, so that query says nothing of the flood.
-        if outcome != "answered" and machine.longest_since(sent) > 0.6 * deadline_ms / 1000:
-            return ask(*query)
+        sent, outcome = (
+            time.monotonic(),
+            ask(fleets[index % 3], "g", images[index % len(images), None]),
+        )
+        # The frontend must say that no server had the time, and a watcher must have seen why.
+        if outcome in LOST_AT_THE_DOOR and machine.longest_since(sent) > 0.6 * deadline_ms / 1000:
+            return "paused"
         return outcome
 
     with ThreadPoolExecutor(24) as attackers, ThreadPoolExecutor(64) as users:
@@ -356,7 +359,8 @@ def flood(nodes, images, kinds: list[int], deadline_ms: int, queries: int) -> tu
 def test_a_flood_ends_no_server_and_costs_another_tenant_little(nodes, images, kinds):
     deploy(nodes, ARC_TANGENT)
     seen, servers = flood(nodes, images, kinds, deadline_ms=500, queries=4000)
-    assert seen["answered"] > 0.999 * 4000, seen
+    print(seen)
+    assert seen["answered"] > 0.999 * (4000 - seen["paused"]) and seen["paused"] < 80, seen
     assert sum(map(lost_jobs, servers)) > 0
     for server in servers:
         assert server.process.poll() is None and "out of service" not in server.log.read_text()
