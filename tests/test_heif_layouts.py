@@ -180,3 +180,12 @@ def test_a_grid_is_refused_wherever_it_is_cut(heic, tmp_path, kind):  # noqa: F8
     cut = [file[:at] + fill * (len(file) - at) for at in places for fill in (b"", b"\xaa")]
     whole, *others = prepared(tmp_path, [file, *cut])
     assert whole is not None and [row is None for row in others] == [True] * len(cut)
+
+
+def test_greys_in_a_limited_range_are_stretched_before_alpha_is_divided_out(tmp_path):
+    clear = SCENE.copy()
+    clear.putalpha(128)
+    file = saved(
+        "AVIF", clear, quality=95, subsampling="4:0:0", range="limited", alpha_premultiplied=True
+    )
+    assert distance(tmp_path, file, SCENE.convert("L")) < 3

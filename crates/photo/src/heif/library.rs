@@ -150,6 +150,7 @@ impl Library {
         file: &[u8],
         is_avif: bool,
         is_premultiplied: bool,
+        must_stretch: bool,
     ) -> Result<RgbImage, PhotoError> {
         let options = self.options(is_avif)?;
         let (form, depth) =
@@ -176,6 +177,8 @@ impl Library {
             for row in 0..height {
                 let row =
                     std::slice::from_raw_parts(plane.add(row * stride as usize), depth * width);
+                let stretched = must_stretch.then(|| in_full_range(row, depth));
+                let row = stretched.as_deref().unwrap_or(row);
                 match is_premultiplied {
                     true => pixels.extend(row.as_chunks().0.iter().flat_map(divided_by_alpha)),
                     false => pixels.extend(row),
@@ -184,6 +187,15 @@ impl Library {
             Ok(RgbImage::from_raw(width as u32, height as u32, pixels).expect("they fill it"))
         }
     }
+}
+
+/// A pixel has `depth` values, of which a fourth is its alpha.
+fn in_full_range(row: &[u8], depth: usize) -> Vec<u8> {
+    let stretched = |grey: u8| ((u16::from(grey.clamp(16, 235) - 16) * 255 + 109) / 219) as u8;
+    row.iter()
+        .enumerate()
+        .map(|(at, &it)| if at % depth < 3 { stretched(it) } else { it })
+        .collect()
 }
 
 fn divided_by_alpha(&[red, green, blue, alpha]: &[u8; 4]) -> [u8; 3] {

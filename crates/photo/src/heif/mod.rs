@@ -64,11 +64,8 @@ impl<'a> Decoder<'a> {
         }
         // libheif leaves greys in a limited range as they are, so we stretch those.
         let mended = mended(file, &main, has_full_range || main.is_grey);
-        let mut image = library.decode(&mended, is_avif, main.is_premultiplied)?;
-        if main.is_grey && !has_full_range {
-            let stretched = |grey: u8| (u16::from(grey.clamp(16, 235) - 16) * 255 + 109) / 219;
-            image.iter_mut().for_each(|grey| *grey = stretched(*grey) as u8);
-        }
+        let must_stretch = main.is_grey && !has_full_range;
+        let image = library.decode(&mended, is_avif, main.is_premultiplied, must_stretch)?;
         // The library has turned it upright.
         let size = [image.width(), image.height()];
         let fits = specs.iter().map(|spec| Fit::new(size, 1, Orientation::NoTransforms, spec));
