@@ -20,6 +20,7 @@ from tailcut.train import Unusable
 from tailcut.train.model import Model
 from test_client import SLOW
 from test_outputs import write_tagger
+from test_upgrade import PREVIOUS
 from variants import SIGMOID, UNIT_VECTOR, constant, ending_in, node, widened
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
@@ -319,3 +320,15 @@ def test_up_starts_with_the_same_command_after_an_upgrade(tmp_path):
     _, before = follow_up(tmp_path, *mine, "--form=logits", "--reduce-to=256")
     said, after = follow_up(tmp_path, *mine)
     assert after == before and "reduces large JPEGs" in said
+
+
+def test_release_0_4_can_roll_out_a_successor_to_logits_of_unknown_form(nodes, tmp_path):
+    model = write_tagger(tmp_path / "m.onnx", "Identity")
+    nodes.run("deploy", model)
+    nodes.server().ready()
+    nodes.frontend()
+    nodes.run("deploy", write_tagger(tmp_path / "n.onnx", "Sigmoid"), "--name=m", "--version=3")
+    assert "does not give logits" in nodes.run("rollout", "start", "3", check=False).stderr
+    nodes.run("deploy", model, "--version=2", program=PREVIOUS)
+    started = nodes.run("rollout", "start", "2", "--hold-s=0", program=PREVIOUS, check=False)
+    assert started.returncode == 0, started.stderr

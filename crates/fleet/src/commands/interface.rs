@@ -17,7 +17,9 @@ use crate::store::Address;
 
 /// The machine that gives an order need not be able to reach the bundle store.
 const FETCH_WITHIN: Duration = Duration::from_secs(3);
-/// A classifier's logits will do, and so will a tagger's.
+const CLASS_SCORES: &str = "give class scores";
+/// A classifier's logits will do, and so will a tagger's. It is never stored, since release 0.4 would
+/// ask those very words of the next version.
 const ANY_LOGITS: &str = "give logits";
 
 /// What clients may rely on besides [`Version::tensors`], in words.
@@ -27,16 +29,21 @@ pub fn offers(manifest: &Manifest) -> BTreeSet<String> {
         format!("give the output {} {} {row:?}", output.name, output.datatype)
     });
     let photos = (!manifest.input.tensors_only).then(|| "take photos".to_owned());
-    let scores = (!manifest.output.is_absent()).then(|| "give class scores".to_owned());
-    let form = scores.as_ref().map(|_| match manifest.output.may_be_tags {
-        true => ANY_LOGITS.to_owned(),
-        false => scores_as(manifest.output.form),
-    });
+    let scores = (!manifest.output.is_absent()).then(|| CLASS_SCORES.to_owned());
+    let has_form = scores.is_some() && !manifest.output.may_be_tags;
+    let form = has_form.then(|| scores_as(manifest.output.form));
     outputs.chain(photos).chain(scores).chain(form).chain(pixels(&manifest.input)).collect()
 }
 
 fn scores_as(form: Form) -> String {
     format!("give its scores as {}", word(&form))
+}
+
+/// Scores that name no form are logits of some kind.
+fn with_implied(offers: &BTreeSet<String>) -> BTreeSet<String> {
+    let has_form = Form::value_variants().iter().any(|&it| offers.contains(&scores_as(it)));
+    let implied = (offers.contains(CLASS_SCORES) && !has_form).then(|| ANY_LOGITS.to_owned());
+    offers.iter().cloned().chain(implied).collect()
 }
 
 fn is_offered(offer: &str, by: &BTreeSet<String>) -> bool {
@@ -110,6 +117,7 @@ impl Interfaces {
         );
         let [old, new] = [old, new].map(|it| it.offers.as_ref().or(self.0.get(&it.digest)));
         let Some((old, new)) = old.zip(new) else { return Ok(()) };
+        let (old, new) = (&with_implied(old), &with_implied(new));
         let lost = Vec::from_iter(old.iter().filter(|it| !is_offered(it, new)).cloned());
         let loses_form =
             new.contains(ANY_LOGITS) && !old.contains(ANY_LOGITS) && is_offered(ANY_LOGITS, old);
