@@ -163,6 +163,82 @@ Entries from 1800 go here, in order.
 - [2156](2156-expected-failures-fail-for-their-own-reason.md) An expected failure fails for its own reason
 - [2160](2160-the-changed-tests-checked.md) The changed tests, checked independently
 - [2161](2161-what-the-fixes-cost-the-real-job.md) What the fixes cost the real job
+- [2200](2200-a-lone-server-was-never-compared.md) A server that was alone in its class was never compared
+- [2201](2201-only-the-accused-kept-the-input.md) A sound server needed `unfence` once its accuser had stopped
+- [2202](2202-peers-of-release-0.3.md) Code that only kept peers of release 0.3 running
+- [2203](2203-a-fault-changed-the-kind-of-processor.md) A fault changed the kind of processor that served
+- [2204](2204-a-fence-was-lost-with-its-container.md) A fence was lost with its container
+- [2205](2205-an-older-unfence-was-undone.md) Release 0.4's `unfence` was confirmed, and then undone
+- [2206](2206-steered-reconstructions.md) One hostile image steered its group's reconstructions
+- [2207](2207-restarts-confined-an-innocent-tenant.md) Backends that restarted in turn got an innocent tenant confined
+- [2208](2208-one-busy-input-stopped-reconstructions.md) One busy input stopped its tenant's reconstructions
+- [2209](2209-racks-limits-and-harmful-redundancy.md) A late member's rack, the limit on rebuilding, and redundancy that does harm
+- [2210](2210-four-contradictions.md) Four places where the documents contradicted each other
+- [2230](2230-an-error-counts-only-beside-a-control.md) A backend's error counts only beside a control
+- [2231](2231-a-query-left-its-statistics-to-the-next.md) A query left its statistics to the next
+- [2232](2232-a-busy-servers-test-under-plain.md) A busy server's test runs under `plain` again
+- [2233](2233-room-for-jobs.md) Room for jobs under a memory limit
+- [2234](2234-a-live-query-passes-a-patient-batch.md) A live query passes a patient batch
+- [2235](2235-int8-kernels-saturated-other-pairs.md) The int8 kernels saturated other pairs
+- [2236](2236-a-restart-lost-the-largest-model.md) A restart lost the largest model
+- [2237](2237-one-near-tie-ended-sampling.md) One near tie ended sampling
+- [2238](2238-three-leads-in-the-server.md) Three leads in the server, and two documents' claims
+- [2260](2260-a-withdrawal-counted-from-its-last-step.md) A withdrawal's 2 s were counted from its last step
+- [2261](2261-an-order-had-no-identity.md) An order had no identity, so its loss could be hidden
+- [2262](2262-the-standby-left-too-soon.md) A secured rollout's standby left too soon
+- [2263](2263-the-check-ignored-disputes-and-damage.md) `status --check` ignored disputes and damaged records
+- [2264](2264-a-sound-canary-was-blamed-for-the-load.md) A sound canary was blamed for its clients' load
+- [2265](2265-helm-succeeded-beside-another-version.md) Helm succeeded though its version had been rolled back
+- [2266](2266-what-no-reader-can-tell-apart.md) Five open bugs that no reader of the store can tell from sound use
+- [2267](2267-five-contradictions-and-three-leads.md) Five contradictions in the documents, and three leads
+- [2268](2268-a-silent-member-outlasted-the-grace.md) A silent member of etcd outlasted the servers' grace
+- [2269](2269-steps-and-unsigned-orders-were-lost.md) Lost steps and unsigned orders were followed back
+- [2290](2290-audit-lines-died-with-their-frontend.md) The audit log's last lines died with their frontend
+- [2291](2291-old-tags-passed-for-another-folders.md) Lines of release 0.4 passed for another folder's
+- [2292](2292-a-move-to-another-disk-lost-audit-lines.md) A move to another disk lost lines of the audit log
+- [2293](2293-the-audits-last-two-suspects.md) The last two suspects for the audit's late refusals
+- [2294](2294-the-audit-never-ran-a-slow-model.md) The audit never ran a model that takes real time
+- [2295](2295-made-up-tokens-took-half-of-the-calls.md) Made-up tokens took half of a proxy's calls
+- [2296](2296-tag-got-nothing-through-a-slow-link.md) `tag` got almost nothing through a slow link
+- [2297](2297-small-queries-waited-behind-medium-ones.md) Small queries waited behind albums and large answers
+- [2298](2298-a-large-photo-kept-anothers-tags.md) A photo over the limit kept another's tags
+- [2299](2299-five-places-where-the-documents-disagreed.md) Five places where the documents disagreed
+- [2300](2300-a-full-network-collapsed-the-fleet.md) A full network collapsed the fleet
+- [2301](2301-two-tests-that-failed-at-times.md) Two tests that failed at times
+- [2302](2302-a-proxy-shook-hands-on-its-serving-thread.md) A proxy shook hands on its serving thread
+- [2303](2303-a-limit-on-file-size-ended-a-frontend.md) A limit on the size of files ended a frontend
+- [2304](2304-what-a-door-still-cannot-do.md) What a door still cannot do
+- [2320](2320-logits-of-an-unknown-form.md) Logits of an unknown form
+- [2321](2321-timm-cannot-mark-a-tagger.md) timm's configuration cannot mark a tagger
+- [2322](2322-a-switch-that-is-null.md) A processor's switch that is null
+- [2323](2323-one-image-in-two-calls.md) One PIL image in two calls
+- [2324](2324-avifs-with-wrong-pixels.md) Sound AVIFs got wrong pixels
+- [2325](2325-a-decoder-that-is-missing.md) A missing decoder changed the result in silence
+- [2326](2326-a-class-with-no-photo.md) A rare class with no photo was not guarded
+- [2327](2327-a-phones-jpeg-was-late.md) A phone's JPEG was late
+- [2328](2328-values-that-a-model-picks.md) Values that a model picks passed for its classes
+- [2329](2329-resuming-train.md) A resumed `train` chose its stem again
+- [2330](2330-the-demo-timed-a-busy-machine.md) The demo timed a busy machine
+- [2331](2331-jpegs-that-stay-refused.md) Arithmetic JPEGs stay refused
+- [2332](2332-two-promises-about-photos.md) Two promises about photos
+- [2333](2333-two-tests-that-failed-at-times.md) Two tests that failed at times
+- [2334](2334-a-cut-grid-was-answered.md) A tiled HEIC or AVIF that was cut off was answered
+- [2335](2335-exif-hid-a-webps-hole.md) EXIF hid a hole in a WebP
+- [2336](2336-numbered-class-folders.md) `eval` misread numbered folders
+- [2337](2337-up-after-an-upgrade.md) `up` did not start after an upgrade
+- [2350](2350-one-slow-job-cost-a-tenant-its-protection.md) One slow job cost a tenant its protection from a flood
+- [2351](2351-long-jobs-were-stopped-for-ever.md) Long jobs were stopped for ever
+- [2352](2352-equal-rows-failed-in-turn.md) Equal rows failed in turn
+- [2353](2353-a-hanging-job-was-stopped-and-sent-without-end.md) A hanging job was stopped and sent again without end
+- [2354](2354-a-frontend-woke-before-its-vote.md) A frontend woke before its vote
+- [2355](2355-frozen-servers-passed-for-a-slow-model.md) Frozen servers passed for a slow model
+- [2356](2356-upgraded-records-had-no-checksum.md) Upgraded records had no checksum
+- [2357](2357-a-lower-priority-made-no-way.md) A lower priority made no way
+- [2358](2358-coded-rebuilt-with-time-to-spare.md) `coded` rebuilt with time to spare
+- [2359](2359-where-the-manual-falls-short-of-the-brief.md) Where the manual falls short of the brief
+- [2360](2360-an-offer-that-release-0-4-could-not-match.md) An offer that release 0.4 could not match
+- [2361](2361-alpha-was-divided-out-too-soon.md) Alpha was divided out too soon
+- [2370](2370-the-slow-drills-missed-planted-breaches.md) The drills with a slow model missed planted breaches
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
