@@ -86,20 +86,11 @@ def test_more_large_photos_than_a_frontend_can_decode(start_fleet):
 
 @pytest.mark.parametrize("has_ever_finished", [False, True])
 def test_a_deadline_under_the_models_time(start_fleet, images, query, has_ever_finished):
-    # A pause of over 62 ms is a second trouble, which all 16 clients are rightly told of at once.
-    # Only then is the drill void.
-    for tries_left in reversed(range(5)):
-        fleet = start_fleet(deadline_ms=500, median_ms=1000, lanes=4)
-        patient = json_request(images[:16], {"timeout": 30_000_000})
-        for _ in range(4 * has_ever_finished):
-            assert request(fleet, INFER, patient)[0] == 200
-        try:
-            with asking(fleet, 16, INFER, query) as told:
-                check(fleet, told, {"slow_model"}, "Allow a longer deadline")
-            return
-        except AssertionError:
-            if not (told["frontend_pause"] and tries_left):
-                raise
+    fleet = start_fleet(deadline_ms=500, median_ms=1000, lanes=4)
+    for _ in range(4 * has_ever_finished):
+        assert request(fleet, INFER, json_request(images[:16], {"timeout": 30_000_000}))[0] == 200
+    with asking(fleet, 16, INFER, query) as told:
+        check(fleet, told, {"slow_model"}, "Allow a longer deadline")
 
 
 def test_too_few_servers(start_fleet, query):

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import time
 from pathlib import Path
 
 import numpy as np
@@ -154,7 +155,9 @@ def test_each_release_serves_what_the_other_deployed(nodes):
 def test_a_wrong_server_does_not_serve_what_release_0_3_deployed(nodes, images):
     nodes.run("deploy", DEMO_BUNDLE, program=OLDEST)
     server_on(nodes, processors.ROUNDING_UP).ready()
-    final_check(not (given := scores(nodes.frontend(), images[:1])), given)
+    fleet, end = nodes.frontend(), time.monotonic() + PATIENCE_S
+    while time.monotonic() < end:
+        final_check(not (given := scores(fleet, images[:1])), given)
 
 
 def test_release_0_3_cannot_erase_them(nodes):

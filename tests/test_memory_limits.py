@@ -71,6 +71,29 @@ def test_an_input_that_takes_all_memory_in_a_slow_models_usual_time_is_quarantin
     steps += [node("Expand", ["light", "size"], ["row"]), node("ReduceMax", ["row"], ["one"])]
     steps += [node("Expand", ["one", "side"], ["square"]), node("MatMul", ["square"] * 2, ["wide"])]
     deploy(nodes, steps + ADDING_ITS_MOST)
+    server_in_500_mib(nodes, image).ready()
+    fleet = nodes.frontend()
+    assert "quarantined" in (
+        request(fleet, INFER, json_request(BLACK))[1]["reason"] for _ in range(4)
+    )
+
+
+def test_one_that_takes_it_step_by_step_is_stopped_before_the_kernel_must(nodes, image):
+    """Each step keeps 4 MiB, so the last 96 MiB take many times the 20 ms between two looks."""
+    steps = [*LIGHT, constant("dark", np.float32(0.5)), node("Less", ["light", "dark"], ["is_odd"])]
+    steps += [constant("large", [1 << 20]), constant("small", [2]), constant("side", [600, 600])]
+    steps += [node("Where", ["is_odd", "large", "small"], ["size"]), node("Sin", ["light"], ["s0"])]
+    for it in range(count := 160):
+        steps += [
+            node("Expand", [f"s{it}", "size"], [f"row{it}"]),
+            node("ReduceMax", [f"row{it}"], [f"one{it}"]),
+            node("Expand", [f"one{it}", "side"], [f"square{it}"]),
+            node("MatMul", [f"square{it}"] * 2, [f"product{it}"]),
+            node("ReduceMax", [f"product{it}"], [f"top{it}"]),
+            node("Sin", [f"top{it}"], [f"s{it + 1}"]),
+        ]
+    steps += [node("Sum", [f"s{count}", *(f"row{it}" for it in range(count))], ["wide"])]
+    deploy(nodes, steps + ADDING_ITS_MOST)
     # On one core, whatever pauses the server pauses its worker too.
     (server := server_in_500_mib(nodes, image, ONE_CORE)).ready()
     fleet = nodes.frontend()

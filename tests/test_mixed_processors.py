@@ -97,7 +97,7 @@ def test_servers_that_crash_and_return_under_new_names_do_not_count_twice(nodes,
 @open_bug("the other kind rounds differently, and is all that is left")
 def test_such_a_move_changes_no_score(nodes, images):
     common, _, frontend = mixed_fleet(nodes, images)
-    first = scores(frontend, images[:100])
+    first = wait_until(lambda: scores(frontend, images[:100]), "the first answers")
     stop(*common)
     final_check(wait_until(lambda: scores(frontend, images[:100]), "answers") == first, first)
 

@@ -5,6 +5,7 @@ import socket
 import time
 from contextlib import suppress
 from pathlib import Path
+from urllib.request import urlopen
 
 from clients import connect, request
 from fleets import DEMO_BUNDLE, ROOT, copy_of, wait_until
@@ -54,15 +55,25 @@ def test_a_client_that_stops_reading_for_long_loses_no_response(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.server().ready()
     fleet = nodes.frontend(flags=["--read-timeout-ms=1000"])
-    ask, count = b"GET /metrics HTTP/1.1\r\nhost: a\r\n\r\n", 1000
+    with urlopen(f"http://{fleet.http}/metrics") as response:
+        page = len(response.read())
+    # Twice what the two sockets can hold.
+    most_sent = int(Path("/proc/sys/net/ipv4/tcp_wmem").read_text().split()[2])
+    most_received = 1 << 18
+    count = max(1000, 2 * (most_sent + most_received) // page)
+    ask, received = b"GET /metrics HTTP/1.1\r\nhost: a\r\n\r\n", bytearray()
     with connect(fleet.http) as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, most_received // 2)
         established = f":{connection.getsockname()[1]:04X} 01 "
         connection.sendall(ask * count)
         with suppress(AssertionError):
             # The table can miss a line while it changes.
             tables = lambda: "".join(Path("/proc/net/tcp").read_text() for _ in range(3))  # noqa: E731
             wait_until(lambda: established not in tables(), "it to hang up")
-        connection.shutdown(socket.SHUT_WR)
-        got = b"".join(iter(lambda: connection.recv(1 << 20), b"")).count(b"HTTP/1.1 200")
-    assert got
+        with suppress(OSError):
+            connection.shutdown(socket.SHUT_WR)
+        with suppress(ConnectionError):
+            while piece := connection.recv(1 << 20):
+                received += piece
+    assert (got := received.count(b"HTTP/1.1 200"))
     final_check(got == count, got)

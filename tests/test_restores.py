@@ -5,7 +5,7 @@ import os
 import shutil
 import signal
 import time
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 
 import pytest
 
@@ -231,6 +231,20 @@ def test_a_lost_order_holds_for_nodes_that_start_afterwards(nodes, images):
     nodes.run("rollout", "rollback")
     nodes.run("rollout", "start", "2", "--hold-s=1")
     assert answer(fleet, images[:1]) == "2"
+
+
+@open_bug("only the nodes that were running remember the order, until one has read the store")
+def test_a_lost_order_holds_for_nodes_that_start_before_the_others_look(nodes, images):
+    with ExitStack() as stack:
+
+        def paused(*pids):
+            return nullcontext(stack.enter_context(frozen(*pids)))
+
+        lose_an_order(nodes, ["rollout", "rollback"], paused)
+        nodes.server().ready()
+        fleet = nodes.frontend()
+        seen = wait_until(lambda: {answer(fleet, images[:1])} & {"1", "2"}, "an answer")
+    final_check(seen != {"2"}, seen)
 
 
 @open_bug("nothing is left that remembers the order")

@@ -91,6 +91,7 @@ def test_a_rollout_ends_though_its_commands_machine_stops(tmp_path):
             wait_until(lambda: rollout_of(fleet), "the order")
             for pid in list(with_descendants(command.pid)):
                 os.kill(pid, signal.SIGKILL)
+            fleet.kill_standbys()
         wait_until(lambda: fleet.status()["models"][0]["loaded_on"]["2"] == 5, "the loads")
         time.sleep(5)
         final_check(not rollout_of(fleet), rollout_of(fleet))
