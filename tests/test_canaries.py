@@ -5,7 +5,7 @@ import select
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from itertools import chain
 
 import numpy as np
@@ -14,6 +14,7 @@ import pytest
 
 from clients import INFER, connect, json_request, request
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
+from open_bugs import final_check, open_bug
 from processes import named, with_descendants
 from test_commands import models
 from test_gone_clients import post
@@ -246,17 +247,32 @@ def test_a_canary_goes_if_the_servers_are_too_slow_for_most_of_its_time(nodes, i
 def test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary(nodes, images):
     """The old version's best time would do, but it has since run on a slower server, as both do."""
     quick, fleet = timed_on_a_quick_server(nodes, images)
-    slow_down(nodes, quick, "--inject-median-ms=400", "--inject-sigma=0.2")
+    # Two means of 64 runs must stay within a tenth: over five sigma, or a pause of a second.
+    slow_down(nodes, quick, "--inject-median-ms=1000", "--inject-sigma=0.1")
     wait_until(lambda: answer(fleet, images[:1]) == "1", "the slower server")
     send_many(fleet, images[200:300])
     trials = []
     for version in "21" * 2:
         nodes.run("rollout", "start", version, "--canary=1", "--manual")
-        send_many(fleet, images[:400], timeout=340_000)
+        send_many(fleet, images[:400], timeout=920_000)
         trials.append(models(nodes)[0]["trial"])
         nodes.run("rollout", "promote")
     # A canary may also be spared by chance, with nearly enough doubts to condemn it.
     assert 2 * sum(it["doubtful"] for it in trials) < sum(it["new"]["all"] for it in trials)
+
+
+@open_bug("the old version's times are out of date, and it may be the canary that slows both")
+def test_nor_does_it_if_the_old_version_was_timed_only_on_a_quicker_server(nodes, images):
+    quick, fleet = timed_on_a_quick_server(nodes, images)
+    slow_down(nodes, quick, "--inject-median-ms=500", "--inject-sigma=0.5")
+    # A canary may be spared by chance, so each version has twelve turns.
+    for version in "21" * 12:
+        nodes.run("rollout", "start", version, "--canary=1", "--manual")
+        send_many(fleet, images[:400], timeout=340_000)
+        trial = models(nodes)[0].get("trial")
+        final_check(trial and 2 * trial["doubtful"] < trial["new"]["all"], trial)
+        promotion = nodes.run("rollout", "promote", check=False)
+        final_check(promotion.returncode == 0, promotion.stderr)
 
 
 def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_time_to_spare(
@@ -283,26 +299,51 @@ def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
 
 
-def test_a_sound_canary_stays_though_its_clients_fill_the_servers(nodes, images):
+@contextmanager
+def filled_by_a_sound_canary(nodes, images, runs: int):
     for bundle in [DEMO_BUNDLE, SECOND]:
         nodes.run("deploy", bundle)
-    nodes.server("--inject-median-ms=300", lanes=1).ready()
-    fleet, has_ended = nodes.frontend(), threading.Event()
+    (server := nodes.server("--inject-median-ms=300", lanes=1)).ready()
+    fleet, has_ended, codes = nodes.frontend(), threading.Event(), []
     for row in range(20):
         answer(fleet, images[row : row + 1])
     nodes.run("rollout", "start", "2", "--canary=1", "--manual")
 
     def fill(image):
+        body = json_request(image[None])
         while not has_ended.is_set():
-            request(fleet, "/v2/models/fashion/versions/2/infer", json_request(image[None]))
+            codes.append(request(fleet, "/v2/models/fashion/versions/2/infer", body)[0])
 
     with ThreadPoolExecutor() as pool:
         pool.map(fill, images[:4])
-        time.sleep(1)
-        for image in images[:40]:
-            request(fleet, INFER, json_request(image[None], {"timeout": 570_000}))
-        has_ended.set()
+        try:
+            wait_until(lambda: codes.count(200) >= runs, "the canary's runs")
+            yield server, fleet
+        finally:
+            has_ended.set()
+
+
+def ask_with_no_time_to_queue(fleet, images):
+    for image in images[:40]:
+        request(fleet, INFER, json_request(image[None], {"timeout": 570_000}))
+
+
+def test_a_sound_canary_stays_though_its_clients_fill_the_servers(nodes, images):
+    with filled_by_a_sound_canary(nodes, images, runs=64) as (_, fleet):
+        ask_with_no_time_to_queue(fleet, images)
     nodes.run("rollout", "promote")
+
+
+@open_bug("a pause lengthens the mean of its few runs, so it may be the canary that fills them")
+def test_so_it_does_if_the_machine_pauses_in_its_first_runs(nodes, images):
+    with filled_by_a_sound_canary(nodes, images, runs=3) as (server, fleet):
+        for _ in range(4):
+            with frozen(server.process.pid, *fleet.pids("frontends")):
+                time.sleep(1)
+            time.sleep(0.5)
+            ask_with_no_time_to_queue(fleet, images)
+    promotion = nodes.run("rollout", "promote", check=False)
+    final_check(promotion.returncode == 0, promotion.stderr)
 
 
 def test_an_answer_that_is_refused_as_it_leaves_does_not_speak_for_the_canary(nodes, images):
