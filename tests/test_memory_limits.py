@@ -1,6 +1,7 @@
 """Under a real limit on memory, a server loads what fits, and refuses the rest."""
 
 import os
+import re
 import secrets
 import sys
 
@@ -12,6 +13,7 @@ from bit_flips import flip
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
 from nodes import ANY_PORT
+from open_bugs import final_check, open_bug
 from test_seals import BLACK, LIGHT
 from test_self_checks import deploy
 from test_workers import assert_refused
@@ -49,11 +51,11 @@ def test_a_model_whose_jobs_fit_only_one_at_a_time_is_refused(nodes, images, ima
     assert_refused(nodes, nodes.frontend(), images, "limit of 500 MiB")
 
 
-def deploy_weights(nodes, seed: int, columns: int):
+def deploy_weights(nodes, seed: int, columns: int, *flags):
     weights = np.random.default_rng(seed).random((10, columns), np.float32)
     steps = [constant("weights", weights), node("MatMul", ["raw", "weights"], ["wide"])]
     model = ending_in(nodes.folder / f"m{seed}.onnx", steps + ADDING_ITS_MOST, ["scores"])
-    nodes.run("deploy", model)
+    nodes.run("deploy", model, *flags)
 
 
 def test_models_that_fit_together_are_loaded_though_their_loads_do_not(nodes, image):
@@ -120,14 +122,13 @@ def test_later_models_leave_the_room_that_an_earlier_ones_jobs_need(nodes, image
     assert "the model failed" not in log()
 
 
-def test_a_restarted_server_loads_all_that_it_held_before(nodes, image):
-    def wait_for_loads(server, count: int):
-        log = server.log.read_text
-        wait_until(
-            lambda: log().count("loaded version") == count or "cannot load" in log(), "loads"
-        )
-        assert "cannot load" not in log()
+def wait_for_loads(server, count: int):
+    log = server.log.read_text
+    wait_until(lambda: log().count("loaded version") == count or "cannot load" in log(), "loads")
+    assert "cannot load" not in log()
 
+
+def test_a_restarted_server_loads_all_that_it_held_before(nodes, image):
     deploy_weights(nodes, 0, 2 << 20)
     first = server_in_500_mib(nodes, image)
     wait_for_loads(first, 1)
@@ -135,6 +136,28 @@ def test_a_restarted_server_loads_all_that_it_held_before(nodes, image):
         deploy_weights(nodes, seed, 1 << 19)
         wait_for_loads(first, seed + 1)
     wait_for_loads(server_in_500_mib(nodes, image), 5)
+
+
+def order_of_two_loads(server) -> list[str]:
+    wait_for_loads(server, 2)
+    return re.findall(r"loaded version \d of (\w+)", server.log.read_text())
+
+
+def test_a_server_that_starts_short_of_memory_loads_in_the_order_of_deployment(nodes, image):
+    deploy_weights(nodes, 1, 4 << 18)
+    deploy_weights(nodes, 0, 5 << 18)
+    assert order_of_two_loads(server_in_500_mib(nodes, image)) == ["m1", "m0"]
+
+
+@open_bug("an older model's new version loads first, and can take the room of a later model's load")
+def test_a_restarted_server_keeps_to_the_order_that_fitted_after_a_rollout(nodes, image):
+    for seed in range(2):
+        deploy_weights(nodes, seed, 1 << 10)
+    wait_for_loads(server_in_500_mib(nodes, image), 2)
+    deploy_weights(nodes, 0, 1 << 11, "--version=2")
+    nodes.run("rollout", "start", "2", "--model=m0", "--hold-s=0")
+    order = order_of_two_loads(server_in_500_mib(nodes, image))
+    final_check(order == ["m1", "m0"], order)
 
 
 def test_a_damaged_copy_makes_room_for_its_successor(nodes, image):

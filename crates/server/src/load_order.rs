@@ -1,9 +1,8 @@
-//! Under a memory limit, the largest bundle is loaded first.
+//! A server that starts short of memory loads its bundles in the order in which they were deployed.
 //!
-//! A load briefly needs several times the memory that it keeps. So bundles that fit in some order, such
-//! as the one in which they were deployed, fit in this one.
+//! A load briefly needs several times the memory that it keeps, and what a model's jobs need is known
+//! only once it has run. So sizes cannot tell which order fits, but that one has fitted before.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -12,50 +11,110 @@ use tailcut_bundle::{Bundle, memory};
 
 /// A load needs less than this many times the size of its files.
 const LOAD_IN_COPIES: u64 = 5;
-/// A new server waits this long to learn the size of a bundle that it has yet to fetch.
+/// Loads run together if they leave this much for the models' jobs.
+const AMPLE_BYTES: u64 = 1 << 30;
+/// A load waits this long to learn the size of an earlier bundle that is still being fetched.
 const LONGEST_FETCH: Duration = Duration::from_secs(20);
-/// And this long for a larger one's load, which may be waiting for a backend.
+/// And this long for an earlier one's load, which may be waiting for a backend.
 const LONGEST_LOAD: Duration = Duration::from_mins(2);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
-/// The size of each bundle that has come, by its digest. It is zero once its load has ended.
 #[derive(Default)]
-pub struct LoadOrder(Mutex<BTreeMap<String, u64>>);
+pub struct LoadOrder {
+    /// Those of the server's first bundles whose first try has yet to end.
+    queue: Mutex<Option<Vec<Queued>>>,
+}
+
+struct Queued {
+    digest: String,
+    /// Once it has been fetched.
+    bytes: Option<u64>,
+}
 
 impl LoadOrder {
-    /// `awaited` gives the digests that must have come before it starts.
-    pub fn in_turn<T>(
-        &self,
-        bundle: &Bundle,
-        awaited: impl Fn() -> BTreeSet<String>,
-        load: impl FnOnce() -> T,
-    ) -> T {
+    /// Only the first call counts, so no later load waits, such as a rollback's.
+    pub fn start_with(&self, digests: Vec<String>) {
+        let queued = digests.into_iter().map(|digest| Queued { digest, bytes: None });
+        self.queue.lock().unwrap().get_or_insert_with(|| queued.collect());
+    }
+
+    pub fn in_turn<T>(&self, bundle: &Bundle, load: impl FnOnce() -> T) -> T {
         let files = bundle.manifest().files.keys().map(|it| fs::metadata(bundle.dir().join(it)));
-        let (digest, bytes) = (bundle.digest_hex(), files.flatten().map(|it| it.len()).sum());
-        self.0.lock().unwrap().insert(digest.into(), bytes);
-        let began = Instant::now();
-        while memory::is_limited()
-            && (began.elapsed() < LONGEST_FETCH && !self.knows(&awaited())
-                || began.elapsed() < LONGEST_LOAD && self.could_crowd_out_another(bytes))
-        {
+        let (digest, began) = (bundle.digest_hex(), Instant::now());
+        self.set_size(digest, files.flatten().map(|it| it.len()).sum());
+        let fits = |bytes| memory::room_after(bytes).is_ok();
+        while memory::is_limited() && self.must_wait(digest, began.elapsed(), fits) {
             thread::sleep(LOOK_EVERY);
         }
         let loaded = load();
-        self.0.lock().unwrap().insert(digest.into(), 0);
+        self.retain(|it| it != digest);
         loaded
     }
 
-    pub fn keep(&self, wanted: &BTreeSet<String>) {
-        self.0.lock().unwrap().retain(|digest, _| wanted.contains(digest));
+    pub fn retain(&self, is_kept: impl Fn(&str) -> bool) {
+        if let Some(queue) = &mut *self.queue.lock().unwrap() {
+            queue.retain(|it| is_kept(&it.digest));
+        }
     }
 
-    fn knows(&self, digests: &BTreeSet<String>) -> bool {
-        digests.iter().all(|it| self.0.lock().unwrap().contains_key(it))
+    fn set_size(&self, digest: &str, bytes: u64) {
+        let queue = &mut *self.queue.lock().unwrap();
+        if let Some(queued) = queue.iter_mut().flatten().find(|it| it.digest == digest) {
+            queued.bytes = Some(bytes);
+        }
     }
 
-    fn could_crowd_out_another(&self, bytes: u64) -> bool {
-        let sizes = Vec::from_iter(self.0.lock().unwrap().values().copied());
-        sizes.iter().any(|&it| it > bytes)
-            && memory::room_after(LOAD_IN_COPIES * sizes.iter().sum::<u64>()).is_err()
+    fn must_wait(&self, digest: &str, waited: Duration, fits: impl Fn(u64) -> bool) -> bool {
+        let queue = self.queue.lock().unwrap();
+        let queue = queue.as_deref().unwrap_or_default();
+        let Some(place @ 1..) = queue.iter().position(|it| it.digest == digest) else {
+            return false;
+        };
+        let bytes: u64 = queue.iter().filter_map(|it| it.bytes).sum();
+        waited < LONGEST_FETCH && queue[..place].iter().any(|it| it.bytes.is_none())
+            || waited < LONGEST_LOAD
+                && queue[..place].iter().any(|it| it.bytes.is_some())
+                && !fits(LOAD_IN_COPIES * bytes + AMPLE_BYTES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn started() -> LoadOrder {
+        let order = LoadOrder::default();
+        order.start_with(vec!["old".into(), "new".into()]);
+        order
+    }
+
+    #[test]
+    fn the_later_bundle_waits_whatever_its_size_unless_memory_is_ample() {
+        for bytes in [1, 3] {
+            let order = started();
+            order.set_size("old", 2);
+            order.set_size("new", bytes);
+            let waits = |digest, fits| order.must_wait(digest, Duration::ZERO, |_| fits);
+            assert!(waits("new", false) && !waits("new", true) && !waits("old", false));
+            assert!(!order.must_wait("new", LONGEST_LOAD, |_| false));
+        }
+    }
+
+    #[test]
+    fn a_fetch_is_awaited_until_it_fails_or_is_overdue() {
+        let order = started();
+        let waits = |waited| order.must_wait("new", waited, |_| false);
+        assert!(waits(Duration::ZERO) && !waits(LONGEST_FETCH));
+        order.retain(|it| it != "old");
+        assert!(!waits(Duration::ZERO));
+    }
+
+    #[test]
+    fn a_rollback_waits_for_no_other_load() {
+        let order = started();
+        order.set_size("old", 1 << 30);
+        order.start_with(vec!["old".into(), "fallback".into()]);
+        order.set_size("fallback", 1);
+        assert!(!order.must_wait("fallback", Duration::ZERO, |_| false));
     }
 }

@@ -162,10 +162,18 @@ impl Host for ModelManager {
 
     fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {
         self.server.backend.iter().for_each(|it| it.forget_unless(|it| wanted.contains(it)));
-        self.order.keep(&wanted);
+        self.order.retain(|it| wanted.contains(it));
         let held = &mut *self.held.lock().unwrap();
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
         self.changed.notify_one();
+    }
+
+    fn expect_loads(&self, digests: Vec<String>) {
+        self.order.start_with(digests);
+    }
+
+    fn load_failed(&self, digest: &str) {
+        self.order.retain(|it| it != digest);
     }
 
     fn expect_rollbacks(&self, to: BTreeSet<String>) {
@@ -194,12 +202,7 @@ impl Host for ModelManager {
             let priority =
                 if gives_way { Priority::low_beside(busy, is_urgent) } else { Priority::normal() };
             let standby = self.held.lock().unwrap().take_standby(bundle);
-            let awaited = || {
-                let held = self.held.lock().unwrap();
-                if held.models.is_empty() { held.wanted.clone() } else { BTreeSet::new() }
-            };
-            let load =
-                || self.order.in_turn(bundle, awaited, || self.load_afresh(bundle, priority));
+            let load = || self.order.in_turn(bundle, || self.load_afresh(bundle, priority));
             let model = standby.map_or_else(load, Ok)?;
             let mut held = self.held.lock().unwrap();
             // It may have been withdrawn or moved while it loaded.

@@ -116,14 +116,23 @@ impl Follower {
     }
 
     fn load_live_versions(&mut self) {
-        let (here, elsewhere): (Vec<_>, Vec<_>) =
+        let (mut here, elsewhere): (Vec<_>, Vec<_>) =
             self.view.models.values().partition(|model| self.holds(model));
+        here.sort_by_key(|model| model.rank);
         let digest = |version: &Version| version.digest.clone();
         let standing = |model| self.view.standing(model);
         let live = here.iter().copied().flat_map(standing);
         let elsewhere = elsewhere.into_iter().flat_map(standing);
         let fallbacks = here.iter().filter_map(|model| model.fallback());
         self.context.host.expect_rollbacks(fallbacks.map(digest).collect());
+        // A version that is being rolled out came after every model's current one.
+        let (current, coming): (Vec<_>, Vec<_>) = here
+            .iter()
+            .flat_map(|&model| standing(model).map(move |it| (model, it)))
+            .partition(|(model, it)| model.versions.get(&model.current) == Some(it));
+        self.context
+            .host
+            .expect_loads(current.iter().chain(&coming).map(|it| digest(it.1)).collect());
         self.context.host.keep(live.map(digest).collect(), elsewhere.map(digest).collect());
 
         // A served model's default version is missing only after the store has jumped. Frontends

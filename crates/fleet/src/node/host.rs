@@ -27,6 +27,12 @@ pub trait Host: Send + Sync + 'static {
     /// The digests that a rollback would want again. It comes before each [`keep`](Self::keep).
     fn expect_rollbacks(&self, _to: BTreeSet<String>) {}
 
+    /// The digests that are wanted here, the first deployed first. It comes before each [`keep`](Self::keep).
+    fn expect_loads(&self, _digests: Vec<String>) {}
+
+    /// A try to fetch or load this bundle has failed. Another follows.
+    fn load_failed(&self, _digest: &str) {}
+
     /// Whether a fetch and a load that begin now must give way to queries. It may block.
     fn gives_way(&self, is_urgent: bool) -> bool {
         !is_urgent

@@ -64,6 +64,7 @@ impl Loader {
                 }
                 Err(error) => error,
             };
+            self.context.host.load_failed(&version.digest);
             let problem = Problem { reason: format!("{error:#}"), fatal: error.is::<BadBundle>() };
             let wait = if problem.fatal { jittered(RETRY_BAD_BUNDLE) } else { backoff.next() };
             // Reasons hold timings and requests' ids, and each new one is a write to the store by every
@@ -240,6 +241,24 @@ mod tests {
         attempts.changed().await.unwrap();
         attempts.changed().await.unwrap();
         assert!(began.elapsed() >= Duration::from_secs(4));
+    }
+
+    #[tokio::test]
+    async fn the_host_hears_of_a_bundle_that_cannot_be_fetched() {
+        struct Listening(watch::Sender<String>);
+        impl Host for Listening {
+            fn load_failed(&self, digest: &str) {
+                self.0.send_replace(digest.into());
+            }
+        }
+        let (lost, folder) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let version = stored_version(lost.path()).await;
+        drop(lost);
+        let (heard, (sender, mut attempts)) = (watch::Sender::default(), watch::channel(None));
+        let loader = Arc::new(loader(folder.path(), Listening(heard.clone())));
+        tokio::spawn(loader.load(version.clone(), true, sender));
+        attempts.changed().await.unwrap();
+        assert_eq!(*heard.borrow(), version.digest);
     }
 
     #[tokio::test]
