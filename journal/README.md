@@ -239,6 +239,10 @@ Entries from 1800 go here, in order.
 - [2360](2360-an-offer-that-release-0-4-could-not-match.md) An offer that release 0.4 could not match
 - [2361](2361-alpha-was-divided-out-too-soon.md) Alpha was divided out too soon
 - [2370](2370-the-slow-drills-missed-planted-breaches.md) The drills with a slow model missed planted breaches
+- [2239](2239-largest-first-lost-another-model.md) Loading the largest first lost another model
+- [2362](2362-what-the-later-fixes-cost-the-real-job.md) What the later fixes cost the real job
+- [2363](2363-the-changed-tests-checked-again.md) The changed tests, checked again
+- [2380](2380-tests-that-were-looser-or-left-to-chance.md) Tests that were looser, or left to chance
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system

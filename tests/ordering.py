@@ -6,6 +6,7 @@ import pytest
 
 # Each takes most of a minute or more, and would end the run alone if it came last.
 LONGEST = (
+    "test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary",
     "test_the_promises_hold_and_a_breach_would_show",
     "test_a_move_does_not_strand_a_quiet_frontend_that_is_cut_off",
     "test_a_large_model_with_its_weights_in_a_second_file",
