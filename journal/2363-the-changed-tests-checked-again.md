@@ -2,7 +2,7 @@
 
 An independent check read every test that was changed or deleted from 952d516f to 6c9beb74. It ran none.
 
-**Looser with no good reason.** It found six. The flood's excuse was narrowed ([2350](2350-one-slow-job-cost-a-tenant-its-protection.md)), and then accepted. Journal 2380 restored four, and nobody has checked that independently. The sixth is `test_only_another_attempt_…` in `tests/test_helm.py`, which no longer checks that another `env` gives another Job.
+**Looser with no good reason.** It found six. The flood's excuse was narrowed ([2350](2350-one-slow-job-cost-a-tenant-its-protection.md)), and then accepted. Journal 2380 restored four, and nobody has checked that independently. The sixth had dropped an assertion, which is now `test_another_environment_gives_another_job`.
 
 **Looser for a reason.** These are no longer guarded:
 - A flood's misses at the frontend, during a pause of 300 ms of any one core.

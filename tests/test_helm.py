@@ -445,3 +445,9 @@ def test_a_proxy_is_ready_for_its_probe_once_it_reaches_a_frontend(nodes):
     nodes.server().ready()
     nodes.frontend(http=frontend)
     wait_until(lambda: is_ready(probes, "/ready"), "the proxy")
+
+
+def test_another_environment_gives_another_job():
+    values = INSECURE | {"bundle": BUNDLE | {"store": "s3://bucket/prefix"}}
+    jobs = [only(values | {"env": env}, "Job") for env in ({}, {"TZ": "UTC"})]
+    assert len({job["metadata"]["name"] for job in jobs}) == 2
