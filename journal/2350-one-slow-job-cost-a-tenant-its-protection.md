@@ -24,3 +24,5 @@ A wrong guess: the kernel's table of connections overflowed once, but only from 
 **The tests.** `a_slow_job_that_gives_an_output_leaves_its_tenant_ahead_of_one_whose_jobs_hang`.
 
 We cannot tell which of the last two rows CI met, and its reasons fit the pause better. No system can answer while its machine is away, so the flood now measures that with the audit's watchers. A refused query is left out only if its frontend says that the time was lost before or in itself, and one pause of a core took 60% of its deadline. At most 2% may be. At first any refusal in such a pause was asked again, which an independent check found too loose: it excused a server's stall too. The flood's load, deadline and limit are unchanged, and a failure now prints each refusal's cause.
+
+**A third cause, and the likeliest.** A full run at ebeb69d9 failed two floods again, and now printed why: 30 of 31 misses were `deadline (client)`, with no pause of the machine. The test's client wrote each request's head and body apart, and its process paused in between, perhaps to collect garbage. It now sends each request in one write. The load, deadline and limit are unchanged. Nobody has checked this change independently.

@@ -18,7 +18,7 @@ import pytest
 
 import containers
 from bit_flips import flip, flip_in
-from clients import INFER, json_request, request
+from clients import INFER, connect, json_request, post_head, read_response, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, Oracle, copy_of, frozen, wait_until
 from machine_pauses import MachinePauses
 from monitoring import metric
@@ -322,8 +322,11 @@ def flood(nodes, images, kinds: list[int], deadline_ms: int, queries: int) -> tu
     machine = MachinePauses(nodes)
 
     def ask(fleet, token: str, image) -> str:
-        headers = {"authorization": f"Bearer {token * 48}"}
-        code, body = request(fleet, INFER, json.dumps(json_request(image)), headers)
+        query = json.dumps(json_request(image)).encode()
+        with connect(fleet.http) as connection:
+            # In one write, or a pause of this process after the head would use up the deadline.
+            connection.sendall(post_head(len(query), f"authorization: Bearer {token * 48}") + query)
+            code, body = read_response(connection)
         return "answered" if code == 200 else f"{body['reason']} ({body.get('cause')})"
 
     def attack(fleet):
