@@ -14,10 +14,14 @@ from nodes import ANY_PORT
 
 @pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGTERM])
 @pytest.mark.parametrize("restarts_first", [False, True])
+@pytest.mark.parametrize("may_write_beside", [True, False])
 def test_a_frontend_may_end_between_the_steps_of_copytruncate(
-    nodes, tmp_path, images, ending, restarts_first
+    nodes, tmp_path, images, ending, restarts_first, may_write_beside
 ):
     log, copy = tmp_path / "audit.jsonl", tmp_path / "audit.jsonl.1"
+    if not may_write_beside:
+        # Unlike permissions, this stops root too.
+        (tmp_path / ".audit.jsonl.recent").touch()
     nodes.run("deploy", DEMO_BUNDLE)
     servers = [nodes.server(f"--rack={rack}", lanes=2) for rack in range(5)]
     assert all(server.ready() for server in servers)

@@ -19,7 +19,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 use crate::catalog::Catalog;
-use crate::dispatch::Dispatcher;
+use crate::dispatch::{AuditPaths, Dispatcher};
 use crate::edge;
 
 /// How long the ready line waits for a server.
@@ -145,9 +145,9 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         format!("{}-{}", rustix::system::uname().nodename().to_string_lossy(), address.port())
     });
     let access = edge::Access::new(&args.access)?;
+    let audit = args.audit_log.clone().map(|log| AuditPaths { log, cache: args.node.cache() });
     let dialer = Dialer::new(args.node.store.credentials.cluster_tls.as_deref())?;
-    let (dispatcher, dispatching) =
-        Dispatcher::start(args.config(&name)?, dialer, args.audit_log.as_deref())?;
+    let (dispatcher, dispatching) = Dispatcher::start(args.config(&name)?, dialer, audit)?;
     if let Some(exporter) = Exporter::start(&args.traces, &name)? {
         dispatcher.trace_to(exporter);
     }

@@ -15,7 +15,9 @@ use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::{Claim, Config, Policy, Ring, ServerInfo, Tenant};
 use tailcut_core::protocol::{Job, JobId, Load, Tag, ToFrontend, ToServer, Update};
 use tailcut_core::{Digest, Role};
-use tailcut_frontend::dispatch::{Dispatcher, Miss, Prediction, Refusal, Request, Tracking};
+use tailcut_frontend::dispatch::{
+    AuditPaths, Dispatcher, Miss, Prediction, Refusal, Request, Tracking,
+};
 use tailcut_wire::{Link, LinkError, MAX_BACKLOG_BYTES};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -138,6 +140,8 @@ impl Frontend {
             agreement_floor: None,
             seed: 1,
         };
+        let audit_log =
+            audit_log.map(|it| AuditPaths { log: it.into(), cache: it.with_file_name("cache") });
         let (dispatcher, _) = Dispatcher::start(config, Default::default(), audit_log).unwrap();
         let frontend = Self { dispatcher, bundle: bundle() };
         frontend.set_fleet(servers);

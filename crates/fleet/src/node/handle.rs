@@ -58,7 +58,7 @@ impl NodeArgs {
         Self { store, cache: Some(cache), zone: None, split_above: Self::SPLIT_ABOVE }
     }
 
-    fn cache(&self) -> PathBuf {
+    pub fn cache(&self) -> PathBuf {
         let home = || Some(std::env::home_dir()?.join(".cache"));
         let base = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or_else(home);
         let default = base.unwrap_or_else(std::env::temp_dir).join("tailcut/bundles");

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::FileTypeExt;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread;
@@ -25,6 +25,11 @@ const RETRY_EVERY: Duration = Duration::from_millis(250);
 /// Often enough to see the copy of an emptied log before it is packed.
 const RESTORE_EVERY: Duration = Duration::from_millis(10);
 
+pub struct AuditPaths {
+    pub log: PathBuf,
+    pub cache: PathBuf,
+}
+
 pub struct Audit {
     /// The frontend's name and a random boot id, because group numbers restart with the process.
     prefix: String,
@@ -45,13 +50,12 @@ struct Line {
 pub type Written = oneshot::Receiver<()>;
 
 impl Audit {
-    pub fn open(name: &str, path: Option<&Path>) -> anyhow::Result<Self> {
+    pub fn open(name: &str, paths: Option<AuditPaths>) -> anyhow::Result<Self> {
         let writing_since = Arc::new(ArcSwapOption::empty());
-        let log = path.map(|path| {
+        let log = paths.map(|AuditPaths { log: path, cache }| {
             // A named pipe opens only once it has a reader, so the writing thread waits for that.
             let is_pipe = path.metadata().is_ok_and(|it| it.file_type().is_fifo());
-            let (file, path) =
-                ((!is_pipe).then(|| open(path, false)).transpose()?, path.to_owned());
+            let file = (!is_pipe).then(|| open(&path, false)).transpose()?;
             let (log, lines) = mpsc::sync_channel(MOST_UNWRITTEN_LINES);
             let since = writing_since.clone();
             thread::Builder::new().name("audit".into()).spawn(move || {
@@ -61,7 +65,7 @@ impl Audit {
                         .unwrap_or_else(|error| retry(&error, &since, || open(&path, true)))
                 };
                 let file = file.unwrap_or_else(opened);
-                write_lines(Log::new(path, file), lines, &since);
+                write_lines(Log::new(path, file, cache), lines, &since);
             })?;
             anyhow::Ok(log)
         });

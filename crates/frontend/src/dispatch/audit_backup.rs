@@ -1,4 +1,4 @@
-//! A second copy of the audit log's latest lines, in a hidden folder beside it.
+//! A second copy of the audit log's latest lines, in a hidden folder beside it or in the cache.
 //!
 //! `copytruncate` drops what is written between its two steps. A frontend that ends between them cannot
 //! write those lines again, so the next one with the same log takes them over from here.
@@ -25,10 +25,16 @@ pub struct Backup {
 pub type Segment = Rc<NamedTempFile>;
 
 impl Backup {
-    pub fn of(path: &Path) -> io::Result<Self> {
+    /// A log may be the only file in its folder that we may write, as in `/var/log`.
+    pub fn of(path: &Path, cache: &Path) -> io::Result<Self> {
         let path = fs::canonicalize(path)?;
         let name = [".".as_ref(), path.file_name().unwrap_or_default(), ".recent".as_ref()];
-        let folder = path.with_file_name(OsString::from_iter(name));
+        let beside = path.with_file_name(OsString::from_iter(name));
+        let cached = cache.join(".audit").join(PathBuf::from_iter(beside.iter().skip(1)));
+        Self::at(beside).or_else(|_| Self::at(cached))
+    }
+
+    fn at(folder: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
         NamedTempFile::new_in(&folder)?;
         Ok(Self { folder, segment: Weak::new(), begun: Instant::now() })

@@ -20,6 +20,7 @@ const MOST_KEPT: usize = 32_768;
 pub struct Log {
     path: PathBuf,
     file: File,
+    cache: PathBuf,
     /// Our last write failed, and may have left part of a line.
     is_torn: bool,
     recent: VecDeque<Recent>,
@@ -55,9 +56,9 @@ pub fn open(path: &Path, was_a_pipe: bool) -> anyhow::Result<File> {
 }
 
 impl Log {
-    pub fn new(path: PathBuf, file: File) -> Self {
-        let (backup, (recent, dropped)) = (backup_of(&path, &file), Default::default());
-        let mut log = Self { path, file, is_torn: false, recent, dropped, backup };
+    pub fn new(path: PathBuf, file: File, cache: PathBuf) -> Self {
+        let (backup, (recent, dropped)) = (backup_of(&path, &file, &cache), Default::default());
+        let mut log = Self { path, file, cache, is_torn: false, recent, dropped, backup };
         log.find_dropped();
         log
     }
@@ -124,7 +125,7 @@ impl Log {
         if self.was_moved()? {
             let old = self.file.metadata()?;
             (self.file, self.is_torn) = (open(&self.path, !old.is_file())?, false);
-            self.backup = backup_of(&self.path, &self.file);
+            self.backup = backup_of(&self.path, &self.file, &self.cache);
             if old.nlink() == 0 { self.find_dropped() } else { self.recent.clear() }
         }
         Ok(())
@@ -189,15 +190,15 @@ impl Drop for Log {
     }
 }
 
-/// A pipe needs none. A log that is the only file that we may write must do without.
-fn backup_of(path: &Path, file: &File) -> Option<Backup> {
+/// A pipe needs none.
+fn backup_of(path: &Path, file: &File, cache: &Path) -> Option<Backup> {
     file.metadata().ok().filter(|it| it.is_file())?;
     let warn = |error: &io::Error| {
         tracing::warn!(
-            "cannot write beside the audit log ({error}); allow that, or rotate it only by moving it"
+            "cannot write beside the audit log or in the cache ({error}); rotate it only by moving it"
         );
     };
-    Backup::of(path).inspect_err(warn).ok()
+    Backup::of(path, cache).inspect_err(warn).ok()
 }
 
 /// It does not wait, even for a pipe.

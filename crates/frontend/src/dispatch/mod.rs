@@ -20,7 +20,6 @@ mod tracer;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,6 +39,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout_at;
 
 use self::audit::Audit;
+pub use self::audit::AuditPaths;
 pub use self::delay::Delay;
 use self::driver::{Client, Command, Driver, Response};
 pub use self::meter::{Entry, Meter, RowCounts};
@@ -88,7 +88,7 @@ impl Dispatcher {
     pub fn start(
         config: Config,
         dialer: Dialer,
-        audit_log: Option<&Path>,
+        audit_log: Option<AuditPaths>,
     ) -> anyhow::Result<(Self, JoinHandle<io::Result<()>>)> {
         let audit = Audit::open(&config.name, audit_log)?;
         let point = Point::of_frontend(&config.name);
