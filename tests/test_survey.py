@@ -21,6 +21,7 @@ from tritonclient.utils import InferenceServerException
 
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, TAILCUT, Oracle, frozen, running_fleet, wait_until
+from open_bugs import final_check, open_bug
 
 QUICK = ["--queries=2000", "--set=duration_s=5", "--set=warmup_s=1"]
 
@@ -115,6 +116,18 @@ def test_a_watch_answers_a_client_that_has_stopped_sending(tapped):
             time.sleep(0.2)
             served.sendall(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n")
             assert client.recv(1000).startswith(b"HTTP/1.1 200")
+
+
+@open_bug("hyper sends only the trailers that a message declares")
+def test_a_watch_passes_on_a_trailer_that_was_not_declared(tapped):
+    _, address, server = tapped
+    with socket.create_connection(address, PATIENCE_S) as client:
+        head = b"POST /v2 HTTP/1.1\r\nhost: models\r\ntransfer-encoding: chunked\r\n\r\n"
+        client.sendall(head + b"1\r\na\r\n0\r\nsum: 97\r\n\r\n")
+        with server.accept()[0] as served, served.makefile("rb") as lines:
+            head, body = (list(iter(lines.readline, b"\r\n")) for _ in range(2))
+    assert b"a\r\n" in body
+    final_check(b"sum: 97\r\n" in body, body)
 
 
 def test_a_watch_passes_on_any_number_of_streams_with_their_authority(tapped):
