@@ -13,7 +13,7 @@ import pytest
 from PIL import Image
 
 import debian
-from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
+from fleets import DEMO_BUNDLE, ROOT, TAILCUT, copy_of, wait_until
 from test_content_digest import digest_of
 from test_damaged_frames import Flipper, Link
 from test_pixels import saved
@@ -121,7 +121,6 @@ def test_the_lines_of_release_0_4_are_kept_unless_they_are_in_doubt(fleet, nodes
     after = lines_in(out)
     for path in "linked.png", "0.png":
         assert after.pop(path)["scores"] == before["1.png"]["scores"]
-    assert all(line.pop("tagged_after_ms") for line in after.values())
     assert len(after) == 5 and all(line == before[path] for path, line in after.items())
     assert "tagged 0 files" in nodes.run(*tag(fleet, folder)).stderr
 
@@ -163,11 +162,44 @@ def test_lines_of_release_0_4_do_not_pass_for_an_older_folders(
 
     nodes.run(*tag(fleet, older))
     assert {path: line["scores"] for path, line in lines_in(out).items()} == right
-    kept = lines_in(out.with_name("tags.jsonl.replaced"))
-    assert all(line.items() <= kept[path].items() for path, line in before.items())
+    replaced = lines_in(out.with_name("tags.jsonl.replaced"))
+    assert len(replaced) == others and lines_in(out) | replaced == before
 
 
-def test_each_photo_goes_with_its_digest(fleet, nodes, folder):
+def test_each_line_of_release_0_4_is_checked_once(fleet, nodes, folder, out):
+    for number in range(6, 3000):
+        os.link(folder / "0.png", folder / f"{number}.png")
+    wait_until(lambda: time.time() > (folder / "0.png").stat().st_ctime + 2.1, "settled files")
+    subprocess.run([ROOT / ".venv/bin/tailcut-previous", *tag(fleet, folder)], check=True)
+    text, photo = out.read_bytes(), b"IHDR"
+    assert sent_by_tag(fleet, nodes, folder).count(photo) >= 2900, "but for a few that frames split"
+    assert photo not in sent_by_tag(fleet, nodes, folder) and out.read_bytes() == text
+
+
+@pytest.mark.parametrize("models", [[], ["--models=fashion"]])
+def test_a_higher_top_gets_more_labels_and_a_lower_one_takes_none(
+    fleet, nodes, folder, out, models
+):
+    for top, labels in (1, 1), (20, 10), (2, 10):
+        nodes.run(*tag(fleet, folder, f"--top={top}", *models))
+        answers = [it["results"]["fashion"] if models else it for it in lines_in(out).values()]
+        assert [len(it["labels"]) for it in answers] == [labels] * 6
+    assert "tagged 0 files" in nodes.run(*tag(fleet, folder, "--top=30", *models)).stderr
+
+
+def test_another_default_model_tags_the_folder_again(nodes, folder, out, tmp_path):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", copy_of(DEMO_BUNDLE, tmp_path / "other", model="other"))
+    nodes.server().ready()
+    nodes.run(*tag(fleet := nodes.frontend(), folder))
+    before = lines_in(out)
+    nodes.run("undeploy", "fashion", "--force")
+    nodes.run(*tag(fleet, folder))
+    assert [it["model_name"] for it in lines_in(out).values()] == ["other"] * 6
+    assert lines_in(out.with_name("tags.jsonl.replaced")) == before
+
+
+def sent_by_tag(fleet, nodes, folder):
     streams = []
 
     class Recorder(Link):
@@ -180,7 +212,11 @@ def test_each_photo_goes_with_its_digest(fleet, nodes, folder):
 
     with Flipper(fleet.http, Recorder) as relay:
         nodes.run(*tag(SimpleNamespace(http=f"127.0.0.1:{relay.server_address[1]}"), folder))
-    sent = b"".join(streams)
+    return b"".join(streams)
+
+
+def test_each_photo_goes_with_its_digest(fleet, nodes, folder):
+    sent = sent_by_tag(fleet, nodes, folder)
     assert b"content-digest" in sent
     assert all(digest_of(it.read_bytes()).encode() in sent for it in folder.iterdir())
 

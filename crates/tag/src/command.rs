@@ -17,7 +17,6 @@ use crate::files::{File, ToDo};
 use crate::fleet::{Fleet, Outcome};
 use crate::line::Line;
 use crate::output::Output;
-use crate::sample;
 
 /// For each frontend named. It takes about twice as much background work before it refuses more.
 const QUERIES_AT_ONCE: usize = 64;
@@ -81,7 +80,9 @@ pub fn run(mut args: Args) -> Result<()> {
 
 async fn tag(args: &Args) -> Result<()> {
     let fleet = Fleet::connect(args).await?;
-    let (mut output, done) = Output::open(&args.out, &args.models)?;
+    let file = Output::lock(&args.out)?;
+    let trial = if file.metadata()?.len() > 0 { fleet.trial_line().await? } else { None };
+    let (mut output, done) = Output::read(file, &args.out, &args.models, trial.as_ref())?;
     let bar = ProgressBar::no_length().with_style(ProgressStyle::with_template(
         "{wide_bar} {human_pos} of {human_len} files, {per_sec}, {eta} left",
     )?);
@@ -91,14 +92,8 @@ async fn tag(args: &Args) -> Result<()> {
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let at_once = at_once.min((descriptors.saturating_sub(SPARE_DESCRIPTORS) / 2).max(1) as usize);
 
-    let (earlier, has_unknown_content) = (done.count(), done.has_unknown_content());
-    let mut to_do = ToDo::new(&args.folder, &output.paths(), done);
-    if has_unknown_content && !sample::agrees(args, to_do.clone(), &output, &fleet).await? {
-        eprintln!(
-            "lines of release 0.4 are for other photos or another model, so their files are tagged again"
-        );
-        to_do.doubts_unknown_content = true;
-    }
+    let earlier = done.count();
+    let to_do = ToDo::new(&args.folder, &output.paths(), done);
     let (counted, total, (found, mut files)) = (to_do.clone(), bar.clone(), mpsc::channel(at_once));
     spawn_blocking(move || total.set_length(counted.walk().count() as u64));
     let walk = spawn_blocking(move || to_do.walk().all(|file| found.blocking_send(file).is_ok()));
@@ -141,6 +136,12 @@ async fn tag(args: &Args) -> Result<()> {
             };
             let Some((file, sha256, outcome)) = next.transpose()? else { break };
             under_way.update(|it| it - 1);
+            let outcome = match (outcome, file.earlier) {
+                (Outcome::Tagged(tags), Some(line)) if output.has_tags(line, &tags)? => {
+                    Outcome::Unchanged
+                }
+                (outcome, _) => outcome,
+            };
             match &outcome {
                 Outcome::Tagged(_) => tagged += 1,
                 Outcome::Failed(_) => failed += 1,
@@ -194,7 +195,11 @@ fn record(output: &mut Output, file: File, sha256: Option<String>, outcome: Outc
         }
         // Its line is not known to be for this content.
         Outcome::Left(_) if sha256.is_some() || file.has_other_content => {}
-        Outcome::Left(_) | Outcome::Unchanged => return Ok(()),
+        Outcome::Left(_) => return Ok(()),
+        Outcome::Unchanged => {
+            let held = file.earlier.zip(file.stamp);
+            return held.map_or(Ok(()), |(line, stamp)| output.confirm(line, &stamp));
+        }
     }
     file.earlier.inspect(|&line| output.outdate(line));
     Ok(())

@@ -1,7 +1,9 @@
 //! What earlier runs have done. Tags hold for one file's content, and an error never holds.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::fs::Metadata;
+use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -15,6 +17,8 @@ const CLOCK_STEP: Duration = Duration::from_secs(2);
 /// Each path's latest line, as hashes: 64 MB for a million.
 pub struct Done {
     lines: Vec<Earlier>,
+    /// The entries of [`Checked`](crate::checked::Checked).
+    pub checked: HashSet<Hash>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,16 +37,19 @@ enum Says {
     },
     /// As release 0.4 wrote them.
     TagsOfUnknownContent {
-        after_ms: u64,
+        text: Hash,
+        start: u64,
+        length: u32,
     },
-    Error {
+    /// An error, or not the tags that this run asks for.
+    TooLittle {
         text: Hash,
     },
 }
 
-type Hash = [u8; 16];
+pub type Hash = [u8; 16];
 
-fn hash(bytes: impl AsRef<[u8]>) -> Hash {
+pub fn hash(bytes: impl AsRef<[u8]>) -> Hash {
     *blake3::hash(bytes.as_ref()).as_bytes().first_chunk().expect("it is longer")
 }
 
@@ -61,14 +68,24 @@ pub fn stamp(file: &Metadata) -> Option<String> {
 }
 
 impl Earlier {
-    /// The output was `begun_ms` after 1970.
-    pub fn new(number: u64, line: &Line, text: &[u8], begun_ms: u64) -> Self {
+    /// Its `text` is at `place` in the output. `trial` shows what the fleet now answers.
+    pub fn new(
+        number: u64,
+        line: &Line,
+        text: &[u8],
+        place: Range<u64>,
+        trial: Option<&Line>,
+    ) -> Self {
         let says = match &line.sha256 {
-            _ if line.has_failed() => Says::Error { text: hash(text) },
-            Some(it) => Says::Tags { sha256: hash(it), stamp: line.stamp.as_ref().map(hash) },
-            None => {
-                Says::TagsOfUnknownContent { after_ms: line.tagged_after_ms.unwrap_or(begun_ms) }
+            _ if line.has_failed() || trial.is_some_and(|it| line.falls_short_of(it)) => {
+                Says::TooLittle { text: hash(text) }
             }
+            Some(it) => Says::Tags { sha256: hash(it), stamp: line.stamp.as_ref().map(hash) },
+            None => Says::TagsOfUnknownContent {
+                text: hash(text),
+                start: place.start,
+                length: (place.end - place.start) as u32,
+            },
         };
         Self { path: hash(line.path().as_os_str().as_bytes()), number, says }
     }
@@ -77,12 +94,20 @@ impl Earlier {
         matches!(self.says, Says::Tags { sha256, .. } if sha256 == hash(content))
     }
 
-    pub fn has_unknown_content(&self) -> bool {
-        matches!(self.says, Says::TagsOfUnknownContent { .. })
+    /// Where it is in the output, if only the model can tell whose tags it has.
+    pub fn to_check(self) -> Option<Range<u64>> {
+        let Says::TagsOfUnknownContent { start, length, .. } = self.says else { return None };
+        Some(start..start + u64::from(length))
+    }
+
+    /// What records that it has the tags of the file with this `stamp`.
+    pub fn checked_entry(&self, stamp: &str) -> Option<String> {
+        let Says::TagsOfUnknownContent { text, .. } = self.says else { return None };
+        Some(format!("{:032x} {stamp}", u128::from_be_bytes(text)))
     }
 
     pub fn is_same_error(&self, line: &str) -> bool {
-        matches!(self.says, Says::Error { text } if text == hash(line))
+        matches!(self.says, Says::TooLittle { text } if text == hash(line))
     }
 }
 
@@ -95,7 +120,7 @@ impl Done {
             outdated.extend((line.path == later.path).then_some(line.number));
             line.path == later.path
         });
-        (Self { lines }, outdated)
+        (Self { lines, checked: HashSet::new() }, outdated)
     }
 
     pub fn line_of(&self, path: &Path) -> Option<Earlier> {
@@ -107,15 +132,15 @@ impl Done {
     pub fn holds(&self, line: Earlier, file: &Metadata) -> bool {
         match line.says {
             Says::Tags { stamp: then, .. } => then.is_some() && then == stamp(file).map(hash),
-            Says::TagsOfUnknownContent { after_ms } => {
-                changed(file) <= UNIX_EPOCH + Duration::from_millis(after_ms)
-            }
-            Says::Error { .. } => false,
+            Says::TagsOfUnknownContent { .. } => stamp(file)
+                .and_then(|it| line.checked_entry(&it))
+                .is_some_and(|entry| self.checked.contains(&hash(entry))),
+            Says::TooLittle { .. } => false,
         }
     }
 
     pub fn has_unknown_content(&self) -> bool {
-        self.lines.iter().any(Earlier::has_unknown_content)
+        self.lines.iter().any(|it| it.to_check().is_some())
     }
 
     pub fn count(&self) -> usize {

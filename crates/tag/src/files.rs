@@ -21,8 +21,6 @@ pub struct ToDo {
     /// The devices and inodes of the outputs, which may lie in the folder.
     outputs: Vec<(u64, u64)>,
     done: Arc<Done>,
-    /// No line holds that does not name its content.
-    pub doubts_unknown_content: bool,
 }
 
 /// Anything but a folder that could be listed.
@@ -35,7 +33,6 @@ pub struct File {
     pub earlier: Option<Earlier>,
     /// It is too large to send, and is not what its earlier line is for.
     pub has_other_content: bool,
-    is_done: bool,
     /// Where to read it, or why that is no use.
     source: Result<PathBuf, Outcome>,
 }
@@ -55,24 +52,11 @@ fn unread(error: &io::Error) -> Outcome {
 impl ToDo {
     pub fn new(folder: &Path, outputs: &[PathBuf], done: Done) -> Self {
         let outputs = outputs.iter().flat_map(fs::metadata).map(|it| identity(&it)).collect();
-        Self { folder: folder.into(), outputs, done: done.into(), doubts_unknown_content: false }
-    }
-
-    pub fn walk(&self) -> impl Iterator<Item = File> {
-        self.all().filter(|it| !it.is_done)
-    }
-
-    /// Those that are passed over for a line that does not name their content.
-    pub fn of_unknown_content(&self) -> impl Iterator<Item = File> {
-        self.all().filter(|it| it.is_done && it.earlier.is_some_and(|it| it.has_unknown_content()))
-    }
-
-    fn holds(&self, line: Earlier, file: &Metadata) -> bool {
-        !(self.doubts_unknown_content && line.has_unknown_content()) && self.done.holds(line, file)
+        Self { folder: folder.into(), outputs, done: done.into() }
     }
 
     /// In no order, since sorting would hold a whole listing in memory. Links are followed.
-    fn all(&self) -> impl Iterator<Item = File> {
+    pub fn walk(&self) -> impl Iterator<Item = File> {
         WalkDir::new(&self.folder).follow_links(true).min_depth(1).into_iter().filter_map(|entry| {
             let whole = match &entry {
                 Ok(entry) if entry.file_type().is_dir() => return None,
@@ -82,10 +66,9 @@ impl ToDo {
             let path = whole.strip_prefix(&self.folder).unwrap_or(whole).to_owned();
             let (whole, earlier) = (whole.to_owned(), self.done.line_of(&path));
             let metadata = entry.and_then(|entry| entry.metadata());
-            let is_done =
-                earlier.zip(metadata.as_ref().ok()).is_some_and(|(line, it)| self.holds(line, it));
             let (bytes, source) = match metadata {
                 Ok(it) if self.outputs.contains(&identity(&it)) => return None,
+                Ok(it) if earlier.is_some_and(|line| self.done.holds(line, &it)) => return None,
                 Ok(it) if it.is_file() => (it.len(), Ok(whole)),
                 // Opening a pipe might never end.
                 Ok(_) => (0, Err(no_file("a pipe, a socket or a device"))),
@@ -94,15 +77,7 @@ impl ToDo {
                     (0, Err(error.io_error().map_or_else(circle, unread)))
                 }
             };
-            Some(File {
-                path,
-                bytes,
-                stamp: None,
-                earlier,
-                has_other_content: false,
-                is_done,
-                source,
-            })
+            Some(File { path, bytes, stamp: None, earlier, has_other_content: false, source })
         })
     }
 }

@@ -16,6 +16,7 @@ use sha2::digest::Output;
 use sha2::{Digest, Sha256};
 
 use crate::Args;
+use crate::line::Line;
 use crate::window::Window;
 
 /// One black pixel, which shows what is wrong with the fleet or the flags before any line is written.
@@ -205,6 +206,15 @@ impl<'a> Fleet<'a> {
             }
             tokio::time::sleep(FIRST_WAIT).await;
         }
+    }
+
+    /// What a line would now be like. `None` if a model fails on the trial.
+    pub async fn trial_line(&self) -> Result<Option<Line>> {
+        let patience = Duration::from_secs(self.args.give_up_s).max(TRIAL_PATIENCE);
+        let trial = Photo::new(TRIAL.into());
+        let outcome = tokio::time::timeout(patience, self.tag(&trial)).await;
+        let Outcome::Tagged(tags) = outcome.map_err(|_| self.stuck())?? else { return Ok(None) };
+        Line::parse(Line::default().with(&tags).as_bytes()).map(Some)
     }
 
     /// For when `--give-up-s` has run out.

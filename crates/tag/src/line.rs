@@ -27,13 +27,12 @@ pub struct Line {
     /// While the file has this stamp, it need not be read to know its content.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stamp: Option<String>,
-    /// For a line with no `sha256`: milliseconds from 1970 to a time before it was written.
-    #[serde(skip_serializing)]
-    pub tagged_after_ms: Option<u64>,
     #[serde(skip_serializing)]
     kind: Option<IgnoredAny>,
     #[serde(skip_serializing)]
-    model_name: Option<IgnoredAny>,
+    model_name: Option<String>,
+    #[serde(skip_serializing)]
+    classes: Option<Vec<IgnoredAny>>,
     #[serde(skip_serializing)]
     error: Option<IgnoredAny>,
     #[serde(skip_serializing)]
@@ -44,6 +43,7 @@ pub struct Line {
 
 #[derive(Deserialize)]
 struct ModelResult {
+    classes: Option<Vec<IgnoredAny>>,
     error: Option<IgnoredAny>,
 }
 
@@ -55,7 +55,8 @@ impl Line {
 
     pub fn parse(json: &[u8]) -> Result<Self> {
         let line: Self = serde_json::from_slice(bare(json))?;
-        let (answer, failure) = (line.kind.and(line.model_name), line.error.and(line.reason));
+        let (answer, failure) =
+            (line.model_name.as_ref().and(line.kind), line.error.and(line.reason));
         ensure!(
             answer.or(failure).is_some() || !line.results.is_empty(),
             "it has neither tags nor an error"
@@ -77,6 +78,15 @@ impl Line {
         self.error.is_some() || self.results.values().any(|it| it.error.is_some())
     }
 
+    /// Whether it is from another model than this `answer`, or has fewer labels.
+    pub fn falls_short_of(&self, answer: &Self) -> bool {
+        let count = |classes: &Option<Vec<_>>| classes.as_ref().map(Vec::len);
+        let mut results = self.results.values().zip(answer.results.values());
+        self.model_name != answer.model_name
+            || count(&self.classes) < count(&answer.classes)
+            || results.any(|(ours, its)| count(&ours.classes) < count(&its.classes))
+    }
+
     pub fn suits(&self, models: &[String]) -> bool {
         self.error.is_some()
             || self.results.keys().all(|it| models.contains(it))
@@ -87,16 +97,6 @@ impl Line {
 /// Without what an editor may have put around it.
 pub fn bare(text: &[u8]) -> &[u8] {
     text.strip_prefix("\u{FEFF}".as_bytes()).unwrap_or(text).trim_ascii()
-}
-
-/// A line of release 0.4 is dated by its file alone, so it must take that date along to a new one.
-pub fn dated(text: Vec<u8>, begun_ms: u64) -> Vec<u8> {
-    match (Line::parse(&text), text.trim_ascii_end().strip_suffix(b"}")) {
-        (Ok(Line { sha256: None, tagged_after_ms: None, error: None, .. }), Some(start)) => {
-            [start, format!(r#","tagged_after_ms":{begun_ms}}}"#).as_bytes()].concat()
-        }
-        _ => text,
-    }
 }
 
 /// A kill or a full disk leaves the start of a line, and a power cut may leave zeros after it.

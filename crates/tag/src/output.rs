@@ -1,33 +1,31 @@
 //! The file of lines, which is also the record of what has been done.
 
-use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, OpenOptions};
 use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::NamedTempFile;
 
+use crate::checked::{Checked, are_alike};
 use crate::done::{Done, Earlier};
-use crate::line::{Line, bare, dated, is_cut_short};
+use crate::line::{Line, bare, is_cut_short};
 
 const LONGEST_LINE: u64 = 64 << 20;
 
 pub struct Output {
     file: File,
     path: PathBuf,
-    begun_ms: u64,
+    checked: Option<Checked>,
     /// The numbers of the lines that no longer hold.
     outdated: Vec<u64>,
 }
 
 impl Output {
-    /// Drops a last line that was cut short, and changes nothing in a file that is not ours.
-    pub fn open(path: &Path, models: &[String]) -> Result<(Self, Done)> {
+    pub fn lock(path: &Path) -> Result<File> {
         let shown = path.display();
-        let mut file =
+        let file =
             OpenOptions::new().read(true).append(true).create(true).open(path).with_context(
                 || format!("cannot open `{shown}`; pass `--out` a file that you may write"),
             )?;
@@ -38,12 +36,17 @@ impl Output {
             file.try_lock().is_ok() && fs::metadata(path)?.ino() == metadata.ino(),
             "another `tailcut tag` is writing `{shown}`, or it cannot be locked; let that one end"
         );
+        Ok(file)
+    }
 
-        let modified = metadata.modified()?;
-        let begun = metadata.created().map_or(modified, |created| created.min(modified));
-        let begun = begun.duration_since(UNIX_EPOCH).unwrap_or_default();
-        let begun_ms = begun.as_micros().div_ceil(1000) as u64;
-
+    /// Drops a last line that was cut short, and changes nothing in a file that is not ours.
+    pub fn read(
+        mut file: File,
+        path: &Path,
+        models: &[String],
+        trial: Option<&Line>,
+    ) -> Result<(Self, Done)> {
+        let shown = path.display();
         let (mut reader, mut text) = (BufReader::new(&file), Vec::new());
         let (mut lines, mut length, mut is_ended) = (Vec::new(), 0, true);
         for number in 1.. {
@@ -59,7 +62,8 @@ impl Output {
                         "line {number} of `{shown}` was made with other `--models`; pass the same, \
                          or another `--out`"
                     );
-                    lines.push(Earlier::new(number, &line, json, begun_ms));
+                    let place = length..length + text.len() as u64;
+                    lines.push(Earlier::new(number, &line, json, place, trial));
                 }
                 Err(_) if json.is_empty() => {}
                 Err(_)
@@ -78,21 +82,32 @@ impl Output {
         if !is_ended {
             file.write_all(b"\n")?;
         }
-        let (done, outdated) = Done::new(lines);
-        Ok((Self { file, path: fs::canonicalize(path)?, begun_ms, outdated }, done))
+        let (mut done, outdated) = Done::new(lines);
+        let mut output = Self { file, path: fs::canonicalize(path)?, checked: None, outdated };
+        if done.has_unknown_content() {
+            let [.., path] = output.paths();
+            let (checked, entries) = Checked::open(&path)?;
+            (output.checked, done.checked) = (Some(checked), entries);
+        }
+        Ok((output, done))
     }
 
-    /// Itself, and the file for the lines that no longer hold.
-    pub fn paths(&self) -> [PathBuf; 2] {
-        [self.path.clone(), self.path.with_added_extension("replaced")]
+    /// Itself, the file for the lines that no longer hold, and that of [`Checked`].
+    pub fn paths(&self) -> [PathBuf; 3] {
+        ["", "replaced", "checked"].map(|it| self.path.with_added_extension(it))
     }
 
-    /// The text of the lines that have these `numbers`.
-    pub fn lines(&self, numbers: HashSet<u64>) -> Result<HashMap<u64, Vec<u8>>> {
-        (&self.file).rewind()?;
-        let all = (1..).zip(BufReader::new(&self.file).split(b'\n'));
-        let wanted = all.filter(|(number, text)| text.is_err() || numbers.contains(number));
-        wanted.map(|(number, text)| Ok((number, text?))).collect()
+    /// Whether a `line` that does not name its content has these `tags`.
+    pub fn has_tags(&self, line: Earlier, tags: &str) -> Result<bool> {
+        let Some(place) = line.to_check() else { return Ok(false) };
+        let mut text = vec![0; (place.end - place.start) as usize];
+        self.file.read_exact_at(&mut text, place.start)?;
+        Ok(are_alike(&serde_json::from_slice(bare(&text))?, &serde_json::from_str(tags)?))
+    }
+
+    /// The `line` holds for the file with this `stamp`.
+    pub fn confirm(&mut self, line: Earlier, stamp: &str) -> Result<()> {
+        self.checked.as_mut().map_or(Ok(()), |checked| checked.add(line, stamp))
     }
 
     pub fn add(&mut self, line: &str) -> Result<()> {
@@ -110,7 +125,7 @@ impl Output {
         if self.outdated.is_empty() {
             return Ok(());
         }
-        let [_, replaced] = self.paths();
+        let [_, replaced, _] = self.paths();
         let moving = format!("{} outdated lines to `{}`", self.outdated.len(), replaced.display());
         self.move_outdated(&replaced).with_context(|| {
             format!("cannot move {moving}\nhint: put `--out` in a folder that you may write")
@@ -135,7 +150,7 @@ impl Output {
         let mut writers = [new.as_file(), &replaced].map(BufWriter::new);
         for (number, text) in (1..).zip(BufReader::new(&self.file).split(b'\n')) {
             let writer = &mut writers[usize::from(self.outdated.binary_search(&number).is_ok())];
-            writer.write_all(&[&dated(text?, self.begun_ms)[..], b"\n"].concat())?;
+            writer.write_all(&[&text?[..], b"\n"].concat())?;
         }
         for writer in writers {
             writer.into_inner().map_err(|it| it.into_error())?.sync_all()?;
