@@ -13,6 +13,7 @@ from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, copy_of, frozen, wait_until
 from monitoring import is_ready
 from open_bugs import final_check, open_bug
+from test_catching_up import wait_for_answers_of
 from test_cut_off import island
 from test_lost_stores import classifier, wait_for_nodes_to_follow, wipe_unseen
 from test_upgrade import previous  # noqa: F401
@@ -39,16 +40,24 @@ def test_classify_leaves_a_model_that_came_after_the_backup(nodes):
     wait_until(lambda: classifier(fleet) == "fashion", "the backup's model")
 
 
-def test_a_name_that_now_means_another_bundle_is_refused_until_an_order(nodes, images):
+@pytest.mark.parametrize("has_settings", [False, True])
+def test_a_name_means_on_every_node_what_a_refilled_store_says(nodes, images, has_settings):
     nodes.run("deploy", DEMO_BUNDLE)
-    _, fleet = island(nodes)
+    if has_settings:
+        nodes.run("configure", "fashion", "--default-min-confidence=0.95")
+    _, old = island(nodes)
     with cut_off(nodes):
         shutil.rmtree(nodes.folder / "store")
-        nodes.run("deploy", copy_of(SECOND, nodes.folder / "other", version="1"))
-    wait_until(lambda: answer(fleet, images[:1]) == "unavailable", "a refusal")
-    wait_until(lambda: "is another bundle" in nodes.run("status").stdout, "the warning")
-    nodes.run("rollout", "start", "1", "--hold-s=0")
-    wait_until(lambda: answer(fleet, images[:1]) == "1", "the new bundle")
+        nodes.run("deploy", other := copy_of(SECOND, nodes.folder / "other", version="1"))
+    wait_for_answers_of(other, old, images)
+
+    def have_their_settings():
+        reports = json.loads(nodes.run("status", "--json").stdout)["nodes"]
+        return [it["memories"]["fashion"]["has_settings"] for it in reports] == [has_settings] * 2
+
+    wait_until(have_their_settings, "the reports")
+    wait_until_noticed(nodes, count=2 * has_settings)
+    wait_for_answers_of(other, nodes.frontend(), images)
 
 
 def test_a_server_takes_its_name_back_from_a_process_that_has_ended(nodes):

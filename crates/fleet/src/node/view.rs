@@ -4,6 +4,9 @@
 //! become unreadable, or has vanished without `undeploy`, stays in force. So does one for which a
 //! store with another identity, as after a wipe, has something else that no order has asked for. And
 //! so does one whose [orders were lost](LostOrders).
+//!
+//! The store alone says what a version's name means. If it gives that of the serving version to another
+//! bundle, there is no version left to keep, so its own take over.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
@@ -168,14 +171,18 @@ impl View {
             let is_whole = self.models.contains_key(name) || !fresh.damage.contains_key(name);
             let origin = self.store.map(|store| (name.clone(), store));
             let is_back = origin.as_ref().is_some_and(|it| self.former_origins.contains(it));
-            if is_whole
-                && !self.lost_orders.concern(name)
-                && (is_back || !self.is_foreign(name) || self.is_continued_by(model, fresh))
-            {
-                self.former_origins.extend(origin);
-                let ours = self.models.get(name).filter(|_| fresh.unranked.contains(name));
-                let rank = ours.unwrap_or(model).rank;
+            if !is_whole || self.lost_orders.concern(name) {
+                continue;
+            }
+            let follows = is_back || !self.is_foreign(name) || self.is_continued_by(model, fresh);
+            let ours = self.models.get(name);
+            if follows || ours.is_some_and(|it| fresh.renames(it, it.default_name())) {
+                let ranked = ours.filter(|_| !follows || fresh.unranked.contains(name));
+                let rank = ranked.unwrap_or(model).rank;
                 self.models.insert(name.clone(), Model { rank, ..model.clone() });
+            }
+            if follows {
+                self.former_origins.extend(origin);
                 self.origins.insert(name.clone(), self.store);
             }
         }
@@ -190,9 +197,8 @@ impl View {
         self.settings.extend(kept);
         self.renumber(fresh);
         let renamed = self.models.values().flat_map(|model| {
-            let both = fresh.versions(&model.name);
-            let both = both.filter_map(|(name, theirs)| Some((model.versions.get(name)?, theirs)));
-            both.filter(|(ours, theirs)| ours.digest != **theirs).map(|it| it.0.digest.clone())
+            let renamed = model.versions.iter().filter(|(name, _)| fresh.renames(model, name));
+            renamed.map(|(_, version)| version.digest.clone())
         });
         self.renamed = renamed.collect();
 
@@ -226,7 +232,8 @@ impl View {
         let served = [&model.current].into_iter().chain(model.predecessors());
         let served =
             served.filter_map(|it| model.versions.get(it)).chain([model.default_version()]);
-        let keeps_version = { served }.any(|it| it.digest == ours.default_version().digest);
+        let keeps_version = { served }.any(|it| it.digest == ours.default_version().digest)
+            || fresh.renames(ours, ours.default_name());
         let keeps_settings = self.settings_of(ours).summary().is_none()
             || fresh.settings.get(name).is_some_and(|it| it.epoch > 0);
         let keeps_rank =

@@ -116,6 +116,12 @@ impl Contents {
         let retired = self.settings.get(model).into_iter().flat_map(|it| &it.retired);
         deployed.map(|(name, version)| (name, &version.digest)).chain(retired)
     }
+
+    /// Whether it gives the name of this `version` of a node's model to another bundle.
+    pub fn renames(&self, model: &Model, version: &str) -> bool {
+        self.versions(&model.name)
+            .any(|(name, digest)| name == version && *digest != model.versions[name].digest)
+    }
 }
 
 /// What is `stored` under a model's key among the settings.

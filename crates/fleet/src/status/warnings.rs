@@ -121,7 +121,7 @@ pub fn foreign(model: &Model, nodes: &[Report]) -> Option<String> {
     };
     if model.versions.get(theirs).is_some_and(|it| it.digest != *digest) {
         return Some(format!(
-            "the store was wiped or replaced, and its version `{theirs}` of `{name}` is another bundle \
+            "the store has lost orders, and its version `{theirs}` of `{name}` is another bundle \
              than {digest:.12}, which had that name before, so its queries are refused on {}. To serve \
              the new one, run `tailcut rollout start {current} --model {name} --hold-s 0`. To keep the \
              old one, restore the store",
