@@ -1,6 +1,5 @@
 """A camera's largest photos are answered by default, from all of their pixels."""
 
-import mmap
 import re
 from pathlib import Path
 
@@ -12,7 +11,7 @@ from clients import request
 from fleets import DEMO_BUNDLE, ROOT, wait_until
 from open_bugs import final_check, open_bug
 from tailcut.train.executable import read_photos
-from test_pixels import saved
+from test_pixels import exif, saved
 
 PATIENT = "/classify?timeout=60000000"
 
@@ -38,25 +37,37 @@ def test_it_gets_pillows_pixels_and_is_refused_if_it_is_cut_off(tmp_path):
     assert none is None and np.abs(row.transpose(1, 2, 0) - expected).max() <= 2
 
 
-def takes_few_new_pages(fleet, file: bytes) -> bool:
-    def faults() -> int:
-        return int(Path(f"/proc/{frontend}/stat").read_text().rpartition(")")[2].split()[7])
+@pytest.mark.parametrize("orientation", [1, 6])
+@pytest.mark.parametrize("flags", [[], ["--resize=crop", "--interpolation=bicubic"]])
+def test_a_phones_first_jpeg_waits_for_few_new_pages(nodes, orientation, flags):
+    def most_mib() -> int:
+        status = Path(f"/proc/{fleet.pids('frontends')[0]}/status").read_text()
+        return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
 
-    [frontend] = fleet.pids("frontends")
-    before = faults()
-    assert request(fleet, PATIENT, file)[0] == 200
-    return (faults() - before) * mmap.PAGESIZE < 30 << 20
+    nodes.run("deploy", DEMO_BUNDLE / "model.onnx", *flags)
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    small, large = (
+        saved("JPEG", Image.new("RGB", size), exif=exif(orientation))
+        for size in [(400, 300), (4032, 3024)]
+    )
+    assert request(fleet, PATIENT, small)[0] == 200
+    before = most_mib()
+    assert request(fleet, PATIENT, large)[0] == 200
+    # All of its pixels would take 35.
+    assert most_mib() - before < 24
 
 
-def test_a_phones_jpeg_reuses_the_last_ones_memory_and_its_refusal_names_the_flag(start_fleet):
+def test_its_refusal_names_the_flag(start_fleet):
     fleet, file = start_fleet(), saved("JPEG", Image.new("RGB", (4032, 3024)))
-    wait_until(lambda: takes_few_new_pages(fleet, file), "a photo to reuse memory")
     hasty = "/classify?timeout=12000"
     wait_until(lambda: "`--reduce-to 512`" in request(fleet, hasty, file)[1]["error"], "advice")
 
 
 @open_bug("it is decoded whole, which takes longer")
 def test_it_leaves_the_model_as_much_time_as_a_reduced_one(nodes):
+    """A forecast comes from the header alone, and no clock has a part in it."""
+
     def forecast(model: str) -> list[str]:
         error = request(fleet, f"/v2/models/{model}/classify?timeout=7000", file)[1]["error"]
         return re.findall(r"spend ([\d.]+) ms", error)

@@ -264,21 +264,25 @@ impl<'a> Photo<'a> {
         let (size, orientation) =
             ([header.width, header.height], orientation::of(file, header.encoding)?);
         let fits = photos.iter().map(|it| Fit::new(size, it.reduction(), orientation, it.spec));
-        let fits = Vec::from_iter(fits);
-        let both = |a: Range<usize>, b: Range<usize>| a.start.min(b.start)..a.end.max(b.end);
-        let part = fits.iter().map(Fit::part).reduce(|[a, b], [c, d]| [both(a, c), both(b, d)]);
-        Ok(Fit::apply_all(&fits, first.pixels(part.expect("there is one"))?))
+        let mut fits = Vec::from_iter(fits);
+        first.decode_into(&mut fits)?;
+        Ok(fits.into_iter().map(Fit::row).collect())
     }
 
-    /// Only those in this `part` need be right.
-    fn pixels(&self, part: [Range<usize>; 2]) -> Result<DynamicImage, PhotoError> {
+    fn decode_into(&self, fits: &mut [Fit]) -> Result<(), PhotoError> {
         let spare = self.decoding_memory() / 8 + 2 * self.file.len() + SPARE_BYTES;
         let allowance = Allowance::of(self.decoding_memory() + spare);
-        match self.header.encoding {
+        let image = match self.header.encoding {
             Encoding::Jpeg | Encoding::ProgressiveJpeg => {
+                let both =
+                    |a: Range<usize>, b: Range<usize>| a.start.min(b.start)..a.end.max(b.end);
+                let part =
+                    fits.iter().map(Fit::part).reduce(|[a, b], [c, d]| [both(a, c), both(b, d)]);
+                let part = part.expect("there is one");
                 let wanted =
                     jpeg::Wanted { reduction: self.reduction(), is_sharp: self.is_sharp(), part };
-                jpeg::decode(self.file, self.header, &wanted, allowance)
+                let take = |top, strip| Fit::take_all(fits, top, strip);
+                return jpeg::decode(self.file, self.header, &wanted, allowance, take);
             }
             Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance),
             Encoding::Gif => self.decode_as(ImageFormat::Gif, self.file, allowance),
@@ -286,7 +290,9 @@ impl<'a> Photo<'a> {
                 Some(frame) => self.decode_frame(frame, allowance),
                 None => self.decode_webp(allowance),
             },
-        }
+        };
+        Fit::take_all(fits, 0, image?);
+        Ok(())
     }
 
     /// How many times shorter each side comes out of the decoder.

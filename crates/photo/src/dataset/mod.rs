@@ -78,7 +78,7 @@ impl Dataset {
             Image::Pixels(image) => {
                 let size = (image.width(), image.height());
                 let fit = crate::Fit::new(size.into(), 1, Orientation::NoTransforms, &self.input);
-                Ok(crate::Fit::apply_all(&[fit], image.clone()).remove(0))
+                Ok(crate::Fit::apply_all(vec![fit], image.clone()).remove(0))
             }
             Image::File(path) => {
                 let file = fs::read(path).map_err(|error| unusable(path, error))?;

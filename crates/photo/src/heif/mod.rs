@@ -69,7 +69,7 @@ impl<'a> Decoder<'a> {
         // The library has turned it upright.
         let size = [image.width(), image.height()];
         let fits = specs.iter().map(|spec| Fit::new(size, 1, Orientation::NoTransforms, spec));
-        Ok(Fit::apply_all(&Vec::from_iter(fits), image.into()))
+        Ok(Fit::apply_all(fits.collect(), image.into()))
     }
 }
 

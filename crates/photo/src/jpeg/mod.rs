@@ -35,12 +35,15 @@ pub struct Wanted {
     pub part: [Range<usize>; 2],
 }
 
+/// `take` gets the wanted lines in one strip or several, each with its first line's number. Damage may
+/// show only afterwards.
 pub fn decode(
     file: &[u8],
     header: Header,
     wanted: &Wanted,
     allowance: Allowance,
-) -> Result<DynamicImage, PhotoError> {
+    mut take: impl FnMut(u32, DynamicImage),
+) -> Result<(), PhotoError> {
     let file = without_records(file).unwrap_or(file);
     // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
     let is_too_short = (file.len() as u64) < header.pixels() / (64 * 8);
@@ -50,19 +53,19 @@ pub fn decode(
     let reduction = wanted.reduction;
     let [width, height] = [header.width, header.height].map(|side| side.div_ceil(reduction));
 
-    let pixels = if let Some(decoder) = baseline::Decoder::new(file, &scans, header, wanted) {
-        let (pixels, took_all) = decoder.decode()?;
-        damage::check(file, &scans, took_all).map_err(damaged)?;
-        pixels
-    } else {
-        damage::check(file, &scans, false).map_err(damaged)?;
-        let image = [&file[..scans.last().map_or(0, |scan| scan.data.end)], &END].concat();
-        match header.is_sampled_in_thirds {
-            true => pixels_in_thirds(&image, header, [width, height])?,
-            false => pixels(&image, header, reduction, allowance)?,
-        }
+    if let Some(decoder) = baseline::Decoder::new(file, &scans, header, wanted) {
+        let took_all = decoder.decode(take)?;
+        return damage::check(file, &scans, took_all).map_err(damaged);
+    }
+    damage::check(file, &scans, false).map_err(damaged)?;
+    let image = [&file[..scans.last().map_or(0, |scan| scan.data.end)], &END].concat();
+    let pixels = match header.is_sampled_in_thirds {
+        true => pixels_in_thirds(&image, header, [width, height])?,
+        false => pixels(&image, header, reduction, allowance)?,
     };
-    image_of(width, height, header.depth.into(), pixels).ok_or_else(|| damaged(HEADERS_DISAGREE))
+    let image = image_of(width, height, header.depth.into(), pixels);
+    take(0, image.ok_or_else(|| damaged(HEADERS_DISAGREE))?);
+    Ok(())
 }
 
 /// What comes before a Samsung phone's records. Its panoramas have no end marker, but the records'

@@ -9,22 +9,26 @@ mod frame;
 pub mod huffman;
 mod transform;
 
+use std::mem;
 use std::ops::Range;
 use std::rc::Rc;
 
 use fearless_simd::{Level, dispatch};
+use image::DynamicImage;
 
 use self::huffman::{AcTable, Bits, DcTable};
 use self::transform::{Basis, Blocks, LANES};
 use super::scans::{Scan, next_marker};
-use super::{NONSENSE, PART_MISSING, Wanted};
+use super::{HEADERS_DISAGREE, NONSENSE, PART_MISSING, Wanted};
 use crate::file::Header;
-use crate::{PhotoError, damaged};
+use crate::{PhotoError, damaged, image_of};
 
 /// Before each row of a plane, with room for a copy of its first sample.
 const MARGIN: usize = 64;
 /// libjpeg spreads the colours of a narrower photo in another way.
 const LEAST_WIDTH: usize = 5;
+/// A strip of so many pixels stays in a cache, and its pages serve for the next.
+const STRIP_PIXELS: usize = 1 << 20;
 
 pub struct Decoder<'a> {
     file: &'a [u8],
@@ -34,6 +38,7 @@ pub struct Decoder<'a> {
     size: [usize; 2],
     unit: [usize; 2],
     wanted: [Range<usize>; 2],
+    strip_lines: usize,
     /// The restart interval that is being read: where it is in the file, its data, and its units to come.
     interval: Range<usize>,
     data: Vec<u8>,
@@ -97,6 +102,7 @@ impl<'a> Decoder<'a> {
                 stride,
             });
         }
+        let strip_lines = if wanted.reduction == 1 { STRIP_PIXELS / size[0] } else { size[1] };
         // Colours are spread two pixels at a time.
         let [columns, rows] = wanted.part.clone();
         let wanted = [columns.start & !1..columns.end, rows];
@@ -109,6 +115,7 @@ impl<'a> Decoder<'a> {
             size,
             unit,
             wanted,
+            strip_lines,
             interval,
             data,
             bits,
@@ -117,10 +124,10 @@ impl<'a> Decoder<'a> {
         })
     }
 
-    /// The pixels, and whether they took all of the scan's bytes.
-    pub fn decode(mut self) -> Result<(Vec<u8>, bool), PhotoError> {
-        let [across, down] = self.scan.units;
-        let mut pixels = vec![0; self.size[0] * self.size[1] * self.components.len()];
+    /// Whether the pixels took all of the scan's bytes.
+    pub fn decode(mut self, mut take: impl FnMut(u32, DynamicImage)) -> Result<bool, PhotoError> {
+        let ([across, down], [width, height]) = (self.scan.units, self.size);
+        let (channels, mut pixels) = (self.components.len(), Vec::new());
         let mut took_all = true;
         // A pixel's colour may come in part from the units around it.
         let [columns, rows] = [0, 1].map(|axis| {
@@ -141,11 +148,21 @@ impl<'a> Decoder<'a> {
             }
             // The last line needs the next row's colours.
             let ready = if row + 1 == down { lines.end } else { (row + 1) * self.unit[1] - 1 };
-            let ready = lines.start..ready.clamp(lines.start, lines.end);
-            lines.start = ready.end;
-            self.draw(ready, &mut pixels);
+            while lines.start < ready.min(lines.end) {
+                let top = lines.start - lines.start % self.strip_lines;
+                let bottom = height.min(top + self.strip_lines);
+                let last = bottom.min(lines.end);
+                pixels.resize((bottom - top) * width * channels, 0);
+                self.draw(lines.start..ready.min(last), top, &mut pixels);
+                lines.start = ready.min(last);
+                if lines.start == last {
+                    let pixels = mem::take(&mut pixels);
+                    let strip = image_of(width as u32, (bottom - top) as u32, channels, pixels);
+                    take(top as u32, strip.ok_or_else(|| damaged(HEADERS_DISAGREE))?);
+                }
+            }
         }
-        Ok((pixels, took_all && self.bits.bytes_read() == self.data.len()))
+        Ok(took_all && self.bits.bytes_read() == self.data.len())
     }
 
     fn read_units(&mut self, count: usize, took_all: &mut bool) -> Result<(), PhotoError> {
@@ -216,11 +233,13 @@ impl<'a> Decoder<'a> {
         }
     }
 
-    fn draw(&mut self, lines: Range<usize>, pixels: &mut [u8]) {
+    /// The `pixels` begin at the line `top`.
+    fn draw(&mut self, lines: Range<usize>, top: usize, pixels: &mut [u8]) {
         let (columns, size) = (self.wanted[0].clone(), self.size);
         let mut spread = [(); 3].map(|()| Vec::new());
         for line in lines {
-            let place = line * size[0] + columns.start..line * size[0] + columns.end;
+            let start = (line - top) * size[0];
+            let place = start + columns.start..start + columns.end;
             dispatch!(self.level, _ => match (&mut self.components[..], &mut spread) {
                 ([luma, blue, red], [lumas, blues, reds]) => colour::to_rgb(
                     [

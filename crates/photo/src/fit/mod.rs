@@ -1,5 +1,7 @@
 //! From decoded pixels to a model's input: alpha is dropped, and the photo is brought to size.
 
+mod strips;
+
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -8,6 +10,8 @@ use fast_image_resize::{FilterType, PixelType, ResizeAlg, ResizeOptions, Resizer
 use image::metadata::Orientation;
 use image::{DynamicImage, GrayImage, RgbImage};
 use tailcut_bundle::manifest::{InputSpec, Interpolation, Recipe, Resize, Rounding};
+
+use self::strips::FirstPass;
 
 /// Along one axis: `length` pixels from `start` become `count`.
 #[derive(Clone, Copy)]
@@ -43,6 +47,13 @@ pub struct Fit<'a> {
     reduction: u32,
     sides: [u32; 2],
     spans: [Span; 2],
+    progress: Progress,
+}
+
+enum Progress {
+    None,
+    Strips(FirstPass),
+    Resized(DynamicImage),
 }
 
 impl<'a> Fit<'a> {
@@ -85,7 +96,16 @@ impl<'a> Fit<'a> {
             Span { start, length, count: kept as u32 }
         });
         let sides = original.map(|side| side.div_ceil(reduction));
-        Self { spec, recipe, orientation, is_sideways, reduction, sides, spans }
+        Self {
+            spec,
+            recipe,
+            orientation,
+            is_sideways,
+            reduction,
+            sides,
+            spans,
+            progress: Progress::None,
+        }
     }
 
     /// The decoded image's columns and rows that are read.
@@ -95,27 +115,74 @@ impl<'a> Fit<'a> {
         [0, 1].map(read).map(|it| it.start as usize..it.end as usize)
     }
 
-    /// A row for each: converted, resized and turned upright.
-    pub fn apply_all(fits: &[Self], mut image: DynamicImage) -> Vec<Bytes> {
-        let mut rows = vec![Bytes::new(); fits.len()];
-        // Greys can be made from colours, so they come last.
-        for channels in [3, 1] {
-            for (fit, row) in
-                fits.iter().zip(&mut rows).filter(|it| it.0.spec.size().channels == channels)
-            {
-                image = converted(image, channels);
-                *row = fit.apply(&image);
-            }
-        }
-        rows
+    /// A row for each, from the whole photo.
+    pub fn apply_all(mut fits: Vec<Self>, image: DynamicImage) -> Vec<Bytes> {
+        Self::take_all(&mut fits, 0, image);
+        fits.into_iter().map(Self::row).collect()
     }
 
-    fn apply(&self, image: &DynamicImage) -> Bytes {
-        let Self { spec, recipe, orientation, is_sideways, reduction, spans, .. } = *self;
-        let mut fitted = match spec.recipe {
-            Some(_) if reduction > 1 => resample_finely(image, spans, recipe.interpolation),
-            Some(_) => resample_in_turn(image, spans, recipe.interpolation, is_sideways.into()),
-            None => resample(image, spans, recipe.interpolation),
+    /// Gives each the decoded lines from `top` on. They are the whole photo, or the next strip of one
+    /// that is not reduced.
+    pub fn take_all(fits: &mut [Self], top: u32, mut image: DynamicImage) {
+        // Greys can be made from colours, so they come last.
+        for channels in [3, 1] {
+            for fit in fits.iter_mut().filter(|it| it.spec.size().channels == channels) {
+                image = converted(image, channels);
+                fit.take(top, &image);
+            }
+        }
+    }
+
+    fn take(&mut self, top: u32, image: &DynamicImage) {
+        let ((axis, [first, second]), interpolation) = (self.passes(), self.recipe.interpolation);
+        match &mut self.progress {
+            Progress::Strips(pass) => pass.take(top, image),
+            _ if image.height() < self.sides[1] => {
+                let channels = self.spec.size().channels;
+                let mut pass = FirstPass::new(first, axis, self.sides[1], interpolation, channels);
+                pass.take(top, image);
+                self.progress = Progress::Strips(pass);
+            }
+            _ => {
+                self.progress = Progress::Resized(match self.spec.recipe {
+                    Some(_) if self.reduction > 1 => {
+                        resample_finely(image, self.spans, interpolation)
+                    }
+                    Some(_) => {
+                        resample(&resample(image, first, interpolation), second, interpolation)
+                    }
+                    None => resample(image, self.spans, interpolation),
+                });
+            }
+        }
+    }
+
+    /// The axis that is resampled first, and the spans of both passes. Pixels are rounded to 8 bits in
+    /// between, so the order shows. Pillow begins across the upright photo, and [`resample`] downwards.
+    fn passes(&self) -> (usize, [[Span; 2]; 2]) {
+        let Self { spec, recipe, sides, spans, .. } = *self;
+        let first = usize::from(self.is_sideways || spec.recipe.is_none());
+        let second = 1 - first;
+        // The first pass skips the lines that the second will not read.
+        let (lines, narrowed) = match spec.recipe {
+            Some(_) => spans[second].narrowed(sides[second], recipe.interpolation),
+            None => (0..sides[second], spans[second]),
+        };
+        let (mut before, mut after) = (spans, spans);
+        before[second] = Span::unchanged(lines.start, lines.end);
+        after[first] = Span::unchanged(0, spans[first].count);
+        after[second] = narrowed;
+        (first, [before, after])
+    }
+
+    /// What it has taken: converted, resized and turned upright.
+    pub fn row(self) -> Bytes {
+        let (_, [_, second]) = self.passes();
+        let Self { spec, recipe, orientation, progress, .. } = self;
+        let mut fitted = match progress {
+            Progress::None => unreachable!("a photo has pixels"),
+            Progress::Strips(pass) => resample(&pass.finish(), second, recipe.interpolation),
+            Progress::Resized(image) => image,
         };
         fitted.apply_orientation(orientation);
         match spec.resize {
@@ -137,26 +204,6 @@ fn resized_sides(from: [f64; 2], to: [f64; 2], spec: &InputSpec) -> [f64; 2] {
         Resize::Crop if spec.recipe.is_some() && to[0] != to[1] => nearest(tightest),
         Resize::Crop => from.map(|side| (to[tightest] * side / from[tightest]).floor()),
     }
-}
-
-/// Resamples the axis `first` and then the other. Pixels are rounded to 8 bits in between, so the
-/// order shows, and Pillow begins across the upright photo. [`resample`] always begins downwards.
-fn resample_in_turn(
-    image: &DynamicImage,
-    spans: [Span; 2],
-    interpolation: Interpolation,
-    first: usize,
-) -> DynamicImage {
-    let second = 1 - first;
-    // The first pass skips the lines that the second will not read.
-    let (lines, narrowed) =
-        spans[second].narrowed([image.width(), image.height()][second], interpolation);
-
-    let (mut before, mut after) = (spans, spans);
-    before[second] = Span::unchanged(lines.start, lines.end);
-    after[first] = Span::unchanged(0, spans[first].count);
-    after[second] = narrowed;
-    resample(&resample(image, before, interpolation), after, interpolation)
 }
 
 /// Resamples in 16 bits. A reduced photo has too few lines to average out a rounding between the passes.
@@ -271,5 +318,50 @@ pub fn image_of(width: u32, height: u32, channels: usize, pixels: Vec<u8>) -> Op
     match channels {
         1 => GrayImage::from_raw(width, height, pixels).map(DynamicImage::from),
         _ => RgbImage::from_raw(width, height, pixels).map(DynamicImage::from),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn strips_give_the_pixels_that_the_whole_photo_does() {
+        let mut state = 1_u64;
+        let mut below = |end: usize| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 33) as usize % end
+        };
+        for _ in 0..600 {
+            let [width, height, depth] = [1 + below(150), 2 + below(900), 1 + 2 * below(2)];
+            let (shape, margin) = ([1 + 2 * below(2), 1 + below(40), 1 + below(40)], below(9));
+            let resize = ["squeeze", "crop", "pad"][below(3)];
+            let interpolation = ["bilinear", "bicubic", "lanczos"][below(3)];
+            let recipe = (resize == "pad" || below(4) > 0).then(|| {
+                let resize_to = [shape[1] + margin, shape[2] + margin];
+                json!({"resize_to": resize_to, "interpolation": interpolation, "rounding": "even",
+                    "pad_colour": [0, 0, 0]})
+            });
+            let spec: InputSpec = serde_json::from_value(json!({
+                "name": "", "datatype": "UINT8", "shape": shape, "layout": "CHW", "mean": [0],
+                "std": [1], "resize": resize, "recipe": recipe,
+            }))
+            .unwrap();
+            let orientation = Orientation::from_exif(1 + below(8) as u8).unwrap();
+            let pixels = Vec::from_iter((0..width * height * depth).map(|_| 255 * below(2) as u8));
+            let row_from_strips_of = |lines: usize| {
+                let mut fits = [Fit::new([width as u32, height as u32], 1, orientation, &spec)];
+                for (index, strip) in pixels.chunks(lines * width * depth).enumerate() {
+                    let count = (strip.len() / width / depth) as u32;
+                    let strip = image_of(width as u32, count, depth, strip.into()).unwrap();
+                    Fit::take_all(&mut fits, (index * lines) as u32, strip);
+                }
+                fits.map(Fit::row)
+            };
+            let is_same = row_from_strips_of(1 + below(height - 1)) == row_from_strips_of(height);
+            assert!(is_same, "{width}x{height}, {orientation:?}, {spec:?}");
+        }
     }
 }
