@@ -38,7 +38,7 @@ def trivial_model(folder: Path) -> Path:
 
 def start(nodes: Nodes, program: str, flags: list[str]) -> tuple[int, str]:
     """A frontend's process id and address."""
-    nodes.run("deploy", trivial_model(nodes.folder), *flags, program=program)
+    nodes.run("deploy", trivial_model(nodes.folder), "--form=logits", *flags, program=program)
     nodes.start("server", f"--listen={ANY_PORT}", program=program).ready()
     ports = f"--http={ANY_PORT}", f"--grpc={ANY_PORT}"
     node = nodes.start("frontend", *ports, "--policy=plain", "--deadline-ms=20000", program=program)

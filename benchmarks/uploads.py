@@ -100,7 +100,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder, Nodes(Path(folder)) as nodes:
         nodes.environment["LD_LIBRARY_PATH"] = debian.heif_encoder()[1]
         for name in MODELS:
-            nodes.run("deploy", trivial_model(nodes.folder), f"--name={name}", *RECIPE)
+            nodes.run(
+                "deploy", trivial_model(nodes.folder), "--form=logits", f"--name={name}", *RECIPE
+            )
         nodes.server(lanes=3).ready()
         fleet = nodes.frontend()
         proxy = nodes.enter_context(running_proxy([fleet.http]))

@@ -14,14 +14,11 @@ import variants
 from clients import Triton, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT
 from linear_bundle import MEAN, STD, Linear, random_pixels
-from open_bugs import final_check, open_bug
-from tailcut.client import Client
 from tailcut.train import Unusable
 from tailcut.train.model import Model
-from test_client import SLOW
 from test_outputs import write_tagger
 from test_upgrade import PREVIOUS
-from variants import SIGMOID, UNIT_VECTOR, constant, ending_in, node, widened
+from variants import SIGMOID, UNIT_VECTOR, bare_ending_in, constant, node, widened
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
 UNCLEAR = "unclear"
@@ -34,6 +31,11 @@ def stored_manifest(nodes) -> dict:
 
 def named(name: str) -> list:
     return [node("Identity", ["raw"], [name])]
+
+
+def centred(name: str) -> list:
+    less_the_mean = constant("centre", np.eye(10, dtype=np.float32) - np.float32(0.1))
+    return [less_the_mean, node("MatMul", ["raw", "centre"], [name])]
 
 
 def reshaped(name: str, *sides: int) -> list:
@@ -51,7 +53,7 @@ TWO_SOFTMAXES = [
 @pytest.mark.parametrize(
     "ending, outputs, flag, expected",
     [
-        (named("y"), ["y"], None, "logits"),
+        (centred("y"), ["y"], None, "logits"),
         (named("y"), ["y"], "tag-logits", "tag-logits"),
         (named("y"), ["y"], "embedding", None),
         (named("tags"), ["tags"], None, UNCLEAR),
@@ -62,7 +64,7 @@ TWO_SOFTMAXES = [
         (widened("raw", "y", 128), ["y"], None, UNCLEAR),
         (widened("raw", "y", 128), ["y"], "logits", "logits"),
         (widened("raw", "y", 128), ["y", "raw"], None, UNCLEAR),
-        (widened("raw", "features", 128), ["features", "raw"], None, "logits"),
+        ([*widened("raw", "features", 128), *centred("y")], ["features", "y"], None, "logits"),
         ([node("Softmax", ["raw"], ["regression"])], ["regression"], None, "probabilities"),
         (widened("raw", "box", 4), ["box"], None, None),
         ([*widened("raw", "y", 4), *reshaped("map", 10, 1, 1)], ["y", "map"], None, UNCLEAR),
@@ -76,7 +78,7 @@ TWO_SOFTMAXES = [
     ],
 )
 def test_train_and_deploy_read_a_model_alike(nodes, tmp_path, ending, outputs, flag, expected):
-    model = ending_in(tmp_path / "m.onnx", ending, outputs)
+    model = bare_ending_in(tmp_path / "m.onnx", ending, outputs)
     deployed = nodes.run("deploy", model, *([f"--form={flag}"] if flag else []))
     manifest = stored_manifest(nodes)
     if expected == UNCLEAR:
@@ -95,7 +97,7 @@ def test_train_and_deploy_read_a_model_alike(nodes, tmp_path, ending, outputs, f
     [(SIGMOID, "logits", "leave out `--form`"), (named("scores"), "tag-probabilities", "0 to 1")],
 )
 def test_a_form_that_the_model_disproves_is_refused(nodes, tmp_path, ending, flag, phrase):
-    model = ending_in(tmp_path / "m.onnx", ending, ["scores"])
+    model = bare_ending_in(tmp_path / "m.onnx", ending, ["scores"])
     assert phrase in nodes.run("deploy", model, f"--form={flag}", check=False).stderr
     with pytest.raises(Unusable, match=phrase):
         Model(model, form=flag)
@@ -110,40 +112,50 @@ def test_a_form_that_the_model_disproves_is_refused(nodes, tmp_path, ending, fla
     ],
 )
 def test_a_configuration_says_what_the_scores_mean(nodes, tmp_path, problem, expected):
-    model = ending_in(tmp_path / "m.onnx", named("logits"), ["logits"])
+    model = bare_ending_in(tmp_path / "m.onnx", named("logits"), ["logits"])
     (tmp_path / "config.json").write_text(json.dumps({"problem_type": problem}))
     nodes.run("deploy", model)
     for manifest in stored_manifest(nodes), Model(model).outputs.spec(None):
         assert manifest.get("output", {}).get("form") == expected
 
 
+def asks_for_the_form(nodes, *arguments) -> bool:
+    stored = set(nodes.folder.glob("store/bundles/*"))
+    result = nodes.run("deploy", *arguments, check=False)
+    if result.returncode:
+        assert "`--form logits`" in result.stderr and "`--form tag-logits`" in result.stderr
+        assert set(nodes.folder.glob("store/bundles/*")) == stored
+    return bool(result.returncode)
+
+
 def test_a_taggers_bare_logits_are_not_taken_for_a_classifiers(nodes, tmp_path):
     model = write_tagger(tmp_path / "m.onnx", "Identity")
-    assert "`--form tag-logits`" in nodes.run("deploy", model).stderr
+    assert asks_for_the_form(nodes, model)
+    nodes.run("deploy", model, "--form=tag-logits")
     nodes.server().ready()
-    fleet = nodes.frontend()
     Image.new("RGB", (12, 12), (170, 180, 20)).save(photo := io.BytesIO(), "PNG")
-    _, answer = request(fleet, "/classify", photo.getvalue())
-    assert answer["classes"] == [1, 0, 2] and answer["scores"] is None
-    with Client(fleet.http, "m", **SLOW) as client:
-        answer = client.classify(photo.getvalue())
-        assert answer.classes == [1, 0, 2]
-        with pytest.raises(ValueError, match="--form tag-logits"):
-            _ = answer.scores
+    assert request(nodes.frontend(), "/classify", photo.getvalue())[1]["tags"] == ["1", "0"]
 
-    nodes.run("deploy", model, "--version=2", "--form=tag-logits")
-    nodes.run("rollout", "start", "2", "--hold-s=0")
-    assert request(fleet, "/classify", photo.getvalue())[1]["tags"] == ["1", "0"]
-    nodes.run("deploy", model, "--version=3")
-    refused = nodes.run("rollout", "start", "3", "--hold-s=0", check=False)
-    assert refused.returncode and "`--form tag-logits`" in refused.stderr
+
+def test_nor_are_they_as_a_new_version_of_a_classifier(nodes, tmp_path):
+    model = write_tagger(tmp_path / "m.onnx", "Identity")
+    nodes.run("deploy", model, program=PREVIOUS)
+    assert asks_for_the_form(nodes, model, "--version=2")
 
 
 @pytest.mark.parametrize(
-    ("classes", "level", "is_in_doubt"), [(10, -3, True), (10, 0.2, False), (1000, -9, False)]
+    ("classes", "level", "first_label", "is_in_doubt"),
+    [
+        (10, -3, None, True),
+        (10, 0.2, None, True),
+        (10, 0, None, False),
+        (1000, -9, None, False),
+        (1000, -9, "tench, Tinca tinca", False),
+        (1000, -9, "outdoors", True),
+    ],
 )
 def test_timms_configuration_does_not_show_a_tagger_to_be_a_classifier(
-    tmp_path, classes, level, is_in_doubt
+    nodes, tmp_path, classes, level, first_label, is_in_doubt
 ):
     ending = [
         constant("weights", np.zeros((10, classes), np.float32)),
@@ -152,32 +164,29 @@ def test_timms_configuration_does_not_show_a_tagger_to_be_a_classifier(
     ]
     recipe = {"input_size": [1, 28, 28], "crop_pct": 1, "mean": [0.5], "std": [0.5]}
     config = {"architecture": "resnet18", "num_classes": classes, "pretrained_cfg": recipe}
+    if first_label:
+        config["label_names"] = [first_label, *(f"label {it}" for it in range(1, classes))]
     (tmp_path / "config.json").write_text(json.dumps(config))
-    model = Model(ending_in(tmp_path / "m.onnx", ending, ["logits"]))
-    assert model.form.may_be_tags == is_in_doubt
+    model = bare_ending_in(tmp_path / "m.onnx", ending, ["logits"])
+    assert asks_for_the_form(nodes, model) == bool(Model(model).outputs.may_be_tags) == is_in_doubt
 
 
-@open_bug("timm's configuration has no field for it, and its logits lie as a classifier's do")
-def test_nor_does_it_if_half_of_the_tags_are_likely(tmp_path):
-    config = {"architecture": "resnet18", "pretrained_cfg": {"input_size": [3, 12, 12]}}
-    (tmp_path / "config.json").write_text(json.dumps(config))
-    form = Model(write_tagger(tmp_path / "m.onnx", "Identity")).form
-    final_check(form.may_be_tags or form.is_tags, form)
-
-
-def test_a_bare_version_of_a_classifier_keeps_its_probabilities(nodes):
+def test_a_bare_classifier_gives_probabilities_or_is_not_deployed(nodes, tmp_path):
+    assert asks_for_the_form(nodes, shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path))
     nodes.run("deploy", DEMO_BUNDLE)
-    nodes.run("deploy", DEMO_BUNDLE / "model.onnx", "--name=fashion", "--version=bare")
+    # The manifest beside it says what it is.
+    nodes.run("deploy", DEMO_BUNDLE / "model.onnx", "--name=bare")
     nodes.server().ready()
     fleet = nodes.frontend()
-    before = request(fleet, "/classify?exact_only=true", PHOTO)[1]
-    nodes.run("rollout", "start", "bare", "--hold-s=0")
-    after = request(fleet, "/classify", PHOTO)[1]
-    assert (after["model_version"], after["scores"]) == ("bare", before["scores"])
+    bundled, bare = (
+        request(fleet, f"/v2/models/{name}/classify?exact_only=true", PHOTO)[1]["scores"]
+        for name in ["fashion", "bare"]
+    )
+    assert bare == bundled
 
 
 def test_an_embedding_that_is_named_is_the_only_output_served(nodes, tmp_path, images):
-    model = ending_in(tmp_path / "fashion.onnx", widened("raw", "y", 128), ["raw", "y"])
+    model = bare_ending_in(tmp_path / "fashion.onnx", widened("raw", "y", 128), ["raw", "y"])
     deploy = "deploy", model, "--form=embedding"
     assert "no output `z`" in nodes.run(*deploy, "--output=z", check=False).stderr
     assert "class scores" in nodes.run(*deploy, "--threshold=0.3", check=False).stderr
@@ -192,7 +201,7 @@ def test_a_bare_model_serves_and_gains_parity_by_a_rollout(nodes, tmp_path, imag
     # As PyTorch saves it.
     model = tmp_path / "theirs.onnx"
     onnx.save(onnx.load(DEMO_BUNDLE / "model.onnx"), model, save_as_external_data=True)
-    deployed = nodes.run("deploy", model, "--name", "fashion", "--version", "bare")
+    deployed = nodes.run("deploy", model, "--name", "fashion", "--version", "bare", "--form=logits")
     assert "exact answers only" in deployed.stderr
     nodes.server().ready()
     fleet = nodes.frontend()
@@ -214,7 +223,7 @@ def test_a_float_model_takes_photos_only_if_told_how_to_scale_them(nodes, tmp_pa
     model = export.write(tmp_path / "linear") / "model.onnx"
     assert "pass `--mean` and `--std`" in nodes.run("deploy", model, "--name=untold").stderr
     mean, std = (",".join(map(str, values.ravel())) for values in (MEAN, STD))
-    nodes.run("deploy", model, "--name=told", "--mean", mean, "--std", std)
+    nodes.run("deploy", model, "--name=told", "--form=logits", "--mean", mean, "--std", std)
     nodes.server().ready()
     fleet = nodes.frontend()
 
@@ -260,7 +269,7 @@ def test_a_triton_model_folder_gives_the_name_and_the_version(nodes, tmp_path, p
     for number in ["2", "10"]:
         (folder := tmp_path / "repo/photos" / number).mkdir(parents=True)
         shutil.copy(DEMO_BUNDLE / "model.onnx", folder)
-    deploy = ["deploy", tmp_path / "repo" / path]
+    deploy = ["deploy", tmp_path / "repo" / path, "--form=logits"]
     assert f"deployed version {version} of photos" in nodes.run(*deploy).stdout
 
     assert f"`--version {version}.1`" in nodes.run(*deploy, "--resize=crop", check=False).stderr
@@ -273,7 +282,7 @@ def test_a_numbered_folder_is_not_taken_for_something_else(nodes, tmp_path):
 
     (first := tmp_path / "resnet.v2/1").mkdir(parents=True)
     shutil.copy(DEMO_BUNDLE / "model.onnx", first)
-    assert "version 1 of resnet.v2 " in nodes.run("deploy", first.parent).stdout
+    assert "version 1 of resnet.v2 " in nodes.run("deploy", first.parent, "--form=logits").stdout
 
     (second := first.with_name("2")).mkdir()
     (second / "model.plan").touch()
@@ -315,20 +324,8 @@ def test_up_points_to_what_it_was_given_in_a_fleet_that_has_served_before(tmp_pa
 
 
 def test_up_starts_with_the_same_command_after_an_upgrade(tmp_path):
-    mine = ["--bundle", DEMO_BUNDLE / "model.onnx"]
+    mine = ["--bundle", shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path)]
     # These are what release 0.4 assumed.
     _, before = follow_up(tmp_path, *mine, "--form=logits", "--reduce-to=256")
     said, after = follow_up(tmp_path, *mine)
     assert after == before and "reduces large JPEGs" in said
-
-
-def test_release_0_4_can_roll_out_a_successor_to_logits_of_unknown_form(nodes, tmp_path):
-    model = write_tagger(tmp_path / "m.onnx", "Identity")
-    nodes.run("deploy", model)
-    nodes.server().ready()
-    nodes.frontend()
-    nodes.run("deploy", write_tagger(tmp_path / "n.onnx", "Sigmoid"), "--name=m", "--version=3")
-    assert "does not give logits" in nodes.run("rollout", "start", "3", check=False).stderr
-    nodes.run("deploy", model, "--version=2", program=PREVIOUS)
-    started = nodes.run("rollout", "start", "2", "--hold-s=0", program=PREVIOUS, check=False)
-    assert started.returncode == 0, started.stderr

@@ -19,7 +19,7 @@ from open_bugs import final_check, open_bug
 from test_self_checks import bundle_ending_in, endless_loop, endless_operator, status
 from test_uncompared import NOISY
 from test_upgrade import OLDEST, PREVIOUS
-from variants import ending_in
+from variants import as_classifier, ending_in
 
 MISSES = "known answers on this machine"
 HAS_NONE = "has no known answers"
@@ -102,7 +102,7 @@ def in_int8(path: Path, images) -> Path:
     # It writes a scratch file beside its input.
     path.write_bytes((DEMO_BUNDLE / "model.onnx").read_bytes())
     quantize_static(path, path, Samples(), per_channel=True, **types)
-    return path
+    return as_classifier(path)
 
 
 @pytest.mark.parametrize("is_int8", [False, True], ids=["floats", "int8"])

@@ -1,5 +1,6 @@
 """The demo's model with other endings: a tagger, an embedding, and outputs of every kind."""
 
+import json
 from pathlib import Path
 
 import numpy as np
@@ -21,7 +22,18 @@ def widened(source: str, target: str, width: int) -> list:
     return [constant("widen", weights), node("MatMul", [source, "widen"], [target])]
 
 
-def ending_in(
+def as_classifier(model: Path) -> Path:
+    """Puts a configuration beside the file, so that its logits need no `--form`."""
+    config = {"problem_type": "single_label_classification"}
+    model.with_name("config.json").write_text(json.dumps(config))
+    return model
+
+
+def ending_in(*arguments, **options) -> Path:
+    return as_classifier(bare_ending_in(*arguments, **options))
+
+
+def bare_ending_in(
     path: Path, nodes: list, outputs: list[str], model=DEMO_BUNDLE / "model.onnx"
 ) -> Path:
     """Saves the model with `nodes` added, which read its own output as `raw`."""

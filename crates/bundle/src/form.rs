@@ -125,11 +125,6 @@ pub fn cancel_out(rows: &[Vec<f32>]) -> bool {
     })
 }
 
-/// A photo lacks most tags, so a tagger's logits lie below 0. A softmax pulls on no such level.
-pub fn look_like_tags(rows: &[Vec<f32>]) -> bool {
-    rows.iter().flatten().sum::<f32>() < -0.5 * (rows.len() * rows[0].len()) as f32
-}
-
 pub fn are_shares(rows: &[Vec<f32>]) -> bool {
     rows.iter().flatten().all(|score| (0.0..=1.001).contains(score))
 }

@@ -134,8 +134,7 @@ def results(response: Response, frontend: str) -> Results:
 
 def _answer(marks: dict[str, Any], frontend: str) -> Classified | Embedded:
     name = "embedding" if "embedding" in marks else "scores"
-    values = marks.pop(name)
-    outputs = {} if values is None else {name: np.array(values, np.float32)}
+    outputs = {name: np.array(marks.pop(name), np.float32)}
     common = outputs, marks["kind"], marks["model_version"], marks, frontend
     if name == "embedding":
         return Embedded(*common)

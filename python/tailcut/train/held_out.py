@@ -126,8 +126,13 @@ class Sample:
         return self.pixels[order[weights[order] > 2]]
 
     def shows_classes(self) -> bool:
-        """Whether the images are sorted into several of the model's classes, with one for each."""
-        return self.truth is not None and len(set(self.truth[self.truth == self.labels])) > 1
+        """Whether the images are sorted into several of the model's classes, with one for each.
+        Two albums match two classes half of the time by chance, so this goes by Cohen's kappa."""
+        if self.truth is None:
+            return False
+        given = np.bincount(self.labels, minlength=self.exact.shape[1]) / len(self)
+        chance = given[self.truth].mean()
+        return bool((self.truth == self.labels).mean() - chance > (1 - chance) / 2)
 
     def top1(self, labels: np.ndarray, images: np.ndarray | slice = slice(None)) -> float | None:
         return None if self.truth is None else float((labels == self.truth[images]).mean())

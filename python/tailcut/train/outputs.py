@@ -23,6 +23,8 @@ class Outputs:
     """The manifest's `other_outputs`."""
     notes: list[str]
     """What the user should know of how they were read."""
+    may_be_tags: Unusable | None = None
+    """The error, unless the photos show that these logits are a classifier's."""
 
     def spec(self, labels: list[str] | None) -> dict:
         """Its part of the manifest."""
@@ -38,8 +40,7 @@ def read(path: Path, model: bytes, spec: Fields, flags: Fields) -> Outputs:
     a doubt about it is an error."""
     found, notes = executable.read_outputs(path, model, spec, flags)
     if found["doubt"]:
-        problem, _, hint = found["doubt"].partition("\nhint: ")
-        raise Unusable(f"cannot train for `{path}`: {problem}", hint)
+        raise _unusable(path, found["doubt"])
     scores, others = found["scores"], found["others"]
     name, listed = scores["name"], ", ".join(f"`{other['name']}`" for other in others)
     if not scores["classes"]:
@@ -53,5 +54,11 @@ def read(path: Path, model: bytes, spec: Fields, flags: Fields) -> Outputs:
     if others:
         notes.append(f"only `{name}` can be rebuilt: {listed} will be in exact answers only")
     threshold = scores.get("threshold", Form.threshold)
-    form = Form(scores["form"], threshold, scores.get("may_be_tags", False))
-    return Outputs(name, scores["classes"], form, others, notes)
+    may_be_tags = found["may_be_tags"] and _unusable(path, found["may_be_tags"])
+    form = Form(scores["form"], threshold)
+    return Outputs(name, scores["classes"], form, others, notes, may_be_tags)
+
+
+def _unusable(path: Path, doubt: str) -> Unusable:
+    problem, _, hint = doubt.partition("\nhint: ")
+    return Unusable(f"cannot train for `{path}`: {problem}", hint)

@@ -46,7 +46,7 @@ pub struct Args {
 }
 
 impl Args {
-    /// Whether the store knows this manifest's model as a classifier that gives logits.
+    /// Whether the store has this manifest's version as a classifier that gives logits.
     pub fn is_classifier(&self, manifest: &Manifest) -> Result<bool> {
         let models = block_on(async { Model::list(&*self.store.address().open()?).await })?;
         Ok(models.iter().any(|model| model.is_classifier(manifest)))

@@ -17,7 +17,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use prost::Message;
-use tailcut_bundle::manifest::OutputSpec;
 use tailcut_bundle::{Bundle, Form, MANIFEST_FILE, MODEL_FILE, Manifest};
 use tailcut_bundle::{MAX_INPUT_BYTES, onnx, sha256, weights};
 
@@ -71,29 +70,15 @@ impl FormFlag {
 /// name on the hub or a folder with a configuration.
 /// Also returns what the user should know of how the model was read.
 ///
-/// All versions of a model have one form. So if its files leave that open, `is_classifier` is asked
-/// whether the fleet already knows the model as one.
+/// If its files do not show its logits to be a classifier's, `is_classifier` is asked whether this
+/// very version is stored as one, so that a command which stored it can be run again.
 pub fn open(
     path: &Path,
     args: &Args,
     scratch: &Path,
     is_classifier: impl FnOnce(&Manifest) -> Result<bool>,
 ) -> Result<(Bundle, Vec<String>)> {
-    let (mut bundle, mut notes) = open_or_make(path, args, scratch)?;
-    let mut manifest = bundle.manifest().clone();
-    if manifest.output.may_be_tags {
-        if bundle.dir() == scratch && is_classifier(&manifest)? {
-            manifest.output.may_be_tags = false;
-            bundle = with_manifest(scratch, &manifest)?;
-            notes.push(format!(
-                "taking its logits as a classifier's, since `{}` is deployed as one; if a photo can \
-                 have several tags, pass `--form tag-logits`",
-                manifest.model
-            ));
-        } else {
-            notes.push(OutputSpec::UNKNOWN_FORM.into());
-        }
-    }
+    let (bundle, notes) = open_or_make(path, args, scratch, is_classifier)?;
     check_servable(&bundle).with_context(|| format!("cannot serve `{}`", path.display()))?;
     Ok((bundle, notes))
 }
@@ -115,15 +100,20 @@ fn check_servable(bundle: &Bundle) -> Result<()> {
     Ok(())
 }
 
-fn open_or_make(path: &Path, args: &Args, scratch: &Path) -> Result<(Bundle, Vec<String>)> {
+fn open_or_make(
+    path: &Path,
+    args: &Args,
+    scratch: &Path,
+    is_classifier: impl FnOnce(&Manifest) -> Result<bool>,
+) -> Result<(Bundle, Vec<String>)> {
     if path.is_file() || path.extension().is_some_and(|kind| kind == "onnx") && !path.is_dir() {
-        return write(path, None, args, scratch);
+        return write(path, None, args, scratch, is_classifier);
     }
     if let Some(file) = triton::model_file(path)? {
-        return write(&file, None, args, scratch);
+        return write(&file, None, args, scratch, is_classifier);
     }
     if let Some(source) = source::find(path)? {
-        return write(&source.file, Some(source.name), args, scratch);
+        return write(&source.file, Some(source.name), args, scratch, is_classifier);
     }
     let Args { name, version, .. } = args;
     ensure!(
@@ -152,23 +142,20 @@ fn write(
     name: Option<String>,
     args: &Args,
     out: &Path,
+    is_classifier: impl FnOnce(&Manifest) -> Result<bool>,
 ) -> Result<(Bundle, Vec<String>)> {
     let write = || {
         let (model, mut notes) =
             read_model(path, args.outputs.output.as_deref(), args.outputs.form)?;
-        let manifest = describe(path, name, &model, args, &mut notes)?;
+        let manifest = describe(path, name, &model, args, is_classifier, &mut notes)?;
         manifest.check().map_err(|problem| anyhow!(problem))?;
         fs::write(out.join(MODEL_FILE), model)?;
-        let bundle = with_manifest(out, &manifest)?;
+        fs::write(out.join(MANIFEST_FILE), serde_json::to_vec_pretty(&manifest)?)?;
+        let bundle = Bundle::open(out)?;
         Runtime::load(&bundle)?;
         anyhow::Ok((bundle, notes))
     };
     write().with_context(|| format!("cannot serve `{}`", path.display()))
-}
-
-fn with_manifest(dir: &Path, manifest: &Manifest) -> Result<Bundle> {
-    fs::write(dir.join(MANIFEST_FILE), serde_json::to_vec_pretty(manifest)?)?;
-    Ok(Bundle::open(dir)?)
 }
 
 const NOT_ONNX: &str = "it is not a whole ONNX model that ONNX Runtime can run";
@@ -198,6 +185,7 @@ fn describe(
     name: Option<String>,
     model: &[u8],
     args: &Args,
+    is_classifier: impl FnOnce(&Manifest) -> Result<bool>,
     notes: &mut Vec<String>,
 ) -> Result<Manifest> {
     let (mut session, graph) = load(model)?;
@@ -206,7 +194,7 @@ fn describe(
     if input.tensors_only {
         notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
     }
-    let outputs::Outputs { scores: mut output, others: other_outputs, doubt } =
+    let outputs::Outputs { scores: mut output, others: other_outputs, doubt, may_be_tags } =
         outputs::read(&mut session, &graph, &input, &args.outputs, &config, notes)?;
     if output.is_absent() {
         let why = doubt.unwrap_or_else(|| outputs::NO_SCORES.into());
@@ -218,7 +206,7 @@ fn describe(
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let (name, version) =
         triton::names(path).unwrap_or_else(|| (name.unwrap_or(stem.into()), "1".into()));
-    Ok(Manifest {
+    let manifest = Manifest {
         format: input.format(),
         model: args.name.clone().unwrap_or_else(|| model_name(&name)),
         version: args.version.clone().unwrap_or(version),
@@ -228,7 +216,11 @@ fn describe(
         code: Default::default(),
         files: [(MODEL_FILE.into(), sha256(model).to_string())].into(),
         measured: Default::default(),
-    })
+    };
+    if let Some(problem) = may_be_tags {
+        ensure!(is_classifier(&manifest)?, problem);
+    }
+    Ok(manifest)
 }
 
 fn model_name(text: &str) -> String {

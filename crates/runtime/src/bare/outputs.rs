@@ -46,6 +46,9 @@ pub struct Outputs {
     /// Why it may have class scores though none are taken, with a hint. Tensors need none, so that
     /// is an error only for those who want labels or a parity model.
     pub doubt: Option<String>,
+    /// The error if the scores are logits that could as well be a tagger's. Only what the model's
+    /// files do not hold can lift it.
+    pub may_be_tags: Option<String>,
 }
 
 pub fn read(
@@ -64,28 +67,28 @@ pub fn read(
         || flags.threshold.is_some();
     let (scores, doubt) = match choose(graph, &samples, flags, head) {
         Ok(Some((name, form))) => {
-            let is_shown = flags.form.is_some()
-                || head.is_some_and(|it| {
-                    it != Head::Presumed || !form::look_like_tags(&samples[name])
-                })
-                || form::proven(graph, name) != Meaning::Unclear
-                || form::cancel_out(&samples[name]);
-            // Without photos there is neither `/classify` nor training, so nothing depends on it.
-            let may_be_tags = form == Form::Logits && !is_shown && !input.tensors_only;
-            if form == Form::Logits && head == Some(Head::Presumed) && !may_be_tags {
-                notes.push(format!(
-                    "like timm, taking `{name}` as a classifier's logits; if a photo can have several \
-                     tags, pass `--form tag-logits`"
-                ));
-            }
-            let scores = checked(graph, name, &samples[name], form, flags.threshold)?;
-            (OutputSpec { may_be_tags, ..scores }, None)
+            (checked(graph, name, &samples[name], form, flags.threshold)?, None)
         }
         Ok(None) if wants_scores => bail!("the flags are for class scores, and {NO_SCORES}"),
         Err(doubt) if wants_scores => bail!(doubt),
         none => (OutputSpec::default(), none.err()),
     };
-    Ok(Outputs { others: others(session, &scores, flags, notes)?, scores, doubt })
+    let OutputSpec { name, form, .. } = &scores;
+    let is_settled = scores.is_absent()
+        || *form != Form::Logits
+        || flags.form.is_some()
+        || head == Some(Head::Classes)
+        || form::proven(graph, name) != Meaning::Unclear
+        || form::cancel_out(&samples[name]);
+    // Without photos there is neither `/classify` nor training, so nothing depends on it.
+    let may_be_tags = (!is_settled && !input.tensors_only).then(|| {
+        format!(
+            "nothing shows whether `{name}` holds a classifier's logits or a tagger's\n\
+             hint: pass `--form logits` for one class a photo, or `--form tag-logits` for any \
+             number of tags"
+        )
+    });
+    Ok(Outputs { others: others(session, &scores, flags, notes)?, scores, doubt, may_be_tags })
 }
 
 /// Fails if the model shows the form to be wrong.
@@ -204,7 +207,7 @@ fn meaning(graph: &Graph, name: &str, rows: &[Vec<f32>], head: Option<Head>) -> 
             || guess == Meaning::Scores(Form::Logits));
     match (head, guess) {
         (Some(Head::Regression), _) => Meaning::Embedding,
-        (Some(Head::Classes | Head::Presumed), _) if is_raw && rows[0].len() > 1 => {
+        (Some(Head::Classes | Head::ClassesOrTags), _) if is_raw && rows[0].len() > 1 => {
             Meaning::Scores(Form::Logits)
         }
         (Some(Head::Tags), _) if is_raw => Meaning::Scores(Form::TagLogits),

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tailcut_bundle::manifest::{Channels, Interpolation, Resize, Rounding};
+use tailcut_bundle::{Bundle, Form, MODEL_FILE};
 
 const FILES: [&str; 3] = ["config.json", "preprocessor_config.json", "processor_config.json"];
 
@@ -44,8 +45,8 @@ pub struct Config {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Head {
     Classes,
-    /// Its library takes every model for a classifier, though taggers are saved with it too.
-    Presumed,
+    /// Its library saves both alike.
+    ClassesOrTags,
     Tags,
     Regression,
 }
@@ -76,6 +77,7 @@ impl Default for Scale {
 impl Config {
     pub fn beside(model: &Path) -> Result<Self> {
         let model = std::path::absolute(model)?;
+        let bundled = is_bundled_classifier(&model).then_some(Ok(Head::Classes));
         let mut folder = model.parent().unwrap_or(&model);
         // A repository on the hub keeps its exports in `onnx/`, and their configuration above.
         if folder.ends_with("onnx") && !FILES.iter().any(|name| folder.join(name).exists()) {
@@ -95,7 +97,11 @@ impl Config {
         };
         let labels = ["label_names", "id2label"].into_iter().find(|field| model.has(field));
         let labels = labels.map(|field| (model.name(field), model.values[field].clone()));
-        let head = transformers::head(&model).or(timm::head(&model).map(Ok));
+        let head = transformers::head(&model).or(bundled).or(timm::head(
+            &model,
+            labels.as_ref().map(|it| &it.1),
+        )
+        .map(Ok));
         Ok(Self { labels, head, ..config })
     }
 
@@ -114,6 +120,15 @@ impl Config {
         };
         self.geometry.clone().map(|geometry| geometry.and_then(fitting))
     }
+}
+
+/// Whether the file is the model of a bundle, whose manifest calls it a classifier.
+fn is_bundled_classifier(file: &Path) -> bool {
+    let folder = file.parent().filter(|_| file.ends_with(MODEL_FILE));
+    folder.and_then(|it| Bundle::open(it).ok()).is_some_and(|bundle| {
+        let output = &bundle.manifest().output;
+        !output.is_absent() && output.form == Form::Logits
+    })
 }
 
 /// A JSON object whose problems name the field and the file. A field that is null is absent.

@@ -1,6 +1,6 @@
 //! timm's `config.json`, read as its transform for evaluation reads it.
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tailcut_bundle::manifest::Resize;
 
 use super::{Config, Fields, Geometry, Head};
@@ -13,14 +13,15 @@ pub fn fields(file: &Fields) -> Option<Fields> {
     (file.has("architecture") && file.has("input_size")).then(|| file.clone())
 }
 
-/// timm tells ImageNet's sets of classes by their sizes, and has no field that marks a tagger.
-pub fn head(file: &Fields) -> Option<Head> {
+/// timm has no field that marks a tagger, but ImageNet has one class for each photo. timm tells its
+/// sets of classes by their sizes, unless a model has `labels` of its own. Each set has the tench.
+pub fn head(file: &Fields, labels: Option<&Value>) -> Option<Head> {
     let classes =
         file.values["num_classes"].as_u64().or(fields(file)?.values["num_classes"].as_u64());
-    Some(match classes {
-        Some(1000 | 1001 | 11_221 | 11_821 | 21_841..=21_843) => Head::Classes,
-        _ => Head::Presumed,
-    })
+    let has_tench = |names: String| ["\"tench", "\"n01440764"].iter().any(|it| names.contains(it));
+    let is_imagenet = matches!(classes, Some(1000 | 1001 | 11_221 | 11_821 | 21_841..=21_843))
+        && labels.map(Value::to_string).is_none_or(has_tench);
+    Some(if is_imagenet { Head::Classes } else { Head::ClassesOrTags })
 }
 
 pub fn read(fields: &Fields) -> Config {
