@@ -127,8 +127,10 @@ def test_backends_that_fail_everything_for_seconds_get_no_input_quarantined(
                 is_full.set()
             if is_full.is_set():
                 raise Status(code)
+            answered.append(is_in(inputs, images[0]))
             return super().scores(name, inputs)
 
+    answered = []
     is_due, is_full, bundle = threading.Event(), threading.Event(), deploy(nodes, UNIT_VECTOR)
     start_behind(nodes, [Full(bundle) for _ in range(servers)])
     fleet = nodes.frontend(policy="auto")
@@ -146,7 +148,8 @@ def test_backends_that_fail_everything_for_seconds_get_no_input_quarantined(
             time.sleep(0.25)
         is_due.clear()
         is_full.clear()
-        wait_until(is_answered, "an answer")
+        answered.clear()
+        wait_until(lambda: is_answered() and any(answered), "a backend's answer")
 
 
 @pytest.mark.parametrize("servers", [1, 6])

@@ -118,10 +118,12 @@ def test_triton_serves_uploaded_bundles_through_a_rollout_and_a_crash(nodes, tri
 
     # It comes back empty, and is given the models again.
     triton.kill()
-    assert answered_by(fleet, images[:1]) is None
-    wait_until(lambda: not is_ready(fleet), "the server to withdraw")
+    server.wait_for_log("its CPU answers meanwhile")
+    assert is_ready(fleet) and answered_by(fleet, images[:1]) == "2"
     triton.start()
-    assert wait_until(lambda: answered_by(fleet, images[:4]), "an answer") == "2"
+    wait_until(lambda: "version 2 of fashion has passed" in server.log.read_text(), "its return")
+    before = inferences(triton, SECOND)
+    assert answered_by(fleet, images[:100]) == "2" and inferences(triton, SECOND) >= before + 100
 
 
 def test_weights_that_are_replaced_in_a_running_triton_give_no_wrong_answer(nodes, triton, images):

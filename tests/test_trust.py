@@ -331,7 +331,13 @@ def test_the_rows_of_one_request_never_crash_every_backend(nodes, deploy):
     bundle = deploy(Odd())
     start_behind(nodes, backends := [CrashingOnBrightImages(bundle) for _ in range(8)])
     wait_for_links(fleet := nodes.frontend(policy="resend"), 8)
-    assert ask(fleet, bright_pixels(64), allow_partial=True)[0] != 200
+    # A server whose backend has crashed may answer a row from its CPU.
+    code, body = ask(fleet, rows := bright_pixels(64), allow_partial=True)
+    if code == 200:
+        kinds = body["parameters"].get("row_kinds", "exact," * 64).split(",")
+        given = np.reshape(body["outputs"][0]["data"], (64, -1))
+        for at in (at for at in range(64) if kinds[at] != "refused"):
+            Oracle(bundle).check_exact(rows[at, None], given[at])
     assert 3 <= sum(backend.crashed for backend in backends) < 8
     assert ask(fleet, dim_pixels(8))[0] == 200
 

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import sysconfig
+from contextlib import suppress
 from pathlib import Path
 from urllib.request import ProxyHandler, Request, build_opener
 
@@ -60,7 +61,8 @@ class Backend:
 
     def kill(self):
         if self.process:
-            os.killpg(self.process.pid, signal.SIGKILL)
+            with suppress(ProcessLookupError):
+                os.killpg(self.process.pid, signal.SIGKILL)
             self.process.wait()
             self.process = None
 

@@ -1,7 +1,9 @@
 """Stands in for Triton's ONNX Runtime backend, which the Triton on PyPI does not include."""
 
 import json
+import os
 import random
+import signal
 import time
 from pathlib import Path
 
@@ -42,14 +44,17 @@ class TritonPythonModel:
     def initialize(self, arguments):
         self.session = load()
         # For benchmarks: the median of a lognormal delay, which stands in for a bigger model.
-        delay = json.loads(arguments["model_config"]).get("parameters", {}).get("delay_ms", {})
-        self.delay_s = float(delay.get("string_value", 0)) / 1e3
+        parameters = json.loads(arguments["model_config"]).get("parameters", {})
+        self.delay_s = float(parameters.get("delay_ms", {}).get("string_value", 0)) / 1e3
+        self.dies_of_bright_images = "dies_of_bright_images" in parameters
 
     def execute(self, requests):
         """As Triton's own backend does, it runs a batch's requests as one tensor."""
         time.sleep(self.delay_s * random.lognormvariate(0, 0.1))
         given = [{x.name(): x.as_numpy() for x in request.inputs()} for request in requests]
         inputs = {name: np.concatenate([x[name] for x in given]) for name in given[0]}
+        if self.dies_of_bright_images and np.min(inputs.get("image", 0)) >= 250:
+            os.killpg(0, signal.SIGKILL)
         names = requests[0].requested_output_names()
         ends = np.cumsum([len(next(iter(x.values()))) for x in given[:-1]], dtype=int)
         outputs = (np.split(x, ends) for x in self.session.run(names, inputs))

@@ -363,6 +363,9 @@ pub struct Load {
     pub holds_ours: bool,
     /// Whether its jobs run in an outside backend, all of which one input may crash.
     pub has_backend: bool,
+    /// Whether its CPU has just run a job in that backend's place. An output that comes with this
+    /// does not show that its input is harmless. Frontends before version 6 are not told.
+    pub stood_in: bool,
 }
 
 /// What a server adds if it computes on its machine's own cores. Their idle time is not free, since

@@ -64,6 +64,8 @@ pub struct Driver {
     pub findings: watch::Sender<Findings>,
     pub pushes: Pushes,
     pub partners: Partners,
+    /// For this turn's [`Load::stood_in`].
+    stood_in: bool,
     stopping: bool,
 }
 
@@ -108,6 +110,7 @@ impl Driver {
             }),
             pushes: Pushes::default(),
             partners: Partners::default(),
+            stood_in: false,
             stopping: false,
         }
     }
@@ -145,6 +148,7 @@ impl Driver {
             .for_each(|lane| self.core.handle(Event::Overran { lane }, now()));
         self.jobs.outcomes.drain(..).for_each(|outcome| self.gate.finish(outcome, now()));
         while let Some(Outcome { lane, mut result, is_the_references }) = self.gate.release(now()) {
+            self.stood_in |= is_the_references;
             // Its model may have left service while it waited.
             let model = result.as_ref().ok().and_then(|(bundle, _)| self.model(*bundle));
             if model.is_some_and(|it| match is_the_references {
@@ -330,7 +334,7 @@ impl Driver {
         let running = models.iter().filter(|it| it.examiner.is_rechecking());
         let running = running.map(|it| it.bundle.digest()).collect();
         self.core.handle(Event::Rechecks(Rechecks { running, failed: self.fences.all() }), now());
-        let sound = models.iter().filter(|it| it.examiner.trouble().is_none());
+        let sound = models.iter().filter(|it| it.takes_jobs());
         self.core.handle(Event::Serving(sound.map(|it| it.bundle.digest()).collect()), now());
         self.models = models;
         self.report_standing();
@@ -348,7 +352,10 @@ impl Driver {
             withdrawn.insert(bundle.digest_hex().into(), why);
             self.counts.withdrawn.push((model.clone(), version.clone()));
         }
-        self.findings.send_modify(|findings| findings.withdrawn = withdrawn);
+        let serving = self.models.iter().filter(|it| it.takes_jobs());
+        let serving = serving.map(|it| it.bundle.digest_hex().to_owned());
+        let on_cpu = serving.filter(|it| withdrawn.contains_key(it)).collect();
+        self.findings.send_modify(|it| (it.withdrawn, it.on_cpu) = (withdrawn, on_cpu));
     }
 
     fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
@@ -376,11 +383,13 @@ impl Driver {
     }
 
     fn act(&mut self) -> io::Result<()> {
+        let stood_in = std::mem::take(&mut self.stood_in);
         self.core.handle(Event::Tick, now());
         while let Some(action) = self.core.poll_action(now()) {
             meter::count(&mut self.counts.jobs, &action);
             match action {
                 Action::Send { peer, mut message } => {
+                    message.load.stood_in = stood_in;
                     // While draining we offer nothing, yet the core still takes what comes.
                     if let (Update::Serving { bundles, .. }, true) =
                         (&mut message.update, self.counts.draining)

@@ -12,7 +12,7 @@ use crate::probes::Probe;
 /// Why a job has no output.
 pub enum Mishap {
     Dropped(DropReason),
-    /// A backend is failing on harmless inputs, so it can tell us nothing of a suspect one.
+    /// A backend is down or failing on harmless inputs, so it can tell us nothing of this one.
     Declined,
     /// A backend that was sound has failed on a suspect input.
     FailedAgain,
@@ -27,6 +27,11 @@ pub trait Engine: Send + Sync {
     /// The same, for an input that an earlier job has failed on.
     fn run_suspect(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
         self.run(role, input)
+    }
+
+    /// Whether it should get no jobs for now, though it passes its checks.
+    fn is_set_aside(&self) -> bool {
+        false
     }
 
     /// How often whatever runs the jobs may have been replaced behind our back.

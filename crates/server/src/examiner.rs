@@ -22,7 +22,7 @@ use tailcut_wire::Vital;
 
 use crate::engine::Engine;
 use crate::priority::Priority;
-use crate::probes::{NoRoom, Probe, Wrong};
+use crate::probes::{Down, NoRoom, Probe, Wrong};
 use crate::process::{Damaged, LoaderEnded};
 use crate::reference::Reference;
 use crate::tolerance::Tolerance;
@@ -62,6 +62,8 @@ struct Shared {
 struct Standing {
     /// Why the model is out of service.
     trouble: Option<String>,
+    /// That is only for giving no answers, and not for wrong ones.
+    is_only_down: bool,
     is_logged: bool,
     /// What another thread has found, until ours has dealt with it.
     charge: Option<Error>,
@@ -113,7 +115,7 @@ impl Examiner {
     }
 
     pub fn is_accused(&self) -> bool {
-        !self.shared.standing.lock().unwrap().is_clear()
+        self.shared.standing.lock().unwrap().is_accused()
     }
 
     pub fn check_soon(&self) {
@@ -130,7 +132,7 @@ impl Examiner {
     /// Takes the model out of service at once, as [`Wrong`] or [`Damaged`].
     pub fn accuse(&self, error: Error) {
         let standing = &mut *self.shared.standing.lock().unwrap();
-        if standing.trouble.is_none() {
+        if standing.trouble.is_none() || standing.is_only_down {
             self.shared.withdraw_to_judge(standing, &error);
             standing.charge = Some(error);
             self.check_soon();
@@ -139,6 +141,10 @@ impl Examiner {
 }
 
 impl Standing {
+    fn is_accused(&self) -> bool {
+        !self.is_clear() || self.trouble.is_some() && !self.is_only_down
+    }
+
     fn is_clear(&self) -> bool {
         self.charge.is_none() && self.rechecks.is_empty() && !self.is_fenced && !self.was_lifted
     }
@@ -155,15 +161,23 @@ impl Shared {
     /// A fault that gets a second look is logged only after that. If its operator mended it sooner,
     /// it would pass for one that comes and goes.
     fn withdraw_to_judge(&self, standing: &mut Standing, error: &Error) {
+        let is_only_down = error.is::<Down>() && !standing.is_accused();
         match error.downcast_ref() {
+            _ if is_only_down && standing.is_only_down => {}
+            _ if is_only_down => {
+                self.withdraw(standing, format!("{error:#}; its CPU answers meanwhile"))
+            }
             Some(Wrong { is_steady: true, .. }) => self.withdraw_quietly(standing, error),
             _ => self.withdraw(standing, error),
         }
+        standing.is_only_down = is_only_down;
     }
 
     fn withdraw_quietly(&self, standing: &mut Standing, why: impl Display) {
         self.reference.iter().for_each(|reference| reference.start_afresh());
-        if standing.trouble.replace(format!("{why:#}")).is_none() {
+        let was_only_down = std::mem::take(&mut standing.is_only_down);
+        standing.is_logged &= !was_only_down;
+        if standing.trouble.replace(format!("{why:#}")).is_none() || was_only_down {
             (self.tell)(News::Changed);
         }
     }
@@ -311,6 +325,7 @@ impl Exam {
         self.is_wrong = false;
         let standing = &mut *self.shared.standing.lock().unwrap();
         if standing.is_clear() && self.lapses.is_over() && standing.trouble.take().is_some() {
+            standing.is_only_down = false;
             (standing.is_rechecking, standing.is_logged, self.was_contradicted) =
                 Default::default();
             tracing::info!("{} has passed its checks, and serves again", self.shared.name);

@@ -44,6 +44,15 @@ impl Model {
         is_heeded
     }
 
+    /// What answers in a backend's place, unless the server is accused of wrong answers.
+    pub(crate) fn stand_in(&self) -> Option<&Reference> {
+        self.reference.as_deref().filter(|_| self.embedded.is_none() && !self.examiner.is_accused())
+    }
+
+    pub(crate) fn takes_jobs(&self) -> bool {
+        self.examiner.trouble().is_none() || self.stand_in().is_some()
+    }
+
     fn check_in_service(&self) -> Result<(), DropReason> {
         self.examiner.trouble().map_or(Ok(()), |_| Err(DropReason::NotServing))
     }
@@ -82,16 +91,25 @@ impl Inference {
         Self { lane, loads: model.engine.loads(), model, role, input, yields, is_suspect }
     }
 
-    /// Runs it from start to end, on this thread.
+    /// Runs a backend's job from start to end, on this thread.
     pub(crate) fn run(self) -> Outcome {
-        let in_service = self.model.check_in_service().map_err(Mishap::Dropped);
-        let is_suspect = self.is_suspect
-            || self.model.reference.as_ref().is_some_and(|it| it.suspects.contains(&self.input));
-        let result = in_service.and_then(|()| match is_suspect {
-            true => self.model.engine.run_suspect(self.role, &self.input),
-            false => self.model.engine.run(self.role, &self.input),
-        });
+        let Model { engine, examiner, .. } = &*self.model;
+        if examiner.trouble().is_some() || engine.is_set_aside() {
+            return self.stand_in();
+        }
+        let result = match self.is_suspect {
+            true => engine.run_suspect(self.role, &self.input),
+            false => engine.run(self.role, &self.input),
+        };
         self.conclude(result)
+    }
+
+    fn stand_in(self) -> Outcome {
+        let Self { lane, model, role, input, .. } = self;
+        let reference = model.stand_in().ok_or(DropReason::NotServing);
+        let output = reference.and_then(|it| it.stand_in(role, &input));
+        let result = output.map(|it| (model.bundle.digest(), it));
+        Outcome { lane, result, is_the_references: true }
     }
 
     /// Hands it to a worker process, unless none is free yet.
@@ -113,33 +131,22 @@ impl Inference {
     pub(crate) fn conclude(self, result: Result<Output, Mishap>) -> Outcome {
         let Self { lane, ref model, role, ref input, loads, .. } = self;
         let result = match (result, &model.reference) {
-            (Ok(output), Some(reference)) => {
-                reference.suspects.remove(input);
-                reference.vet(role, input, output, &*model.engine)
-            }
+            (Ok(output), Some(reference)) => reference.vet(role, input, output, &*model.engine),
             (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) => Err(Mishap::Dropped(
-                reference.failure_on(role, input).unwrap_or(DropReason::Faulty),
+                reference.stand_in(role, input).err().unwrap_or(DropReason::Faulty),
             )),
             (Err(Mishap::FailedAgain), Some(reference)) => Err(Mishap::Dropped(
-                reference.failure_on(role, input).unwrap_or(DropReason::Crashed),
+                reference.stand_in(role, input).err().unwrap_or(DropReason::Crashed),
             )),
-            (Err(Mishap::Declined), Some(reference)) => {
+            (Err(Mishap::Declined), Some(_)) => {
                 model.examiner.check_soon();
-                return Outcome {
-                    lane,
-                    result: reference.stand_in(role, input).map(|it| (model.bundle.digest(), it)),
-                    is_the_references: true,
-                };
+                return self.stand_in();
             }
             (result, _) => result,
         };
         let result = match result {
             Ok(output) => model.check_in_service().map(|()| (model.bundle.digest(), output)),
             Err(Mishap::Dropped(why)) => {
-                if let (DropReason::Lost | DropReason::Crashed, Some(it)) = (why, &model.reference)
-                {
-                    it.suspects.insert(input);
-                }
                 model.examiner.check_soon();
                 Err(why)
             }

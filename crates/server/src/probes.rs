@@ -40,6 +40,11 @@ pub struct Wrong {
 #[error("it has no room")]
 pub struct NoRoom;
 
+/// A backend gave no answer to a probe, which is not to be wrong.
+#[derive(Debug, thiserror::Error)]
+#[error("its backend is down")]
+pub struct Down;
+
 /// The model's probes, and then the parity model's. It fails unless they get the known answers, and
 /// there is memory for every worker to run them.
 pub fn record(bundle: &Bundle, runner: &mut Runner, settings: &Settings) -> Result<Vec<Probe>> {
@@ -59,7 +64,7 @@ pub fn record(bundle: &Bundle, runner: &mut Runner, settings: &Settings) -> Resu
         let (model, version) = (&bundle.manifest().model, &bundle.manifest().version);
         tracing::warn!(
             "version {version} of {model} has no known answers, so this server is held only to its \
-             own first outputs; to record them, run `tailcut deploy` on it again"
+             own first outputs and a test of its arithmetic; to record them, run `tailcut deploy` on it again"
         );
     }
     let answered =

@@ -8,7 +8,6 @@
 //! of a core. The examiner compares the latest of the rest, after they have left.
 
 mod runners;
-mod suspects;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
@@ -23,7 +22,6 @@ use tailcut_core::{Code, Output, ROUNDING, Role};
 use tailcut_runtime::Device;
 
 use self::runners::{Runners, Turn};
-use self::suspects::Suspects;
 use crate::engine::{Engine, Mishap};
 use crate::label_budget::LabelBudget;
 use crate::priority::Priority;
@@ -62,7 +60,6 @@ pub struct Reference {
     runners: Runners,
     _reserve: Reserve,
     record: Mutex<Record>,
-    pub suspects: Suspects,
 }
 
 #[derive(Default)]
@@ -117,7 +114,6 @@ impl Reference {
             runners: Runners::new(runner, workers),
             _reserve: footprint.reserve_for(workers)?,
             record: Mutex::new(Record { labels, ..Record::default() }),
-            suspects: Suspects::default(),
         };
         reference.doubt();
         Ok((reference, probes))
@@ -210,17 +206,8 @@ impl Reference {
         Ok(())
     }
 
-    /// How the model itself fails on an input that the engine has failed on, if it does.
-    pub fn failure_on(&self, role: Role, input: &[u8]) -> Option<DropReason> {
-        self.run_as(role, &mut self.runners.take(), input).err()
-    }
-
-    /// Runs a job that the engine has declined, but only once for each input. An answer clears it at
-    /// the frontend, so one that keeps its backend down would otherwise never be quarantined.
+    /// Runs a job in the engine's place.
     pub fn stand_in(&self, role: Role, input: &[u8]) -> Result<Output, DropReason> {
-        if !self.suspects.insert(input) {
-            return Err(DropReason::NotServing);
-        }
         self.run_as(role, &mut self.runners.take(), input)
     }
 

@@ -418,6 +418,7 @@ fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
         load.holds_ours,
         load.has_backend,
         passing.is_some(),
+        load.stood_in && version >= Version::V6,
     ];
     out.put_u8(flags.iter().rfold(0, |bits, &flag| bits << 1 | u8::from(flag)));
     would_stop.into_iter().for_each(|age| put_duration(out, age));
@@ -437,8 +438,8 @@ fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
     let bits = rest.try_get_u8()?;
     let [takes_reservations, is_on_cores, reports_changes, stops, holds_ours, has_backend, passes] =
         [1, 2, 4, 8, 16, 32, 64].map(|bit| bits & bit != 0);
-    if bits >= 128 || passes && version < Version::V6 || !is_on_cores && (reports_changes || stops)
-    {
+    let stood_in = bits >= 128;
+    if (passes || stood_in) && version < Version::V6 || !is_on_cores && (reports_changes || stops) {
         return Err(LinkError::Malformed);
     }
     let would_stop = stops.then(|| get_duration(rest)).transpose()?;
@@ -464,6 +465,7 @@ fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
         takes_reservations,
         holds_ours,
         has_backend,
+        stood_in,
     })
 }
 

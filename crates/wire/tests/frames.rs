@@ -157,6 +157,7 @@ fn reply() -> impl Strategy<Value = Reply> {
                 takes_reservations: others % 2 == 0,
                 holds_ours: others % 3 == 0,
                 has_backend: others % 5 == 0,
+                stood_in: others % 7 == 0,
             }
         });
     (load, update).prop_map(|(load, update)| ToFrontend { load, update })

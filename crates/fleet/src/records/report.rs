@@ -102,6 +102,9 @@ impl ModelSummary {
 #[serde(default)]
 pub struct Findings {
     pub withdrawn: Withdrawn,
+    /// Those of them that the server's CPU answers for, while its backend is down.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub on_cpu: BTreeSet<String>,
     /// How a model last went wrong, if one has since the server started.
     pub was_wrong: Option<String>,
     /// Each `MODEL/VERSION` whose agreement is below a frontend's floor, for any tenant.

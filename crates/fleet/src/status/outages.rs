@@ -10,7 +10,7 @@ use crate::records::{Model, Phase, Report, Version};
 /// Whether the node has loaded the version, and is not kept from using it.
 pub fn is_serving(node: &Report, Version { digest, .. }: &Version, fences: &[FenceStatus]) -> bool {
     node.loaded.contains(digest)
-        && !node.findings.withdrawn.contains_key(digest)
+        && (!node.findings.withdrawn.contains_key(digest) || node.findings.on_cpu.contains(digest))
         && !fences.iter().any(|it| {
             matches!(it.state, FenceState::Fenced) && it.servers.contains(&node.member.name)
         })

@@ -39,7 +39,7 @@ impl Backend {
                  version or restart this server, and try again"
             );
             // That also warms it up.
-            let Err(error) = remote.check(&Vec::from_iter(remote.probes())) else {
+            let Err(error) = remote.check_and_revive(&Vec::from_iter(remote.probes())) else {
                 self.fatal_uploads.lock().unwrap().remove(bundle.digest_hex());
                 return Ok(remote);
             };

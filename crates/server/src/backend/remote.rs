@@ -25,7 +25,7 @@ use super::tensors::Job;
 use super::turnstiles::{Losses, Pass};
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
-use crate::probes::{NoRoom, Probe, Wrong};
+use crate::probes::{Down, NoRoom, Probe, Wrong};
 use crate::spare_time::{Check, SpareTime};
 
 /// A backend that fails now and then is of more use in service than out, so a probe has this many.
@@ -52,6 +52,9 @@ pub struct Remote {
     /// A suspect input runs with no other query beside it.
     company: Company,
     upload_again_at: Mutex<Option<Instant>>,
+    /// A query has drawn an error since the last check.
+    has_erred: AtomicBool,
+    set_aside_until: Mutex<Option<Instant>>,
 }
 
 struct Model {
@@ -106,6 +109,8 @@ impl Remote {
             fresh_starts: 0.into(),
             company: Company::default(),
             upload_again_at: Mutex::default(),
+            has_erred: false.into(),
+            set_aside_until: Mutex::default(),
         }
     }
 
@@ -323,12 +328,27 @@ impl Remote {
         Ok(())
     }
 
+    /// A model whose process in the backend has died may fail on everything, and still say that it is ready.
+    pub(super) fn check_and_revive(&self, probes: &[&Probe]) -> Result<()> {
+        let (result, now) = (self.check_together(probes), Instant::now());
+        let is_failing = result.as_ref().is_err_and(|it| status_of(it) == Some(INTERNAL_ERROR));
+        let upload_at = &mut *self.upload_again_at.lock().unwrap();
+        *upload_at = is_failing.then(|| upload_at.unwrap_or(now + UPLOAD_AGAIN_AFTER[0]));
+        if upload_at.is_some_and(|at| at <= now) {
+            *upload_at = Some(now + UPLOAD_AGAIN_AFTER[1]);
+            self.upload(|_| true)?;
+        }
+        result
+    }
+
     fn mishap(&self, role: Role, error: Error) -> Mishap {
         if error.is::<Unproven>() && error.is::<Wrong>() || error.is::<Crossed>() {
             return Mishap::Wrong(error);
         }
         tracing::warn!(bundle = %self.bundle.digest(), ?role, "the backend failed: {error:#}");
-        Mishap::Dropped(drop_reason(&error))
+        let why = drop_reason(&error);
+        self.has_erred.fetch_or(matches!(why, DropReason::Failed | DropReason::Faulty), SeqCst);
+        if why == DropReason::NotServing { Mishap::Declined } else { Mishap::Dropped(why) }
     }
 
     fn model(&self, role: Role) -> &Model {
@@ -347,6 +367,10 @@ impl Engine for Remote {
         self.run_between_controls(role, input)
     }
 
+    fn is_set_aside(&self) -> bool {
+        self.set_aside_until.lock().unwrap().is_some_and(|it| Instant::now() < it)
+    }
+
     fn doubts(&self) -> u64 {
         self.breaks() + self.backend.client.connections.doubts()
     }
@@ -359,17 +383,12 @@ impl Engine for Remote {
         &self.probes
     }
 
-    /// A model whose process in the backend has died may fail on everything, and still say that it is ready.
     fn check(&self, probes: &[&Probe]) -> Result<()> {
-        let (result, now) = (self.check_together(probes), Instant::now());
-        let is_failing = result.as_ref().is_err_and(|it| status_of(it) == Some(INTERNAL_ERROR));
-        let upload_at = &mut *self.upload_again_at.lock().unwrap();
-        *upload_at = is_failing.then(|| upload_at.unwrap_or(now + UPLOAD_AGAIN_AFTER[0]));
-        if upload_at.is_some_and(|at| at <= now) {
-            *upload_at = Some(now + UPLOAD_AGAIN_AFTER[1]);
-            self.upload(|_| true)?;
+        self.check_and_revive(probes).map_err(as_down)?;
+        if self.has_erred.swap(false, SeqCst) {
+            self.set_aside_if_unsteady();
         }
-        result
+        Ok(())
     }
 
     /// Models that we did not upload are not ours to load again.
@@ -394,6 +413,10 @@ impl Drop for Remote {
             });
         }
     }
+}
+
+fn as_down(error: Error) -> Error {
+    if error.is::<Wrong>() { error } else { error.context(Down) }
 }
 
 fn is_full(error: &Error) -> bool {

@@ -62,6 +62,11 @@ impl Servers {
         self.has_met_backends && self.links.iter().any(|it| it.has_backend() && it.serves(bundle))
     }
 
+    /// See [`Load::stood_in`](crate::protocol::Load::stood_in). It is of the link's last message.
+    pub fn has_stood_in(&self, link: LinkId) -> bool {
+        self.link(link).is_some_and(Link::has_stood_in)
+    }
+
     pub fn are_on_cores(&self, bundle: Digest) -> bool {
         self.links.iter().any(|link| link.serves(bundle) && link.is_on_cores())
     }

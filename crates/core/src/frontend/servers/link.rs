@@ -378,6 +378,10 @@ impl Link {
         self.load.cores?.would_stop
     }
 
+    pub fn has_stood_in(&self) -> bool {
+        self.load.stood_in
+    }
+
     pub fn has_backend(&self) -> bool {
         self.load.has_backend
     }

@@ -107,15 +107,13 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// The model has given an output for the task. Returns the other queries whose output that is too.
-    pub(super) fn copies_answered_with(&mut self, id: JobId, now: Time) -> Vec<JobId> {
-        let task = self.table.get(&id).or_else(|| self.ended.get(&id));
-        let Some((task, &input)) = task.and_then(|it| Some((it, it.fingerprint.get()?))) else {
-            return Vec::new();
-        };
-        self.copies.forget_old_answers(now);
-        self.copies.answered[0].insert((task.owner, input));
-        self.unanswered_copies(id)
+    /// The task's input has run and done no harm.
+    pub(super) fn trust_copies(&mut self, id: JobId, now: Time) {
+        let input = self.any_task(id).and_then(|it| Some((it.owner, *it.fingerprint.get()?)));
+        if let Some(input) = input {
+            self.copies.forget_old_answers(now);
+            self.copies.answered[0].insert(input);
+        }
     }
 
     /// The other queries to which the model would do as it does to this one.

@@ -42,10 +42,11 @@ impl<C: Code, T> Tasks<C, T> {
                 let flight = self.cx.servers.land(link, job, now).expect("it has been checked");
                 self.note_trip(link, &flight, queued + ran, now);
                 self.note_for_copies(job);
+                let is_harmless = !message.load.stood_in;
                 if let Some(task) = self.any_task(job).filter(|it| it.isolation.is_some()) {
                     self.isolation.answered(
                         task.owner,
-                        (flight.role == Role::Model).then_some(job),
+                        (flight.role == Role::Model && is_harmless).then_some(job),
                         ran.min(now - flight.sent_at),
                     );
                 }
@@ -59,6 +60,9 @@ impl<C: Code, T> Tasks<C, T> {
                     return;
                 }
                 if self.confirm(link, &flight, &output) {
+                    if is_harmless {
+                        self.clear_inputs(&flight, now);
+                    }
                     self.job_done(link, &flight, output, now);
                 } else {
                     self.job_dropped(link, &flight, DropReason::Faulty, now);
@@ -140,21 +144,25 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    fn job_done(&mut self, link: LinkId, flight: &Flight, output: C::Output, now: Time) {
-        let id = flight.job;
-        if let Some(task) = self.any_task_mut(id) {
-            task.has_run |= flight.role == Role::Model;
+    fn clear_inputs(&mut self, flight: &Flight, now: Time) {
+        if let Some(task) = self.any_task_mut(flight.job).filter(|_| flight.role == Role::Model) {
+            task.has_run = true;
+            self.trust_copies(flight.job, now);
         }
         if !self.quarantine.is_empty() {
             self.inputs_of(flight).for_each(|input| self.quarantine.clear(input));
         }
+    }
+
+    fn job_done(&mut self, link: LinkId, flight: &Flight, output: C::Output, now: Time) {
         self.checks.job_done(&mut self.cx, (link, flight), &output, now);
-        let copies = (flight.role == Role::Model).then(|| self.copies_answered_with(id, now));
+        let copies = (flight.role == Role::Model).then(|| self.unanswered_copies(flight.job));
         let copies = Vec::from_iter(copies.into_iter().flatten().map(|it| (it, output.clone())));
+        let has_run = self.any_task(flight.job).is_some_and(|it| it.has_run);
         self.use_output(link, flight, output, now);
         for (copy, output) in copies {
             if let Some(task) = self.table.get_mut(&copy) {
-                task.has_run = true;
+                task.has_run |= has_run;
                 self.take_output(copy, output, now);
             }
         }
@@ -180,7 +188,8 @@ impl<C: Code, T> Tasks<C, T> {
     /// one that gets no other way to show that it has recovered, or now and then any of its class.
     fn spot_check(&mut self, id: JobId, link: LinkId, output: &C::Output, now: Time) {
         let (Task { code, role, input, .. }, cx) = (&self.table[&id], &mut self.cx);
-        let Some(witness) = cx.servers.witness(link) else { return };
+        let witness = cx.servers.witness(link).filter(|_| !cx.servers.has_stood_in(link));
+        let Some(witness) = witness else { return };
         let case = || Case::new(code.clone(), *role, input.clone(), (witness, output.clone()));
         self.checks.spot.count(cx, (code, witness), case, now);
         let slow = cx.servers.due_a_probe(code.digest(), now);

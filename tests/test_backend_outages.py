@@ -1,0 +1,110 @@
+"""A server answers from its CPU while its backend is down or unsteady."""
+
+import json
+from itertools import count
+
+import numpy as np
+
+from backends import Triton
+from backends.stand_in import StandIn, Status
+from clients import INFER, json_request, request
+from fleets import DEMO_BUNDLE, wait_until
+from test_backends import answered_by
+from test_self_checks import is_in, start_behind, status
+from wrong_servers import wait_for_links
+
+ON_CPU = "its CPU answers meanwhile"
+
+
+def test_inputs_that_crash_every_triton_cause_no_outage(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    config = nodes.folder / "config.json"
+    config.write_text(json.dumps({"parameters": {"dies_of_bright_images": {"string_value": "1"}}}))
+    tritons, servers = [nodes.enter_context(Triton(nodes.folder / it)) for it in "ab"], []
+    for triton in tritons:
+        triton.start()
+        flags = [f"--backend={triton.url}", "--backend-upload", f"--backend-config={config}"]
+        servers.append(nodes.server(*flags, lanes=2))
+    assert all(server.ready() for server in servers)
+    wait_for_links(fleet := nodes.frontend(policy="auto"), 2)
+    random = np.random.default_rng(1)
+
+    def have_all_crashed() -> bool:
+        request(fleet, INFER, json_request(random.integers(250, 256, images[:1].shape, np.uint8)))
+        return all(it.process.poll() is not None for it in tritons)
+
+    wait_until(have_all_crashed, "the crashes")
+    for server in servers:
+        server.wait_for_log(ON_CPU)
+    assert [answered_by(fleet, batch) for batch in np.split(images[:100], 25)] == ["1"] * 25
+    wait_until(lambda: status(nodes)[0] == 0, "their reports")
+    assert ON_CPU in status(nodes)[1]
+    nodes.run("status", "--check")
+
+
+def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, images):
+    class Crashing(StandIn):
+        def scores(self, name, inputs):
+            if is_in(inputs, images[0]):
+                self.crash()
+            return super().scores(name, inputs)
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    servers = start_behind(nodes, backends := [Crashing(DEMO_BUNDLE) for _ in range(8)])
+    for backend, server in zip(backends[:3], servers, strict=False):
+        backend.crash()
+        server.wait_for_log(ON_CPU)
+    wait_for_links(fleet := nodes.frontend(policy="resend"), 8)
+    others = count(1)
+
+    def is_quarantined() -> bool:
+        """Other rows come first, so that it meets every server."""
+        rows = images[next(others) % 8 :: -1]
+        _, body = request(fleet, INFER, json_request(rows, {"allow_partial": True}))
+        assert sum(it.crashed for it in backends[3:]) <= 4
+        return "quarantined" in json.dumps(body)
+
+    wait_until(is_quarantined, "a quarantine")
+
+
+def test_a_backend_that_fails_now_and_then_gets_no_more_queries(nodes, images):
+    class Unsteady(StandIn):
+        calls, queries = count(), 0
+
+        def scores(self, name, inputs):
+            is_query = any(is_in(inputs, image) for image in images[:20])
+            self.queries += is_query
+            if next(self.calls) % 10 == 9 or is_query and self.queries == 1:
+                raise Status(500)
+            return super().scores(name, inputs)
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    [server] = start_behind(nodes, [backend := Unsteady(DEMO_BUNDLE)])
+    fleet = nodes.frontend()
+
+    def is_set_aside() -> bool:
+        request(fleet, INFER, json_request(images[:1]))
+        return "fails at random" in server.log.read_text()
+
+    wait_until(is_set_aside, "a verdict")
+    before = backend.queries
+    assert answered_by(fleet, images[1:20]) == "1" and backend.queries == before
+
+
+def test_a_server_whose_backend_was_wrong_stays_out_when_that_goes_down(nodes, images):
+    class Wrong(StandIn):
+        error, failures = 0, 0
+
+        def scores(self, name, inputs):
+            if self.error is None:
+                self.failures += 1
+                raise Status(502)
+            return super().scores(name, inputs) + self.error
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    start_behind(nodes, [backend := Wrong(DEMO_BUNDLE)])
+    fleet, backend.error = nodes.frontend(deadline_ms=500), 1
+    wait_until(lambda: "may have given wrong answers" in status(nodes)[1], "a verdict")
+    backend.error = None
+    wait_until(lambda: backend.failures > 200, "some checks")
+    assert answered_by(fleet, images[:1]) is None and ON_CPU not in status(nodes)[1]
