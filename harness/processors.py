@@ -39,6 +39,12 @@ ROUNDING_UP = """
 """
 
 
+def rounding_up_once(file: Path) -> str:
+    """The same fault, in each process that starts once the file is there."""
+    check = f'if (!access("{file}", F_OK)) fesetround'
+    return "#include <unistd.h>\n" + ROUNDING_UP.replace("fesetround", check)
+
+
 def preload(source: str, library: Path) -> dict[str, str] | None:
     """The environment for such a process, unless this machine cannot run one."""
     compiler = ["cc", "-shared", "-fPIC", "-o", str(library), "-xc", "-", "-lm"]

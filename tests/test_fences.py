@@ -15,7 +15,6 @@ from clients import INFER, json_request, request
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
 from handmade import export
-from open_bugs import final_check, open_bug
 from relays import OTHER_OUTPUTS, RECHECK, RUN, Meddler, Misreader, WrongOnLabels, from_its_tag
 from test_known_answers import MISSES, on, scores, server_on
 from variants import constant, ending_in, node
@@ -349,7 +348,6 @@ def test_a_wrong_server_is_found_though_it_is_alone_in_its_class(nodes, deployed
     assert all(set(ask_until_it_serves(server, frontend)) == RIGHT for server in sound)
 
 
-@open_bug("a nudge of the input moves the scores further than it is off")
 def test_so_it_is_if_it_is_only_slightly_wrong(nodes, deployed):
     start(nodes, "rare", Meddler(by=0.001), "--inference-threads=2")
     start_sound(nodes, 1)
@@ -357,7 +355,7 @@ def test_so_it_is_if_it_is_only_slightly_wrong(nodes, deployed):
     ask_until(
         lambda: checks(frontend, "agreed") > 20 or checks(frontend, "differed"), "checks", frontend
     )
-    final_check(checks(frontend, "differed") > 0, ask(frontend))
+    assert checks(frontend, "differed") > 0
 
 
 def test_a_fleet_that_moves_to_other_processors_loses_no_server(nodes, deployed):

@@ -1,21 +1,13 @@
 """A job that changes its model is run again in a fresh copy, and that run is watched too."""
 
-from onnx import TensorProto
-
 from clients import INFER, json_request, request
 from fleets import wait_until
 from processes import cpu_s
 from test_known_answers import server_on
-from test_seals import BLACK, deploy_at_opset_20, if_black
+from test_seals import BLACK, MATCHING, deploy_at_opset_20, if_black
 from test_worker_probes import arc_tangent_that
 from variants import node
 
-# A pattern changes as it is used.
-MATCHING = [
-    node("Cast", ["raw"], ["text"], to=TensorProto.STRING),
-    node("RegexFullMatch", ["text"], ["is_low"], pattern=".*1.*2.*"),
-    node("Cast", ["is_low"], ["matches"], to=1),
-]
 CHANGING = [*MATCHING, node("Atan", ["light"], ["angle"])]
 CHANGING += [node("Add", ["matches", "angle"], ["dark"])]
 HANGS_FROM_THE_SECOND = 'if (symlink("x", strcat(path, "/ran"))) for (volatile int on = 1; on;);'

@@ -3,7 +3,6 @@
 import os
 import re
 import signal
-import time
 from pathlib import Path
 
 import numpy as np
@@ -15,7 +14,6 @@ from backends.stand_in import StandIn
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, digest_of, wait_until
 from nodes import ANY_PORT
-from open_bugs import final_check, open_bug
 from test_self_checks import bundle_ending_in, endless_loop, endless_operator, status
 from test_uncompared import NOISY
 from test_upgrade import OLDEST, PREVIOUS
@@ -69,7 +67,9 @@ def test_a_version_that_a_wrong_machine_deployed_serves_once_a_sound_one_has(nod
 
 def test_a_rollout_stops_and_names_the_server_that_misses_them(nodes):
     nodes.run("deploy", DEMO_BUNDLE, "--no-known-answers")
-    assert nodes.server().ready() and server_on(nodes, processors.ROUNDING_UP, "--name=bad").ready()
+    turning = processors.rounding_up_once(fault := nodes.folder / "fault")
+    assert nodes.server().ready() and server_on(nodes, turning, "--name=bad").ready()
+    fault.touch()
     nodes.frontend()
     nodes.run("deploy", DEMO_BUNDLE.with_name("2"))
     result = nodes.run("rollout", "start", "2", check=False)
@@ -151,13 +151,21 @@ def test_each_release_serves_what_the_other_deployed(nodes):
     wait_until(lambda: status(nodes)[0] == 2, "two loads")
 
 
-@open_bug("nothing recorded its answers")
 def test_a_wrong_server_does_not_serve_what_release_0_3_deployed(nodes, images):
     nodes.run("deploy", DEMO_BUNDLE, program=OLDEST)
-    server_on(nodes, processors.ROUNDING_UP).ready()
-    fleet, end = nodes.frontend(), time.monotonic() + PATIENCE_S
-    while time.monotonic() < end:
-        final_check(not (given := scores(fleet, images[:1])), given)
+    assert_never_serves(nodes, server_on(nodes, processors.ROUNDING_UP), images)
+
+
+def test_nor_what_a_machine_of_another_class_deployed(nodes, images):
+    assert not nodes.start("deploy", DEMO_BUNDLE, **on(nodes, processors.SSE)).process.wait()
+    assert_never_serves(nodes, server_on(nodes, processors.ROUNDING_UP), images)
+
+
+def assert_never_serves(nodes, server, images):
+    log = server.log.read_text
+    wait_until(lambda: MISSES in log() or "loaded version" in log(), "its load to end")
+    assert not scores(nodes.frontend(deadline_ms=500), images[:1])
+    assert "loaded version" not in log()
 
 
 def test_release_0_3_cannot_erase_them(nodes):

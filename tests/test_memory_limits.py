@@ -3,7 +3,10 @@
 import os
 import re
 import secrets
+import signal
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -13,11 +16,12 @@ from bit_flips import flip
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
 from nodes import ANY_PORT
-from open_bugs import final_check, open_bug
+from processes import cpu_s
 from test_seals import BLACK, LIGHT
 from test_self_checks import deploy
 from test_workers import assert_refused
 from variants import constant, ending_in, node
+from wrong_servers import stop
 
 ADDING_ITS_MOST = [node("ReduceMax", ["wide"], ["most"], keepdims=0)]
 ADDING_ITS_MOST += [node("Add", ["raw", "most"], ["scores"])]
@@ -33,12 +37,12 @@ def image():
     containers.run("docker", "image", "rm", name)
 
 
-def server_in_500_mib(nodes, image: str, *options):
+def server_in_500_mib(nodes, image: str, *options, flags=()):
     name, folder = f"tailcut-test-{secrets.token_hex(4)}", nodes.folder
-    flags = [f"--name={name}", "--memory=500m", "--memory-swap=500m", "--network=host"]
-    flags += [f"--user={os.getuid()}", f"--volume={folder}:{folder}", image, "server", "--lanes=2"]
-    flags += [f"--listen={ANY_PORT}", f"--store={folder}/store", f"--cache={folder}/cache"]
-    server = nodes.start("run", *options, *flags, program="docker")
+    usual = [f"--name={name}", "--memory=500m", "--memory-swap=500m", "--network=host"]
+    usual += [f"--user={os.getuid()}", f"--volume={folder}:{folder}", image, "server", "--lanes=2"]
+    usual += [f"--listen={ANY_PORT}", f"--store={folder}/store", f"--cache={folder}/cache"]
+    server = nodes.start("run", *options, *usual, *flags, program="docker")
     nodes.callback(containers.run, "docker", "rm", "--force", name)
     return server
 
@@ -105,6 +109,41 @@ def test_one_that_takes_it_step_by_step_is_stopped_before_the_kernel_must(nodes,
     assert "its worker crashed" not in server.log.read_text(), "the kernel had to kill it"
 
 
+def test_so_are_those_that_take_it_all_while_their_server_cannot_look(nodes, image):
+    steps = [*LIGHT, constant("dark", np.float32(0.5)), node("Less", ["light", "dark"], ["is_odd"])]
+    steps += [constant("long", [3000] * 2), constant("short", [2] * 2)]
+    steps += [node("Where", ["is_odd", "long", "short"], ["side"])]
+    steps += [node("Expand", ["light", "side"], ["square"])]
+    steps += [node("MatMul", ["square"] * 2, ["slow"]), node("ReduceMax", ["slow"], ["one"])]
+    steps += [constant("vast", [1 << 28]), constant("small", [2])]
+    steps += [node("Where", ["is_odd", "vast", "small"], ["size"])]
+    deploy(nodes, [*steps, node("Expand", ["one", "size"], ["wide"]), *ADDING_ITS_MOST])
+    options = [f"--cidfile={nodes.folder}/id"]
+    server = server_in_500_mib(nodes, image, *options, flags=["--inference-timeout-ms=60000"])
+    server.ready()
+    fleet, pid = nodes.frontend(), pid_of_container(nodes)
+    before = cpu_s(pid)
+
+    def is_at_rest() -> bool:
+        used = cpu_s(pid)
+        time.sleep(0.5)
+        return cpu_s(pid) == used
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(request, fleet, INFER, json_request(BLACK))
+        wait_until(lambda: cpu_s(pid) > before + 0.05 or "failed" in server.log.read_text(), "it")
+        os.kill(pid, signal.SIGSTOP)
+        wait_until(is_at_rest, "the job to end")
+        os.kill(pid, signal.SIGCONT)
+    server.wait_for_log("the model failed")
+    assert "its worker" not in server.log.read_text(), "the kernel had to kill it"
+
+
+def pid_of_container(nodes) -> int:
+    container = (nodes.folder / "id").read_text()
+    return int(containers.run("docker", "inspect", "--format={{.State.Pid}}", container))
+
+
 def test_later_models_leave_the_room_that_an_earlier_ones_jobs_need(nodes, images, image):
     steps = [*LIGHT, constant("size", [110 << 18]), node("Expand", ["light", "size"], ["wide"])]
     deploy(nodes, steps + ADDING_ITS_MOST)
@@ -149,22 +188,35 @@ def test_a_server_that_starts_short_of_memory_loads_in_the_order_of_deployment(n
     assert order_of_two_loads(server_in_500_mib(nodes, image)) == ["m1", "m0"]
 
 
-@open_bug("an older model's new version loads first, and can take the room of a later model's load")
-def test_a_restarted_server_keeps_to_the_order_that_fitted_after_a_rollout(nodes, image):
-    for seed in range(2):
-        deploy_weights(nodes, seed, 1 << 10)
-    wait_for_loads(server_in_500_mib(nodes, image), 2)
-    deploy_weights(nodes, 0, 1 << 11, "--version=2")
+def test_a_restarted_server_loads_what_fitted_after_a_rollout(nodes, images, image):
+    deploy_weights(nodes, 0, 1 << 10)
+    deploy_weights(nodes, 1, 2 << 20)
+    wait_for_loads(first := server_in_500_mib(nodes, image), 2)
+    steps = [*LIGHT, constant("size", [70 << 18]), node("Expand", ["light", "size"], ["wide"])]
+    grown = ending_in(nodes.folder / "m0.onnx", steps + ADDING_ITS_MOST, ["scores"])
+    nodes.run("deploy", grown, "--version=2")
     nodes.run("rollout", "start", "2", "--model=m0", "--hold-s=0")
-    order = order_of_two_loads(server_in_500_mib(nodes, image))
-    final_check(order == ["m1", "m0"], order)
+    stop(first)
+    wait_for_loads(server_in_500_mib(nodes, image), 2)
+    assert_serves(nodes.frontend(), images, "m0", "m1")
+
+
+def assert_serves(fleet, images, *models):
+    for path in (f"/v2/models/{it}/infer" for it in models):
+        assert request(fleet, path, json_request(images[:1]))[0] == 200
+
+
+def test_a_later_model_that_fits_in_no_order_displaces_none(nodes, images, image):
+    for seed, columns in enumerate([1 << 18, 1 << 18, 5 << 20]):
+        deploy_weights(nodes, seed, columns)
+    server_in_500_mib(nodes, image).wait_for_log("cannot load")
+    assert_serves(nodes.frontend(), images, "m0", "m1")
 
 
 def test_a_damaged_copy_makes_room_for_its_successor(nodes, image):
     deploy_weights(nodes, 0, 5 << 19)
     (server := server_in_500_mib(nodes, image, f"--cidfile={nodes.folder}/id")).ready()
-    container = (nodes.folder / "id").read_text()
-    pid = int(containers.run("docker", "inspect", "--format={{.State.Pid}}", container))
+    pid = pid_of_container(nodes)
     assert flip(pid, np.float32(2.48287947061529e-01).tobytes(), bit=22, library="libonnxruntime")
     log = server.log.read_text
     wait_until(lambda: "serves again" in log() or "exiting" in log(), "a reload")

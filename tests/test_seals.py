@@ -21,6 +21,12 @@ LIGHT = [
     node("Cast", ["image"], ["pixels"], to=1),
     node("ReduceMax", ["pixels"], ["light"], keepdims=0),
 ]
+# A pattern changes as it is used.
+MATCHING = [
+    node("Cast", ["raw"], ["text"], to=onnx.TensorProto.STRING),
+    node("RegexFullMatch", ["text"], ["is_low"], pattern=".*1.*2.*"),
+    node("Cast", ["is_low"], ["matches"], to=1),
+]
 
 
 def if_black(*steps, is_bright=False) -> list:
@@ -245,6 +251,8 @@ def test_nor_does_one_leave_a_busy_server(nodes, images, flags):
 
 # Running means that nothing reads are never written.
 READS_MEANS = node("Neg", ["m"], ["read"])
+# A server keeps that layer from writing, so only the pattern really changes.
+CHANGING = [READS_MEANS, *MATCHING, node("Add", ["normal", "matches"], ["dark"])]
 
 
 @pytest.mark.parametrize("is_probed", [False, True], ids=["for a query", "for the probes too"])
@@ -252,8 +260,8 @@ def test_a_model_that_writes_to_its_own_weights_is_no_damage(nodes, images, is_p
     """In training, this layer keeps its running means where it found them."""
     names = ["scale", "bias", "mean", "variance"]
     weights = [constant(name, np.full(10, i + 1, np.float32)) for i, name in enumerate(names)]
-    layer = node("BatchNormalization", ["raw", *names], ["dark", "m", "v"], training_mode=1)
-    deploy(nodes, if_black(*weights, layer, READS_MEANS, is_bright=is_probed))
+    layer = node("BatchNormalization", ["raw", *names], ["normal", "m", "v"], training_mode=1)
+    deploy_at_opset_20(nodes, if_black(*weights, layer, *CHANGING, is_bright=is_probed))
     (server := nodes.server()).ready()
     fleet, query = nodes.frontend(), json_request(images[:1] if is_probed else BLACK)
     assert request(fleet, INFER, query)[0] == 200
@@ -263,11 +271,11 @@ def test_a_model_that_writes_to_its_own_weights_is_no_damage(nodes, images, is_p
 
 
 def test_a_flipped_weight_does_not_pass_for_one_that_the_model_wrote_to(nodes):
-    """The bias is as large as the running means, which a fresh copy changes too."""
+    """A fresh copy changes too. `source.rs` has the case of two blocks of one size."""
     names = ["scale", "bias", "mean", "variance"]
     values = np.random.default_rng(0).uniform(1, 2, (4, 10)).astype(np.float32)
-    layer = node("BatchNormalization", ["raw", *names], ["dark", "m", "v"], training_mode=1)
-    deploy(nodes, if_black(*map(constant, names, values), layer, READS_MEANS))
+    layer = node("BatchNormalization", ["raw", *names], ["normal", "m", "v"], training_mode=1)
+    deploy_at_opset_20(nodes, if_black(*map(constant, names, values), layer, *CHANGING))
     (server := nodes.server(lanes=1)).ready()
     fleet, query = nodes.frontend(), json_request(BLACK, {"timeout": 5_000_000})
     # Until each copy has had its turn.
@@ -333,11 +341,22 @@ def test_nor_is_such_a_write_that_the_model_reads(nodes, images):
     assert_no_false_alarm(nodes, images)
 
 
-def test_no_query_leaves_its_statistics_to_the_next(nodes):
+def test_nor_is_any_other_change_that_a_draw_decides_on(nodes, images):
+    deploy_at_opset_20(nodes, exploring(*MATCHING, node("Neg", ["matches"], ["dark"])))
+    assert_no_false_alarm(nodes, images)
+
+
+@pytest.mark.parametrize("is_in_a_function", [False, True])
+def test_no_query_leaves_its_statistics_to_the_next(nodes, is_in_a_function):
     steps = [*in_training("normal"), node("Sum", ["raw", "read", "v"], ["dark"])]
-    bundle = deploy(nodes, if_black(*steps))
+    opset, layer, functions = onnx.helper.make_opsetid, steps[4], []
+    if is_in_a_function:
+        ports = layer.input, layer.output
+        functions = [onnx.helper.make_function("own", "Norm", *ports, [layer], [opset("", 20)])]
+        steps[4] = node("Norm", *ports, domain="own")
+    path = deploy_at_opset_20(nodes, if_black(*steps), opset("own", 1), functions=functions)
     nodes.server(lanes=1).ready()
-    fleet, right = nodes.frontend(), run(bundle / "model.onnx", BLACK)["scores"][0]
+    fleet, right = nodes.frontend(), run(path, BLACK)["scores"][0]
     for _ in range(5):
         scores = request(fleet, INFER, json_request(BLACK))[1]["outputs"][0]["data"]
         assert scores == pytest.approx(right, abs=1e-4)
@@ -364,8 +383,8 @@ def test_an_endless_input_that_changes_the_model_is_not_run_again(nodes, images)
     steps = [node("Identity", [name], [f"{name}2"]) for name in ("go", "kept")]
     inputs = [port("turn", onnx.TensorProto.INT64), *state[0]]
     body = onnx.helper.make_graph(steps, "body", inputs, state[1])
-    loop = node("Loop", ["", "always", "normal"], ["dark"], body=body)
-    deploy(nodes, if_black(*in_training("normal"), constant("always", True), loop))
+    loop = node("Loop", ["", "always", "matches"], ["dark"], body=body)
+    deploy_at_opset_20(nodes, if_black(*MATCHING, constant("always", True), loop))
     (server := nodes.server("--inference-timeout-ms=1000", lanes=1)).ready()
     fleet, before = nodes.frontend(), cpu_s(server.process.pid)
     request(fleet, INFER, json_request(BLACK, {"timeout": 900_000}))

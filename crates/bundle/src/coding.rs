@@ -210,6 +210,10 @@ impl Code for Bundle {
         bytes::Bytes::from(spec.nudged(input.as_ref(), is_up)).into()
     }
 
+    fn rounding(&self, nudged: f32) -> f32 {
+        likeness::rounding(self, nudged)
+    }
+
     fn detach(&self, input: &Input) -> Input {
         bytes::Bytes::copy_from_slice(input.as_ref()).into()
     }

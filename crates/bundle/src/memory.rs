@@ -58,7 +58,7 @@ pub struct Reserve {
     _bytes: Arc<u64>,
 }
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
 #[error(
     "it needs more memory than is left of this node's limit of {limit_mib} MiB\n\
      hint: raise the container's memory limit, or place fewer models on it"
@@ -82,6 +82,14 @@ pub fn room_after(bytes: u64) -> Result<u64, NoMemory> {
 /// The same for jobs, which may use what is [reserved](reserve).
 pub fn room_for_jobs(bytes: u64) -> Result<u64, NoMemory> {
     OURS.room_after(bytes)
+}
+
+/// Has `take` bring in so many bytes for a job, if there is room. The cgroup's processes take turns at
+/// this, or all would count on the same room.
+pub fn take_for_job(bytes: u64, take: impl FnOnce()) -> Result<(), NoMemory> {
+    let limit = OURS.limited.first().and_then(|(dir, it)| fs::File::open(dir.join(it.limit)).ok());
+    let _turn = limit.filter(|it| it.lock().is_ok());
+    room_for_jobs(bytes).map(|_| take())
 }
 
 pub fn reserve(bytes: u64) -> Result<Reserve, NoMemory> {

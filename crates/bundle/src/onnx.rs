@@ -45,6 +45,8 @@ pub struct Entry {
 
 #[derive(Message)]
 pub struct Function {
+    #[prost(string, repeated, tag = "5")]
+    pub outputs: Vec<String>,
     #[prost(message, repeated, tag = "7")]
     pub nodes: Vec<Node>,
 }
@@ -149,6 +151,7 @@ pub struct Tensor {
 
 /// `Tensor::element`, and what `Cast` casts to.
 pub const FLOAT: i32 = 1;
+pub const INT8: i32 = 3;
 pub const INT64: i32 = 7;
 pub const BOOL: i32 = 9;
 pub const FLOAT16: i32 = 10;

@@ -77,6 +77,11 @@ pub trait Code {
         input.clone()
     }
 
+    /// How far apart sound servers of two classes may be, where a nudge moves the output this far.
+    fn rounding(&self, nudged: f32) -> f32 {
+        2.0 * nudged
+    }
+
     /// A copy to keep for long, which holds on to nothing else of its request.
     fn detach(&self, input: &Self::Input) -> Self::Input {
         input.clone()

@@ -8,4 +8,7 @@ pub mod recorder;
 mod runtime;
 
 pub use library::Library;
-pub use runtime::{Alignment, CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime};
+pub use runtime::{
+    Alignment, CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance,
+    check_arithmetic,
+};

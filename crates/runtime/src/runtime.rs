@@ -1,5 +1,6 @@
 //! Running a bundle's two models on the calling thread.
 
+mod arithmetic;
 mod batch_norm;
 mod class;
 mod device;
@@ -21,13 +22,14 @@ use ort::session::{RunOptions, Session};
 use tailcut_bundle::{Bundle, BundleError, Endless, MODEL_FILE, Output, PARITY_FILE};
 use tailcut_core::Role;
 
+pub use self::arithmetic::check_arithmetic;
 pub use self::device::{Device, Provider};
 pub use self::inputs::Alignment;
 pub(crate) use self::inputs::value;
 use self::kernels::Kernels;
 pub(crate) use self::outputs::element;
 use self::seal::Seal;
-pub use self::seal::{CodeReader, CodeSeal};
+pub use self::seal::{CodeReader, CodeSeal, allowance};
 pub(crate) use self::seal::{hear, register_allocator};
 use crate::library;
 
@@ -178,10 +180,11 @@ impl Runtime {
         changes
     }
 
-    /// Gives its random operators draws that no other copy has. A dropout with no seed of its own
+    /// Its random operators' next draws follow from the seed. A dropout with no seed of its own
     /// draws from its process's generator, which this cannot reach.
-    pub fn reseed(&mut self) -> Result<()> {
-        self.sessions.iter_mut().try_for_each(|(_, seal)| seal.fill_masked(generators::state))
+    pub fn reseed(&mut self, seed: u64) {
+        let mut states = generators::states(seed);
+        self.sessions.iter_mut().for_each(|(_, seal)| seal.fill_masked(&mut states));
     }
 
     pub fn seal_code(&self) -> CodeSeal {

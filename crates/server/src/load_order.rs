@@ -1,7 +1,8 @@
 //! A server that starts short of memory loads its bundles in the order in which they were deployed.
 //!
 //! A load briefly needs several times the memory that it keeps, and what a model's jobs need is known
-//! only once it has run. So sizes cannot tell which order fits, but that one has fitted before.
+//! only once it has run. So sizes cannot tell which order fits, but that one has mostly fitted before.
+//! If it does not, the manager tries another.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -15,7 +16,10 @@ const LOAD_IN_COPIES: u64 = 5;
 const AMPLE_BYTES: u64 = 1 << 30;
 /// A load waits this long to learn the size of an earlier bundle that is still being fetched.
 const LONGEST_FETCH: Duration = Duration::from_secs(20);
-/// And this long for an earlier one's load, which may be waiting for a backend.
+/// An earlier load may hang, or wait for a backend. It is passed once the memory in use has not moved
+/// by so much for this long.
+const STILL_FOR: Duration = Duration::from_secs(10);
+const STILL_BYTES: u64 = 16 << 20;
 const LONGEST_LOAD: Duration = Duration::from_mins(2);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
@@ -43,12 +47,24 @@ impl LoadOrder {
         let (digest, began) = (bundle.digest_hex(), Instant::now());
         self.set_size(digest, files.flatten().map(|it| it.len()).sum());
         let fits = |bytes| memory::room_after(bytes).is_ok();
-        while memory::is_limited() && self.must_wait(digest, began.elapsed(), fits) {
+        let (mut last_room, mut moved_at) = (0, began);
+        while memory::is_limited()
+            && self.must_wait(digest, [began, moved_at].map(|it| it.elapsed()), fits)
+        {
             thread::sleep(LOOK_EVERY);
+            let room = memory::room_for_jobs(0).unwrap_or(0);
+            if room.abs_diff(last_room) > STILL_BYTES {
+                (last_room, moved_at) = (room, Instant::now());
+            }
         }
         let loaded = load();
         self.retain(|it| it != digest);
         loaded
+    }
+
+    /// Whether it is one of the server's first bundles, at its first try.
+    pub fn has(&self, digest: &str) -> bool {
+        self.queue.lock().unwrap().iter().flatten().any(|it| it.digest == digest)
     }
 
     pub fn retain(&self, is_kept: impl Fn(&str) -> bool) {
@@ -64,7 +80,12 @@ impl LoadOrder {
         }
     }
 
-    fn must_wait(&self, digest: &str, waited: Duration, fits: impl Fn(u64) -> bool) -> bool {
+    fn must_wait(
+        &self,
+        digest: &str,
+        [waited, still]: [Duration; 2],
+        fits: impl Fn(u64) -> bool,
+    ) -> bool {
         let queue = self.queue.lock().unwrap();
         let queue = queue.as_deref().unwrap_or_default();
         let Some(place @ 1..) = queue.iter().position(|it| it.digest == digest) else {
@@ -73,6 +94,7 @@ impl LoadOrder {
         let bytes: u64 = queue.iter().filter_map(|it| it.bytes).sum();
         waited < LONGEST_FETCH && queue[..place].iter().any(|it| it.bytes.is_none())
             || waited < LONGEST_LOAD
+                && still < STILL_FOR
                 && queue[..place].iter().any(|it| it.bytes.is_some())
                 && !fits(LOAD_IN_COPIES * bytes + AMPLE_BYTES)
     }
@@ -94,16 +116,23 @@ mod tests {
             let order = started();
             order.set_size("old", 2);
             order.set_size("new", bytes);
-            let waits = |digest, fits| order.must_wait(digest, Duration::ZERO, |_| fits);
+            let waits = |digest, fits| order.must_wait(digest, [Duration::ZERO; 2], |_| fits);
             assert!(waits("new", false) && !waits("new", true) && !waits("old", false));
-            assert!(!order.must_wait("new", LONGEST_LOAD, |_| false));
+            assert!(!order.must_wait("new", [LONGEST_LOAD, Duration::ZERO], |_| false));
         }
+    }
+
+    #[test]
+    fn a_load_that_stands_still_is_passed() {
+        let order = started();
+        order.set_size("old", 1);
+        assert!(!order.must_wait("new", [STILL_FOR; 2], |_| false));
     }
 
     #[test]
     fn a_fetch_is_awaited_until_it_fails_or_is_overdue() {
         let order = started();
-        let waits = |waited| order.must_wait("new", waited, |_| false);
+        let waits = |waited| order.must_wait("new", [waited; 2], |_| false);
         assert!(waits(Duration::ZERO) && !waits(LONGEST_FETCH));
         order.retain(|it| it != "old");
         assert!(!waits(Duration::ZERO));
@@ -115,6 +144,6 @@ mod tests {
         order.set_size("old", 1 << 30);
         order.start_with(vec!["old".into(), "fallback".into()]);
         order.set_size("fallback", 1);
-        assert!(!order.must_wait("fallback", Duration::ZERO, |_| false));
+        assert!(!order.must_wait("fallback", [Duration::ZERO; 2], |_| false));
     }
 }

@@ -8,6 +8,8 @@
 //! A version that a rollout has replaced stays in memory for a while, where it gets no jobs, so that
 //! a rollback need not load it.
 
+mod reordering;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
@@ -59,6 +61,10 @@ struct Held {
 }
 
 impl Held {
+    fn lacks(&self, bundle: &Bundle) -> bool {
+        self.models.iter().all(|model| model.bundle.digest() != bundle.digest())
+    }
+
     /// If it is not there and sound, a load must follow, and all the others make room for that.
     fn take_standby(&mut self, bundle: &Bundle) -> Option<Arc<Model>> {
         let answers = |bundle: &Bundle| bundle.answers().map(KnownAnswers::to_bytes);
@@ -95,15 +101,32 @@ impl ModelManager {
         }
     }
 
+    fn is_wanted(&self, bundle: &Bundle) -> bool {
+        self.held.lock().unwrap().wanted.contains(bundle.digest_hex())
+    }
+
+    /// Unless it was withdrawn or moved while it loaded.
+    fn offer(&self, model: Arc<Model>) {
+        let mut held = self.held.lock().unwrap();
+        if held.lacks(&model.bundle) && held.wanted.contains(model.bundle.digest_hex()) {
+            held.models.push(model);
+            self.server.offer(held.models.clone());
+        }
+    }
+
     /// An error stops the whole fleet's rollout, so this waits out the machine's own faults.
     fn load_afresh(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
-        let is_wanted = || self.held.lock().unwrap().wanted.contains(bundle.digest_hex());
+        let is_wanted = || self.is_wanted(bundle);
         let mut turn = None;
         loop {
             match self.server.load_while(bundle, priority, &is_wanted) {
                 // Loads that began together may fit one at a time.
                 Err(error) if error.is::<NoMemory>() && turn.is_none() => {
                     turn = Some(self.short_of_memory.lock().unwrap());
+                    reordering::wait_for_memory(|| false);
+                }
+                Err(error) if error.is::<NoMemory>() && self.order.has(bundle.digest_hex()) => {
+                    return self.load_before_others(bundle).ok_or(error);
                 }
                 Err(error) if is_the_machines(&error) && is_wanted() => {
                     tracing::warn!("cannot load bundle {} yet: {error:#}", bundle.digest());
@@ -195,20 +218,15 @@ impl Host for ModelManager {
     }
 
     fn load(&self, bundle: &Arc<Bundle>, gives_way: bool) -> anyhow::Result<()> {
-        let lacks =
-            |held: &Held| held.models.iter().all(|model| model.bundle.digest() != bundle.digest());
-        if lacks(&self.held.lock().unwrap()) {
+        if self.held.lock().unwrap().lacks(bundle) {
             let Held { busy, is_urgent, .. } = *self.held.lock().unwrap();
             let priority =
                 if gives_way { Priority::low_beside(busy, is_urgent) } else { Priority::normal() };
             let standby = self.held.lock().unwrap().take_standby(bundle);
-            let load = || self.order.in_turn(bundle, || self.load_afresh(bundle, priority));
-            let model = standby.map_or_else(load, Ok)?;
-            let mut held = self.held.lock().unwrap();
-            // It may have been withdrawn or moved while it loaded.
-            if lacks(&held) && held.wanted.contains(bundle.digest_hex()) {
-                held.models.push(model);
-                self.server.offer(held.models.clone());
+            let load = || self.load_afresh(bundle, priority).map(|it| self.offer(it));
+            match standby {
+                Some(model) => self.offer(model),
+                None => self.order.in_turn(bundle, load)?,
             }
         }
         Ok(())

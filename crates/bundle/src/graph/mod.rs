@@ -25,6 +25,11 @@ const SIZING: &[&str] =
 
 const SMOOTH: &[&str] =
     &["Erf", "Gelu", "HardSigmoid", "HardSwish", "LayerNormalization", "Sigmoid", "Softmax"];
+/// With those, the operators of ordinary networks. None turns a small change into a step.
+const CONTINUOUS: &str = "Add AveragePool BatchNormalization Clip Concat Conv Div Dropout Expand \
+    Flatten Gather Gemm GlobalAveragePool GlobalMaxPool Identity LeakyRelu LogSoftmax MatMul MaxPool \
+    Mul PRelu Pad Pow ReduceL2 ReduceMean Relu Reshape Slice Split Sqrt Squeeze Sub Tanh Transpose \
+    Unsqueeze";
 const MANY_CONVOLUTIONS: usize = 8;
 
 #[derive(Clone, Debug)]
@@ -43,6 +48,10 @@ pub struct Graph {
     pub is_opaque: bool,
     /// It computes in 8 or 16 bits, where two processors can differ by a whole step.
     pub rounds_coarsely: bool,
+    /// It has weights of a full 8 bits, whose sums some processors [cut short](crate::NumericClass::saturates).
+    pub may_saturate: bool,
+    /// Its outputs move no more than in proportion to its input.
+    pub is_continuous: bool,
     /// It has many convolutions, and none of the usual gates, smooth activations or norms among them.
     pub is_convolutional: bool,
 }
@@ -73,6 +82,8 @@ impl Graph {
         let drops_out = nodes.iter().any(|node| node.operator == "Dropout" && draws(node));
         let is_convolution = |node: &&Node| node.operator.ends_with("Conv");
         let body = &nodes[..nodes.iter().rposition(is_convolution).map_or(0, |it| it + 1)];
+        let rounds_coarsely =
+            nodes.iter().any(is_quantised) || weights.any(|it| onnx::HALVES.contains(&it.element));
         Self {
             is_convolutional: body.iter().copied().filter(is_convolution).count()
                 >= MANY_CONVOLUTIONS
@@ -82,11 +93,35 @@ impl Graph {
             seeds: seeds.into_iter().collect(),
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
             is_opaque: nodes.iter().any(is_opaque),
-            rounds_coarsely: nodes.iter().any(is_quantised)
-                || weights.any(|it| onnx::HALVES.contains(&it.element)),
+            rounds_coarsely,
+            may_saturate: model.graph.iter().flat_map(|it| &it.initializers).any(is_wide),
+            is_continuous: !rounds_coarsely
+                && !nodes.iter().any(is_opaque)
+                && model.graph.as_ref().is_some_and(is_continuous),
             mixes_rows: proof.err().filter(|_| !rows::takes_one_row(model)),
         }
     }
+}
+
+/// Whether two of these weights, each times a byte, could add up to more than 16 bits hold.
+fn is_wide(weights: &Tensor) -> bool {
+    let raw = weights.raw.iter().map(|it| i32::from(it.cast_signed()));
+    weights.element == onnx::INT8
+        && weights.shape.len() > 1
+        && raw.chain(weights.small_ints.iter().copied()).any(|it| it.unsigned_abs() > 64)
+}
+
+/// Only what depends on the input's values counts, and not what is computed from its shape.
+fn is_continuous(graph: &onnx::Graph) -> bool {
+    let mut varying = BTreeSet::from_iter(graph.inputs.iter().map(|it| &it.name));
+    graph.nodes.iter().all(|node| {
+        if node.operator == "Shape" || !node.inputs.iter().any(|it| varying.contains(it)) {
+            return true;
+        }
+        varying.extend(&node.outputs);
+        CONTINUOUS.split(' ').chain(SMOOTH.iter().copied()).any(|it| it == node.operator)
+            || node.operator == "Cast" && node.int("to") == Some(onnx::FLOAT.into())
+    })
 }
 
 /// Whether this input of a node is left out, or a constant that is false.

@@ -24,10 +24,11 @@ const MOST_REMEMBERED: usize = 512;
 const MOST_BYSTANDERS: usize = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// What the runtime chooses its integer kernels by. Unlike a numeric class, no upgrade changes it.
+/// What the runtime chooses its kernels by. Unlike a numeric class, no upgrade changes it.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Kind {
     has_vnni: bool,
+    has_avx512: bool,
     has_avx2: bool,
     architecture: String,
     provider: String,
@@ -40,9 +41,10 @@ impl Kind {
         let (architecture, sets) = class.split(';').next()?.split_once(' ')?;
         let mut devices = class.rsplit("; ").filter_map(|it| it.split_once(" x"));
         let (provider, _) = devices.find(|(_, threads)| threads.parse::<u16>().is_ok())?;
-        let [has_vnni, has_avx2] = ["vnni", "avx2"].map(|set| sets.contains(set));
+        let [has_vnni, has_avx512, has_avx2] =
+            ["vnni", "avx512", "avx2"].map(|set| sets.contains(set));
         let [architecture, provider] = [architecture, provider].map(str::to_owned);
-        Some(Self { has_vnni, has_avx2, architecture, provider })
+        Some(Self { has_vnni, has_avx512, has_avx2, architecture, provider })
     }
 }
 
@@ -164,5 +166,20 @@ pub async fn record(context: Arc<Context>, mut choices: watch::Receiver<(Choices
             tokio::time::sleep(RETRY_AFTER).await;
             choices.mark_changed();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its last bits are enough to move a dynamically quantised transformer's scores by 0.2.
+    #[test]
+    fn wider_floats_make_another_kind() {
+        let [narrow, wide] = ["avx2", "avx2 avx512f"].map(|sets| {
+            let class = Some(format!("x86_64 intel {sets}; Cpu x1"));
+            Kind::of(&Member { class, ..Member::server("s", "s:1", "r") }).unwrap()
+        });
+        assert!(narrow != wide);
     }
 }

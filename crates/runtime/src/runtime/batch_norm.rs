@@ -7,9 +7,11 @@ use std::collections::HashSet;
 use anyhow::Result;
 use bytes::Bytes;
 use prost::Message;
-use tailcut_bundle::onnx::{Attribute, GRAPH, Graph, Model, NODE, Node};
+use tailcut_bundle::onnx::{Attribute, GRAPH, Graph, Model, NODE, Node, Port};
 use tailcut_bundle::protobuf::{fields, put};
 
+const FUNCTION: u32 = 25;
+const FUNCTIONS_NODE: u32 = 7;
 const INPUT: u32 = 1;
 const OUTPUT: u32 = 2;
 const NAME: u32 = 3;
@@ -20,7 +22,13 @@ const FLOAT: i32 = 1;
 
 pub fn frozen(model: Vec<u8>) -> Result<Vec<u8>> {
     let (model, mut read, mut is_training) = (Bytes::from(model), HashSet::new(), false);
-    let mut graphs = Vec::from_iter(Model::decode(model.clone())?.graph);
+    let Model { graph, functions, .. } = Model::decode(model.clone())?;
+    let bodies = functions.into_iter().map(|it| Graph {
+        nodes: it.nodes,
+        outputs: it.outputs.iter().map(|name| Port::named(name)).collect(),
+        ..Graph::default()
+    });
+    let mut graphs = Vec::from_iter(bodies.chain(graph));
     while let Some(Graph { nodes, outputs, .. }) = graphs.pop() {
         read.extend(outputs.into_iter().map(|port| port.name));
         for node in nodes {
@@ -29,29 +37,33 @@ pub fn frozen(model: Vec<u8>) -> Result<Vec<u8>> {
             graphs.extend(node.attributes.into_iter().filter_map(|it| it.graph));
         }
     }
-    if is_training { edited(&model, GRAPH, |it| freeze(it, &read)) } else { Ok(model.into()) }
+    if !is_training {
+        return Ok(model.into());
+    }
+    let model = edited(&model, GRAPH, |it| freeze(it, NODE, &read))?;
+    edited(&model, FUNCTION, |it| freeze(it, FUNCTIONS_NODE, &read))
 }
 
 fn trains(node: &Node) -> bool {
     node.operator == "BatchNormalization" && node.outputs.len() > 1
 }
 
-fn freeze(graph: &[u8], read: &HashSet<String>) -> Result<Vec<u8>> {
+fn freeze(graph: &[u8], node_tag: u32, read: &HashSet<String>) -> Result<Vec<u8>> {
     let mut copy = Vec::new();
     for field in fields(graph)? {
-        if field.tag != NODE {
+        if field.tag != node_tag {
             copy.extend_from_slice(field.whole);
             continue;
         }
         let (bytes, node) = (field.value, Node::decode(field.value)?);
         let nodes = if !trains(&node) {
-            vec![edited(bytes, ATTRIBUTE, |it| edited(it, SUBGRAPH, |it| freeze(it, read)))?]
+            vec![edited(bytes, ATTRIBUTE, |it| edited(it, SUBGRAPH, |it| freeze(it, NODE, read)))?]
         } else if node.outputs[1..].iter().any(|name| read.contains(name)) {
             on_copies(bytes, node)?
         } else {
             vec![with_full_momentum(bytes)?]
         };
-        nodes.iter().for_each(|node| put(&mut copy, NODE, node));
+        nodes.iter().for_each(|node| put(&mut copy, node_tag, node));
     }
     Ok(copy)
 }

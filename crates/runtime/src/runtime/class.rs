@@ -9,7 +9,7 @@ use crate::library;
 impl Device {
     pub fn numeric_class(self) -> Result<NumericClass> {
         library::environment()?;
-        let Device { execution_provider: provider, inference_threads: threads } = self;
+        let Device { execution_provider: provider, inference_threads: threads, .. } = self;
         let (sets, runtime) = (instruction_sets(), ort::info());
         let description = format!(
             "{} {}; {}; {runtime}; {provider:?} x{threads}",

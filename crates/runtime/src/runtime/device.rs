@@ -34,6 +34,9 @@ pub struct Device {
     // cannot meet its deadline on one (journals 002 and 1620).
     #[arg(long, value_name = "N", default_value = "1")]
     pub inference_threads: NonZeroUsize,
+    /// Its sessions use slower kernels for int8, whose sums cannot saturate.
+    #[arg(skip)]
+    pub avoids_saturation: bool,
 }
 
 #[derive(
@@ -48,8 +51,11 @@ pub enum Provider {
 
 impl Device {
     /// What defines a version's outputs. It has no pool of threads.
-    pub const ONE_CORE: Self =
-        Self { execution_provider: Provider::Cpu, inference_threads: NonZeroUsize::MIN };
+    pub const ONE_CORE: Self = Self {
+        execution_provider: Provider::Cpu,
+        inference_threads: NonZeroUsize::MIN,
+        avoids_saturation: false,
+    };
 
     /// Fails if ONNX Runtime is not there, or could load no bundle on this device.
     pub fn check(self) -> Result<()> {
@@ -142,6 +148,10 @@ impl Device {
             .with_optimization_level(GraphOptimizationLevel::All)?
             .with_intra_threads(threads)?
             .with_inter_threads(1)?
+            .with_config_entry(
+                "session.x64quantprecision",
+                u8::from(self.avoids_saturation).to_string(),
+            )?
             // Or an idle server would keep its cores busy.
             .with_intra_op_spinning(false)?
             // Left to itself it would fall back on the CPU without a word.

@@ -6,7 +6,8 @@
 use anyhow::Result;
 use ort::session::{Session, SessionInputValue};
 use prost::Message;
-use rustix::rand::{GetRandomFlags, getrandom};
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
 use tailcut_bundle::onnx::{self, Attribute, Graph, Model, Node, Opset, Port, Tensor};
 
 use super::Read;
@@ -21,14 +22,13 @@ pub fn masks(open: impl Fn(Read) -> Result<(Session, Seal)>, seeds: &[i64]) -> R
     })
 }
 
-/// A state that suits any of them. It comes from the kernel, since a fork copies every other source.
-pub fn state() -> Result<u64> {
+/// States that suit any of them.
+pub fn states(seed: u64) -> impl FnMut() -> u64 {
     /// That of C++'s default engine, whose state is never zero.
     const MODULUS: u64 = (1 << 31) - 1;
 
-    let mut bytes = [0; 8];
-    getrandom(&mut bytes, GetRandomFlags::empty())?;
-    Ok(1 + u64::from_ne_bytes(bytes) % (MODULUS - 1))
+    let mut random = Pcg64::seed_from_u64(seed);
+    move || random.random_range(1..MODULUS)
 }
 
 fn model(seeds: &[i64]) -> Model {

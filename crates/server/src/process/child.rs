@@ -13,7 +13,7 @@ use rustix::process::{
 };
 use tailcut_bundle::Bundle;
 use tailcut_core::{Code, Role, SizeId};
-use tailcut_runtime::{CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime};
+use tailcut_runtime::{CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance};
 
 use super::channel::{Buffer, Channel};
 use super::messages::{Ending, Load, Progress, Reply, Run, Started, describe};
@@ -119,7 +119,11 @@ fn open(order: &Load, files: Vec<OwnedFd>) -> Result<(Runtime, Bundle)> {
     let held = order.files.iter().cloned().zip(files.into_iter().map(|it| File::from(it).into()));
     let bundle = Bundle::open_held(order.dir.clone().into(), held.collect())?;
     ensure!(bundle.digest_hex() == order.digest, "its manifest has been replaced");
-    Ok((Runtime::open_for_serving(&bundle, order.device)?, bundle))
+    if !order.has_exact_answers {
+        tailcut_runtime::check_arithmetic()?;
+    }
+    let device = Device { avoids_saturation: order.avoids_saturation, ..order.device };
+    Ok((Runtime::open_for_serving(&bundle, device)?, bundle))
 }
 
 fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<(Loaded, CodeSeal)> {
@@ -132,6 +136,7 @@ fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<(Loaded, 
     })?;
     let code = code.into_seal();
     runtime.return_freed_memory();
+    allowance::limit_memory();
     Ok((Loaded { bundle, runtime, is_on_one_core: order.device == Device::ONE_CORE }, code))
 }
 
@@ -151,7 +156,6 @@ impl Loaded {
         let [socket, file] = descriptors.try_into().or(Err(anyhow!("it got no socket")))?;
         let (server, mut buffer) = (Channel(socket), Buffer::map(&File::from(file))?);
         rustix::thread::set_name(c"tailcut-worker")?;
-        self.runtime.reseed()?;
         let is_whole =
             self.bundle.roles().take(2).all(|it| self.runtime.take_changes(it).is_empty());
         server.send(&Started { pid: getpid().as_raw_pid(), is_whole }, &[])?;
@@ -164,13 +168,14 @@ impl Loaded {
 
     fn run(
         &mut self,
-        Run { parity_size, input_bytes, alignment, .. }: Run,
+        Run { parity_size, input_bytes, alignment, seed, .. }: Run,
         buffer: &mut Buffer,
         code: &mut CodeReader,
     ) -> Reply {
         let role = parity_size.map_or(Role::Model, |size| Role::Parity(SizeId(size)));
         let (began, cpu_before) = (Instant::now(), thread_cpu_time());
         self.runtime.alignment = alignment;
+        self.runtime.reseed(seed);
         buffer.flags().has_begun.store(true, SeqCst);
         // A signal that came before this may have been for the last job. The flag tells.
         self.runtime.interrupter().reset();
@@ -178,12 +183,15 @@ impl Loaded {
             true => Err(anyhow!("it was cancelled")),
             false => self.runtime.run(role, &buffer.bytes()[..input_bytes]),
         };
+        let refusal = allowance::take_refusal();
         let ending = match result {
             _ if buffer.flags().is_cancelled.load(SeqCst) => Ending::Stopped,
             // A frontend would take any other for a broken server, so one odd query could cut off many.
             Ok(output) if self.bundle.is_plausible(role, &output) => Ending::of(&output),
             Ok(_) => Ending::Failed("its output is NaN or infinite".into()),
-            Err(error) => Ending::Failed(describe(&error)),
+            Err(error) => {
+                refusal.map_or_else(|| Ending::Failed(describe(&error)), Ending::NoMemory)
+            }
         };
         // A stopped run has no output to vouch for, but what it wrote must not pass for damage later.
         let needs_reading = !matches!(ending, Ending::Stopped) || self.runtime.may_change_itself();

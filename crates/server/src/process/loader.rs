@@ -4,13 +4,14 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus, Stdio};
-use std::sync::mpsc;
+use std::sync::{Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use rustix::process::{Pid, Signal, kill_process};
 use tailcut_bundle::Bundle;
+use tailcut_core::Role;
 use tailcut_observe::log::BackgroundStderr;
 use tailcut_runtime::{Device, Library};
 
@@ -31,6 +32,23 @@ pub struct Loader {
     pub channel: Channel,
     pub pid: Pid,
     pub device: Device,
+    /// It ends when the process has.
+    thread: Option<JoinHandle<Option<ExitStatus>>>,
+}
+
+static ENDING: Mutex<Vec<JoinHandle<Option<ExitStatus>>>> = Mutex::new(Vec::new());
+
+/// Whether a model that has been dropped may still hold its memory.
+pub fn is_unloading() -> bool {
+    ENDING.lock().unwrap().iter().any(|it| !it.is_finished())
+}
+
+impl Drop for Loader {
+    fn drop(&mut self) {
+        let ending = &mut *ENDING.lock().unwrap();
+        ending.retain(|it| !it.is_finished());
+        ending.extend(self.thread.take());
+    }
 }
 
 /// The kernel does that when memory runs out, but so may anyone.
@@ -62,12 +80,20 @@ impl Loader {
         priority: &mut Priority,
     ) -> Result<Self> {
         let (channel, theirs) = Channel::pair()?;
+        let class = device.numeric_class()?;
         let order = Load {
             dir: bundle.dir().into(),
             files: bundle.held().keys().cloned().collect(),
             digest: bundle.digest_hex().into(),
             device,
-            class: device.numeric_class()?.id(),
+            class: class.id(),
+            has_exact_answers: (bundle.answers())
+                .is_some_and(|it| it.are_exact_for(&class) && it.cover_the_model()),
+            // A reference must compute as the backend beside it does.
+            avoids_saturation: class.saturates
+                && settings.backend.backend.is_none()
+                && bundle.graph(Role::Model).may_saturate
+                && bundle.answers().is_some_and(|it| !it.class.saturates),
             in_idle_time: priority.is_low(),
         };
         channel.send(&order, &Vec::from_iter(bundle.held().values().map(|it| it.as_fd())))?;
@@ -87,7 +113,9 @@ impl Loader {
                 Ok(Progress::Running { may_hang }) => {
                     runs = if may_hang { 1 } else { BUILD_IN_RUNS }
                 }
-                Ok(Progress::Ended(Ok(()))) => return Ok(Self { channel, pid, device }),
+                Ok(Progress::Ended(Ok(()))) => {
+                    return Ok(Self { channel, pid, device, thread: Some(ended) });
+                }
                 Ok(Progress::OtherClass) => {
                     exit_to_restart("ONNX Runtime or the C library has been replaced")
                 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailcut_bundle::floats;
 use tailcut_core::Output;
+use tailcut_runtime::allowance::Refusal;
 use tailcut_runtime::{Alignment, Device};
 
 /// A loader's first message, which comes with the descriptors of these files.
@@ -18,6 +19,10 @@ pub struct Load {
     pub device: Device,
     /// The id of the numeric class that the server has declared for that device.
     pub class: u64,
+    /// Whether known answers will hold the model to the very bits.
+    pub has_exact_answers: bool,
+    /// This processor would saturate on the model, and the one that deployed it did not.
+    pub avoids_saturation: bool,
     pub in_idle_time: bool,
 }
 
@@ -47,6 +52,8 @@ pub struct Run {
     pub parity_size: Option<u8>,
     pub input_bytes: usize,
     pub alignment: Alignment,
+    /// For its draws, so that another worker can repeat them.
+    pub seed: u64,
     pub in_idle_time: bool,
 }
 
@@ -64,6 +71,7 @@ pub struct Reply {
 pub enum Ending {
     Output { scores: Bytes, others: Option<Bytes> },
     Failed(String),
+    NoMemory(Refusal),
     Stopped,
 }
 

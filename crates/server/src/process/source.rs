@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tailcut_bundle::Bundle;
 use tailcut_core::{Code, Output, Role};
 use tailcut_runtime::Device;
+use tailcut_runtime::allowance::Refusal;
 
 use super::failure::{Damaged, Failure, LoaderEnded};
 use super::loader::Loader;
@@ -103,6 +104,13 @@ impl Source {
         match (damage, reply.ending) {
             (Some(damage), _) => Err(Failure::Damaged(*self.damage.get_or_init(|| damage), output)),
             (None, Ending::Failed(problem)) => Err(Failure::Failed(problem)),
+            (None, Ending::NoMemory(Refusal { full, wanted_bytes })) => {
+                Err(if full.is_caused_by(wanted_bytes) {
+                    Failure::Greedy(full)
+                } else {
+                    full.into()
+                })
+            }
             (None, _) => output.ok_or(Failure::Stopped),
         }
     }
@@ -120,14 +128,28 @@ impl Source {
             Err(error) if error.is::<Damaged>() => return Ok(false),
             fresh => fresh.map_err(Failure::NoWorker)?,
         };
-        worker.writers.push((role, Bytes::copy_from_slice(input)));
-        for (role, input) in &worker.writers {
+        worker.writers.push((role, Bytes::copy_from_slice(input), worker.seed));
+        for (role, input, seed) in &worker.writers {
+            fresh.next_seed = Some(*seed);
             fresh.run((*role, input), limits, &mut Priority::normal())?;
         }
-        worker.has_unexplained_changes = !worker.changes.iter().all(|size| {
-            let place = fresh.changes.iter().position(|it| it == size);
-            place.map(|place| fresh.changes.swap_remove(place)).is_some()
-        });
+        worker.has_unexplained_changes = !are_among(&worker.changes, fresh.changes.clone());
         Ok(!worker.has_unexplained_changes)
+    }
+}
+
+fn are_among(sizes: &[usize], mut others: Vec<usize>) -> bool {
+    sizes.iter().all(|size| {
+        others.iter().position(|it| it == size).map(|place| others.swap_remove(place)).is_some()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_written_block_does_not_excuse_a_damaged_one_of_its_size() {
+        assert!(are_among(&[40, 8], vec![8, 40]) && !are_among(&[40, 40], vec![8, 40]));
     }
 }

@@ -17,7 +17,7 @@ use super::channel::{Buffer, Channel};
 use super::failure::{Damaged, Failure, LoaderEnded};
 use super::footprint::Footprint;
 use super::loader::Loader;
-use super::messages::{Reply, Run, Started};
+use super::messages::{Ending, Reply, Run, Started};
 use super::system::{enter_idle_class, peak_bytes, resident_bytes, was_killed};
 use super::timer::{Limits, Timer};
 use crate::priority::Priority;
@@ -40,12 +40,15 @@ pub struct Worker {
     pub is_in_idle_class: bool,
     /// The size of each block that has left its seal, and the jobs that were shown to have written to them.
     pub changes: Vec<usize>,
-    pub writers: Vec<(Role, Bytes)>,
+    pub writers: Vec<(Role, Bytes, u64)>,
     pub has_unexplained_changes: bool,
     /// The serving loop wakes for its replies.
     pub is_watched: bool,
     /// For its next job only.
     pub(super) alignment: Alignment,
+    pub(super) next_seed: Option<u64>,
+    /// Of its last job's draws.
+    pub(super) seed: u64,
     /// `None` until its first job since it was last probed.
     pub(super) term_ends: Option<Instant>,
 }
@@ -79,6 +82,8 @@ impl Worker {
             has_unexplained_changes: false,
             is_watched: false,
             alignment: Alignment::Aligned,
+            next_seed: None,
+            seed: 0,
             term_ends: None,
         })
     }
@@ -141,10 +146,12 @@ impl Worker {
         self.buffer.flags().has_begun.store(false, SeqCst);
         self.timer = Some(Timer::start(self.pid, self.loader.device, limits));
         let alignment = std::mem::replace(&mut self.alignment, Alignment::Aligned);
+        self.seed = self.next_seed.take().unwrap_or_else(rand::random);
         let job = Run {
             parity_size: role.size().map(|it| it.0),
             input_bytes: input.len(),
             alignment,
+            seed: self.seed,
             in_idle_time,
         };
         let sent = self.channel.send(&job, &[]);
@@ -214,6 +221,8 @@ impl Worker {
         let reply = self.buffer.bytes().get(..length).and_then(|it| postcard::from_bytes(it).ok());
         let reply: Reply = reply.ok_or(Failure::Crashed)?;
         self.timer = None;
+        // It would keep what it has taken.
+        self.has_ended = matches!(reply.ending, Ending::NoMemory(_));
         self.changes.extend(&reply.changes);
         self.has_unexplained_changes = !reply.changes.is_empty() || !reply.code_is_whole;
         Ok(reply)
@@ -272,7 +281,6 @@ mod tests {
     use super::*;
     use crate::manager::tests::{demo, settings};
     use crate::process::Runner;
-    use crate::process::messages::Ending;
 
     #[test]
     fn a_cancellation_stops_its_own_job_and_no_later_one() {

@@ -32,8 +32,6 @@ const MOST_UNCHECKED: u32 = 1000;
 /// To stop a shorter job would cost a query more than to wait for it.
 const WORTH_STOPPING: Duration = Duration::from_millis(5);
 const NUDGES: u64 = 16;
-/// Sound classes may be this many times as far apart as a nudge moves the output.
-const IN_NUDGES: f32 = 2.0;
 
 pub struct SpotChecks<C: Code> {
     /// By the job that will give the second output.
@@ -141,7 +139,8 @@ impl<C: Code> SpotChecks<C> {
         let by = code.distance(theirs, own);
         let tolerate = [first, second].map(|it| by <= it.numerics.tolerance);
         let is_one_class = first.numerics.is_of(second.numerics.class);
-        let is_rounding = tolerate.contains(&true) || by <= IN_NUDGES * code.distance(own, output);
+        let is_rounding =
+            tolerate.contains(&true) || by <= code.rounding(code.distance(own, output));
         if code.is_same(case.role, theirs, own) || !is_one_class && is_rounding {
             self.checks.agreed += 1;
             return None;

@@ -7,6 +7,7 @@
 
 #![expect(unsafe_code, reason = "there is no safe way to give ONNX Runtime an allocator")]
 
+pub mod allowance;
 mod checksum;
 mod code;
 mod objects;
@@ -104,6 +105,7 @@ impl Seal {
         objects::begin_labels();
         PHASE.set(Phase::Loading);
         let loaded = load();
+        allowance::end_load();
         let has_ended = PHASE.replace(Phase::Idle) == Phase::Loading;
         let is_wanted = |it: &Arc<Block>| has_ended || it.is_tensor();
         let mut kept =
@@ -159,16 +161,15 @@ impl Seal {
     }
 
     /// Overwrites the masked word of each operator that has just one, which is its generator's state.
-    pub fn fill_masked(&mut self, mut word: impl FnMut() -> Result<u64>) -> Result<()> {
+    pub fn fill_masked(&mut self, mut word: impl FnMut() -> u64) {
         for Sealed { block, masked, .. } in &self.blocks {
             if let [offset] = masked[..]
                 && offset + WORD <= block.len
             {
                 // SAFETY: it lies within the block, whose session is idle, and holds a plain number.
-                unsafe { block.data.add(offset).cast().write_unaligned(word()?) };
+                unsafe { block.data.add(offset).cast().write_unaligned(word()) };
             }
         }
-        Ok(())
     }
 
     pub fn has_operators(&self) -> bool {
@@ -221,7 +222,10 @@ impl Drop for Block {
         // SAFETY: that is where it came from, and nobody holds it any more.
         unsafe {
             match self.origin {
-                Origin::Rust(start, layout) => alloc::dealloc(start.as_ptr(), layout),
+                Origin::Rust(start, layout) => {
+                    alloc::dealloc(start.as_ptr(), layout);
+                    allowance::give_back(self.len);
+                }
                 Origin::Malloc => libc::free(self.data.as_ptr().cast()),
             }
         }

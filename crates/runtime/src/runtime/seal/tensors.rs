@@ -12,7 +12,7 @@ use ort::environment::Environment;
 use ort::memory::MemoryInfo;
 use ort::sys::{OrtAllocator, OrtMemoryInfo};
 
-use super::{Alloc, Block, Origin, Phase, Throwing, keep, phase, throw_out_of_memory};
+use super::{Alloc, Block, Origin, Phase, Throwing, allowance, keep, phase, throw_out_of_memory};
 
 /// A block's data is aligned to this, and has as much on either side: before it for the way back to
 /// the block, and after it because some kernels read a little too far.
@@ -92,6 +92,11 @@ fn allocate(len: usize) -> Option<Block> {
         let is_sealed = phase() != Phase::Idle;
         let start = if is_sealed { alloc::alloc_zeroed(layout) } else { alloc::alloc(layout) };
         let start = NonNull::new(start)?;
+        let pages = (0..len).step_by(rustix::param::page_size());
+        if !allowance::allows(len, || pages.for_each(|at| start.add(at).write_volatile(0))) {
+            alloc::dealloc(start.as_ptr(), layout);
+            return None;
+        }
         Some(Block { data: start.add(MARGIN), len, origin: Origin::Rust(start, layout) })
     }
 }

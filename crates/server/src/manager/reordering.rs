@@ -1,0 +1,79 @@
+//! A load needs several times the memory that it keeps, so a starting server's models may fit in one
+//! order and not in another.
+
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use tailcut_bundle::Bundle;
+
+use super::{ModelManager, RETRY_AFTER};
+use crate::Priority;
+use crate::model::Model;
+use crate::process::{exit_to_restart, is_unloading};
+
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+const MOST_LOOKS: usize = 1000;
+const RELOAD_TRIES: usize = 10;
+
+impl ModelManager {
+    /// Unloads the latest models until the bundle loads, and then loads them again. If they no longer
+    /// fit, it is the bundle that goes.
+    pub(super) fn load_before_others(&self, bundle: &Arc<Bundle>) -> Option<Arc<Model>> {
+        let (mut unloaded, mut model) = (Vec::new(), None);
+        while model.is_none()
+            && let Some(other) = self.unload_latest()
+        {
+            unloaded.push(other);
+            model = self.try_load(bundle).ok();
+        }
+        for other in unloaded.iter().rev() {
+            self.load_again(other, || model.take().into_iter().for_each(unload));
+        }
+        model
+    }
+
+    fn unload_latest(&self) -> Option<Arc<Bundle>> {
+        let mut held = self.held.lock().unwrap();
+        let model = held.models.pop()?;
+        self.server.offer(held.models.clone());
+        drop(held);
+        let bundle = model.bundle.clone();
+        tracing::info!(
+            "memory is short, so {} will be loaded again later",
+            bundle.manifest().model
+        );
+        unload(model);
+        Some(bundle)
+    }
+
+    /// The fleet has been told that we hold it, so we must not go on without it.
+    fn load_again(&self, bundle: &Arc<Bundle>, mut make_room: impl FnMut()) {
+        for tries in 1.. {
+            match self.try_load(bundle) {
+                Ok(model) => return self.offer(model),
+                Err(_) if !self.is_wanted(bundle) => return,
+                Err(error) if tries == RELOAD_TRIES => exit_to_restart(&format!("{error:#}")),
+                Err(_) => make_room(),
+            }
+            sleep(RETRY_AFTER);
+        }
+    }
+
+    fn try_load(&self, bundle: &Arc<Bundle>) -> anyhow::Result<Arc<Model>> {
+        wait_for_memory(|| false);
+        self.server.load_while(bundle, Priority::normal(), &|| self.is_wanted(bundle))
+    }
+}
+
+fn unload(model: Arc<Model>) {
+    let engine = Arc::downgrade(&model.engine);
+    drop(model);
+    wait_for_memory(|| engine.strong_count() > 0);
+    sleep(LOOK_EVERY);
+}
+
+/// Until dropped models' processes have ended.
+pub(super) fn wait_for_memory(is_held: impl Fn() -> bool) {
+    (0..MOST_LOOKS).take_while(|_| is_held() || is_unloading()).for_each(|_| sleep(LOOK_EVERY));
+}
