@@ -49,7 +49,7 @@ def test_nodes_that_crashed_on_this_machine_leave_no_doubt(nodes, since):
     assert "warning" not in nodes.run(*UNDEPLOY).stderr
     wait_for_leases_to_end(nodes)
     assert "warning" not in nodes.run(*UNDEPLOY).stderr
-    assert not records(nodes) and not list(nodes.folder.glob("store/reports/[fs]*seen*"))
+    assert not records(nodes)
 
 
 @pytest.mark.parametrize("where", ["here", "elsewhere", "on a machine with our name"])

@@ -12,7 +12,7 @@ from clients import good_traffic, request
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, copy_of, digest_of, frozen, wait_until
 from test_commands import PHOTO, models
-from test_cut_off import island, wait_for_leases_to_end
+from test_cut_off import island, records, wait_for_leases_to_end
 from test_upgrade import oldest  # noqa: F401
 from test_withdrawals import answer, cut_off, distant_frontend
 
@@ -251,7 +251,7 @@ def restored_to_before_version_2(nodes):
     store, backup = nodes.folder / "store", nodes.folder / "backup"
     nodes.run("deploy", DEMO_BUNDLE)
     _, fleet = island(nodes)
-    wait_until(lambda: len(list(store.glob("reports/[fs]*seen*"))) == 2, "the traces")
+    wait_until(lambda: len(records(nodes)) == 2, "their records")
     shutil.copytree(store, backup, ignore=shutil.ignore_patterns(".*"))
     nodes.run("deploy", SECOND)
     nodes.run("rollout", "start", "2", "--hold-s=0")

@@ -11,7 +11,7 @@ from clients import INFER, json_request, request
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, Fleet, wait_until
 from monitoring import get
-from test_upgrade import oldest, previous  # noqa: F401
+from test_upgrade import previous  # noqa: F401
 
 
 @pytest.fixture
@@ -117,14 +117,3 @@ def test_the_cells_come_back_after_a_wipe(nodes, etcd, frontends, images):
     nodes.server("--name=new").ready()
     wait_until(lambda: all("new" in servers_of(it) for it in frontends), "the new server")
     assert {version_at(nodes, it, images) for it in frontends} == {"1"}
-
-
-def test_reports_are_whole_again_beside_release_0_3(nodes, etcd, frontends, oldest):  # noqa: F811
-    nodes.start("server", "--name=old", "--listen=127.0.0.1:0", program=oldest).ready()
-
-    def loaded_on() -> dict:
-        status = json.loads(nodes.run("status", "--json", program=oldest).stdout)
-        return status["models"][0]["loaded_on"]
-
-    wait_until(lambda: loaded_on() == {"1": 4}, "its commands to read every report")
-    wait_until(lambda: all("old" in servers_of(it) for it in frontends), "its server")

@@ -84,10 +84,7 @@ impl Order<'_> {
     /// Those of the `unheard` that nothing but a vote can stop.
     fn unconfirmed<'a>(&self, processes: &Processes, unheard: &[&'a Process]) -> Vec<&'a Process> {
         let paired = with_partners(unheard, |model, digest| self.concerns(model, digest));
-        let unbound = processes
-            .unbound_frontends()
-            .filter(|_| matches!(self.ended, Ended::Terms | Ended::Share(_)));
-        let keys = BTreeSet::from_iter(paired.into_iter().chain(unbound).map(|it| &it.key));
+        let keys = BTreeSet::from_iter(paired.into_iter().map(|it| &it.key));
         // While one has a lease, it also serves with those whose records were swept.
         let may_have_partner = |it: &Process| it.report.is_some() && processes.round > 0;
         unheard

@@ -6,7 +6,6 @@ pub mod deploy;
 mod interface;
 mod lost;
 mod once;
-mod revival;
 pub mod rollout;
 mod standby;
 pub mod undeploy;

@@ -5,7 +5,7 @@ use super::common::{
     wait_for_nodes,
 };
 use super::interface::Interfaces;
-use super::{lost, once, revival, standby};
+use super::{lost, once, standby};
 use crate::records::{Counts, Model, Outcome, Plan, Report, Rollout, Transaction};
 use crate::rollout::lacks_counts;
 use crate::status::ModelStatus;
@@ -222,17 +222,6 @@ impl Order {
         }
     }
 
-    /// The version that it gives a share of the traffic until further notice.
-    fn held_version<'a>(&'a self, model: &'a Model) -> Option<&'a str> {
-        match self {
-            Self::Start(start) if start.plan().hold_s.is_none() => {
-                Some(&*start.version).filter(|it| *it != model.current)
-            }
-            Self::Canary { .. } => model.rollout.as_ref().map(|rollout| &*rollout.to),
-            _ => None,
-        }
-    }
-
     fn needs_agreement(&self) -> bool {
         matches!(self, Self::Canary { force: false, .. } | Self::Promote { force: false, .. })
     }
@@ -263,9 +252,6 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
         && let Some(model) = once::find_repeat(store, &name, version, &identity).await?
     {
         return once::repeat(store, model, version, &fleet).await;
-    }
-    if let Some(version) = order.held_version(&before) {
-        revival::check(store, &target.absent, &before, version).await?;
     }
     let mut known = Interfaces::default();
     if let Order::Start(start @ Start { version, new_tensors, replace, .. }) = order {

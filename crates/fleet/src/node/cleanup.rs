@@ -82,7 +82,6 @@ pub async fn watch_servers(context: Arc<Context>, mut peers: watch::Receiver<Pee
     let (order, mut watches) = (RandomState::new(), BTreeMap::<_, AbortHandle>::new());
     while peers.changed().await.is_ok() {
         let Peers { mut servers, frontends, .. } = peers.borrow_and_update().clone();
-        servers.retain(|it| it.process.is_some());
         servers.sort_by_cached_key(|it| order.hash_one(&it.name));
         servers.truncate((WATCHERS * servers.len() / frontends.max(1)).max(LEAST_WATCHED));
         let mut before = std::mem::take(&mut watches);

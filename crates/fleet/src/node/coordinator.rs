@@ -94,9 +94,8 @@ impl Coordinator {
                 staying = present.clone().map(|(key, ..)| (*key).clone()).collect();
                 let size = FleetSize {
                     nodes: staying.len(),
-                    frontends: present.clone().filter(|it| it.2.kind == Kind::Frontend).count(),
+                    frontends: present.filter(|it| it.2.kind == Kind::Frontend).count(),
                     models,
-                    has_previous_release: { present }.any(|it| it.2.process.is_none()),
                 };
                 let new = old.next(size, self.split_above, may_shrink);
                 (new, difference(&stored, cells::assign(new, &all, &placements, &stored)))

@@ -26,9 +26,6 @@ pub struct Liveness {
     locks: Option<PathBuf>,
     /// The kernel's boot and the network namespace, outside of which its socket's name means nothing.
     network: Option<String>,
-    /// Its [legacy record](super::legacy) has shown that it has ended.
-    #[serde(skip)]
-    is_gone: bool,
 }
 
 /// What this process holds, until it is dropped.
@@ -44,12 +41,8 @@ impl Liveness {
         let lock = locks.as_ref().and_then(|dir| lock(dir, key));
         let socket = socket_of(key).and_then(|name| UnixDatagram::bind_addr(&name)).ok();
         let network = NETWORK.clone().filter(|_| socket.is_some());
-        let handles = Self { locks: locks.filter(|_| lock.is_some()), network, is_gone: false };
+        let handles = Self { locks: locks.filter(|_| lock.is_some()), network };
         (handles, LivenessGuard { _lock: lock, _socket: socket })
-    }
-
-    pub(super) fn of_legacy(is_gone: bool) -> Self {
-        Self { is_gone, ..Self::default() }
     }
 
     /// Whether our kernel shows that the process whose record has this key has ended.
@@ -61,7 +54,7 @@ impl Liveness {
         if self.network.is_some() && self.network == *NETWORK {
             return is_unbound();
         }
-        self.is_gone || self.locks.as_ref().is_some_and(|dir| is_unlocked(&dir.join(key)))
+        self.locks.as_ref().is_some_and(|dir| is_unlocked(&dir.join(key)))
     }
 
     /// The lock files that ended processes have left beside ours.
@@ -73,14 +66,14 @@ impl Liveness {
 }
 
 static NETWORK: LazyLock<Option<String>> =
-    LazyLock::new(|| Some(format!("{} {}", boot()?, namespace("net")?)));
+    LazyLock::new(|| Some(format!("{} {}", boot()?, network_namespace()?)));
 
-pub(super) fn boot() -> Option<String> {
+fn boot() -> Option<String> {
     Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
 }
 
-pub(super) fn namespace(kind: &str) -> Option<String> {
-    Some(fs::read_link(format!("/proc/self/ns/{kind}")).ok()?.to_str()?.to_owned())
+fn network_namespace() -> Option<String> {
+    Some(fs::read_link("/proc/self/ns/net").ok()?.to_str()?.to_owned())
 }
 
 fn socket_of(key: &str) -> std::io::Result<SocketAddr> {

@@ -10,7 +10,6 @@
 //! every [`ROUND`], or less often in a large fleet, and notes the round in which each was first missed. Every process reads the round
 //! as it renews its lease. A record goes once its process has ended, or can have no partner.
 
-pub mod legacy;
 mod liveness;
 mod quorum;
 mod record;

@@ -36,7 +36,7 @@ impl Quorum {
     }
 
     pub(crate) fn voters(self, servers: &[Member]) -> impl Iterator<Item = &Member> {
-        servers.iter().filter(move |it| it.process.is_some() && self.has_voter(hash(&it.name)))
+        servers.iter().filter(move |it| self.has_voter(hash(&it.name)))
     }
 
     /// Whether the servers whose names have these hashes are enough.
@@ -51,10 +51,7 @@ mod tests {
 
     #[test]
     fn a_fleet_of_any_size_meets_its_quorum_and_a_quarter_of_it_does_not() {
-        let all = Vec::from_iter((0..1500).map(|it| Member {
-            process: Some(String::new()),
-            ..Member::server(&format!("s{it}"), "", "")
-        }));
+        let all = Vec::from_iter((0..1500).map(|it| Member::server(&format!("s{it}"), "", "")));
         let first = |count: usize| all[..count].iter().map(|it| hash(&it.name));
         let mut quorum = Quorum::default();
         for size in [2, 3, 5, 100, 104, 129, 600, 1500, 600, 64, 2] {

@@ -9,7 +9,6 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use super::legacy;
 use super::record::ProcessRecord;
 use crate::records::{Bundles, CELL_KEYS, Kind, Layout, Member, Parts, Report, layout, shared};
 use crate::store::{Entries, MOST_WRITES, Section, Store};
@@ -48,18 +47,13 @@ impl Process {
         self.record.node.kind == Kind::Server
     }
 
-    /// One of the previous release does not.
-    pub fn knows_epochs(&self) -> bool {
-        self.record.node.process.is_some()
-    }
-
     /// Its id, if that is among the `named`.
     fn id_among(&self, named: &BTreeSet<&String>) -> Option<&String> {
         self.record.node.process.as_ref().filter(|id| named.contains(id))
     }
 
     fn profile(&self, named: &BTreeSet<&String>) -> Profile<'_> {
-        let round = (self.report.is_none() && self.knows_epochs()).then_some(self.missed_in);
+        let round = self.report.is_none().then_some(self.missed_in);
         let ProcessRecord { bundles, partners, needs_store, .. } = &self.record;
         let (is_server, id) = (self.is_server(), self.id_among(named));
         Profile { is_server, id, partners, round, bundles, needs_store: *needs_store }
@@ -175,13 +169,8 @@ impl Processes {
         let taken = BTreeSet::from_iter(addresses.filter(|it| names_one_machine(it)));
 
         let mut processes = Vec::new();
-        for (key, json) in &entries {
-            let record = match key {
-                _ if legacy::is_key(key) => legacy::as_record(json),
-                _ if key.contains("-[process]") => serde_json::from_str(json).ok(),
-                _ => None,
-            };
-            let Some(mut record) = record else { continue };
+        for (key, json) in entries.iter().filter(|(key, _)| key.contains("-[process]")) {
+            let Ok(mut record) = serde_json::from_str::<ProcessRecord>(json) else { continue };
             if let Some(key) = record.shared.take() {
                 parts.insert(key.clone());
                 record.bundles = bundles.get(key);
@@ -242,19 +231,9 @@ impl Processes {
         self.running().filter(|it| it.report.is_none())
     }
 
-    /// Those that are not held to their servers' terms, as one end is of the previous release.
-    pub fn unbound_frontends(&self) -> impl Iterator<Item = &Process> {
-        let servers_bind = self.running().all(|it| it.knows_epochs() || !it.is_server());
-        self.running().filter(move |it| !(it.is_server() || it.knows_epochs() && servers_bind))
-    }
-
     /// The absent that could be answering by an old epoch.
     pub fn unchecked(&self) -> Vec<&Process> {
-        let paired = with_partners(&without_outvoted(&Vec::from_iter(self.absent())), |_, _| true);
-        let keys = BTreeSet::from_iter(
-            paired.into_iter().chain(self.unbound_frontends()).map(|it| &it.key),
-        );
-        self.absent().filter(|it| keys.contains(&it.key) || !it.knows_epochs()).collect()
+        with_partners(&without_outvoted(&Vec::from_iter(self.absent())), |_, _| true)
     }
 
     /// Whether a process that is present now could yet be its partner.
@@ -324,12 +303,9 @@ impl Processes {
             BTreeSet::from_iter(some.iter().filter_map(|it| it.record.node.process.clone()))
         };
         let (kept_ids, gone_ids) = (ids(&kept), ids(&gone));
-        let is_left_over = |(key, json): &(&String, &String)| match key.split_once(ENDED) {
+        let is_left_over = |(key, _): &(&String, &String)| match key.split_once(ENDED) {
             Some((_, id)) => !kept_ids.contains(id) && !gone_ids.contains(id),
-            None if key.contains(shared::MARK) => !self.parts.contains(*key),
-            None => {
-                legacy::is_key(key) && legacy::owner(json).is_some_and(|id| !kept_ids.contains(&id))
-            }
+            None => key.contains(shared::MARK) && !self.parts.contains(*key),
         };
         let records = gone.iter().filter_map(|it| self.entries.get_key_value(&it.key));
         records.chain(self.entries.iter().filter(is_left_over)).collect()

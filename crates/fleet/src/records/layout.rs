@@ -44,8 +44,6 @@ pub(crate) struct FleetSize {
     pub nodes: usize,
     pub frontends: usize,
     pub models: usize,
-    /// Its nodes cannot read a compact report.
-    pub has_previous_release: bool,
 }
 
 impl Layout {
@@ -58,7 +56,7 @@ impl Layout {
         };
         let nodes = follow(self.nodes, size.nodes);
         let frontends = follow(self.frontends, size.frontends);
-        let compact = nodes * size.models > 5 * split_above && !size.has_previous_release;
+        let compact = nodes * size.models > 5 * split_above;
         let by_size = if nodes > split_above { CELLS_PER_LIMIT * nodes / split_above } else { 1 };
         let cells = by_size.min(frontends / split_above.div_ceil(NODES_PER_FRONTEND)).max(1);
         let next = Self { nodes, frontends, compact, cells: 1 << cells.ilog2() };
@@ -105,7 +103,7 @@ mod tests {
     use super::*;
 
     fn size(nodes: usize, models: usize) -> FleetSize {
-        FleetSize { nodes, frontends: nodes / 5, models, has_previous_release: false }
+        FleetSize { nodes, frontends: nodes / 5, models }
     }
 
     #[test]
@@ -115,7 +113,6 @@ mod tests {
         assert_eq!((of(size(950, 50)).compact, of(size(950, 50)).cells), (true, 1));
         assert_eq!(of(size(10_000, 50)).cells, 32);
         assert_eq!(of(FleetSize { frontends: 40, ..size(10_000, 50) }).cells, 2);
-        assert!(!of(FleetSize { has_previous_release: true, ..size(10_000, 50) }).compact);
     }
 
     #[test]

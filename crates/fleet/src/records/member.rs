@@ -27,7 +27,7 @@ impl Kind {
 pub struct Member {
     pub kind: Kind,
     pub name: String,
-    /// Drawn at random as its [`Node`](crate::Node) starts. The previous release has none.
+    /// Drawn at random as its [`Node`](crate::Node) starts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub process: Option<String>,
     pub address: String,
@@ -49,15 +49,12 @@ pub struct Member {
     pub metrics: Option<String>,
     /// A node that leaves says so, because a key that merely vanishes proves little.
     pub leaving: bool,
-    /// Always true. The previous release distrusts a node without it.
-    #[serde(default)]
-    pub leaves_trace: bool,
 }
 
 impl Member {
     pub fn server(name: &str, address: &str, rack: &str) -> Self {
         let [name, address, rack] = [name, address, rack].map(str::to_owned);
-        Self { name, address, rack, leaves_trace: true, ..Self::default() }
+        Self { name, address, rack, ..Self::default() }
     }
 
     pub fn frontend(name: &str, address: &str) -> Self {

@@ -15,7 +15,7 @@ use super::trial::Counts;
 use crate::store::{Entries, Section, Store};
 
 /// The other keys among the reports have one of these.
-const OTHER_KEYS: [&str; 3] = ["-[process]", "[seen]", "-[shared]"];
+const OTHER_KEYS: [&str; 2] = ["-[process]", "-[shared]"];
 
 /// Rollouts and `status` read these. Bundles go by their digests.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -13,9 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::partners::Partners;
 use super::state::Session;
 use crate::backoff::{Backoff, jittered};
-use crate::processes::{
-    Liveness, ProcessRecord, Quorum, ROUND_KEY, Round, legacy, parse_or_default,
-};
+use crate::processes::{Liveness, ProcessRecord, Quorum, ROUND_KEY, Round, parse_or_default};
 use crate::records::{Bundles, Kind, Member, Part, Report, layout};
 use crate::store::{Lease, Put, Section};
 
@@ -76,8 +74,8 @@ pub struct Registration {
     is_listed: bool,
     /// What we take the store to hold. A value is empty while that is in doubt.
     written: BTreeMap<(Section, String), String>,
-    /// The same for our record, with whether we had joined and it was compact.
-    written_record: Option<(ProcessRecord, bool, bool)>,
+    /// The same for our record, with whether it was compact.
+    written_record: Option<(ProcessRecord, bool)>,
     /// What the other keys were last made of.
     written_report: Option<(Report, Vec<Suspect>)>,
     /// The [shared parts](crate::records::shared) of our record and of our report.
@@ -258,7 +256,7 @@ impl Registration {
         let session = self.session.clone();
         let (store, me, compact) = (&*session.store, &report.member, session.layout().compact);
         let mut puts = Vec::new();
-        let record = Some((self.record.clone(), !report.joining, compact));
+        let record = Some((self.record.clone(), compact));
         let is_record_due =
             self.written_record != record || self.registered.borrow().bundles.is_none();
         let inputs = Some((report.clone(), suspects.to_vec()));
@@ -283,11 +281,6 @@ impl Registration {
                 value,
                 lease,
             });
-            if !compact {
-                puts.extend(
-                    legacy::to_put(store, &record, !report.joining && !me.leaving, lease).await?,
-                );
-            }
         }
         if !(me.leaving && self.is_replaced().await?) {
             let (value, part) = report.to_stored(compact)?;
@@ -334,8 +327,8 @@ impl Registration {
         if puts.is_empty() && (self.are_parts_stored || parts.is_empty()) {
             return Ok(());
         }
-        let own = puts.iter().filter(|it| !legacy::is_key(&it.key));
-        let own = Vec::from_iter(own.map(|it| ((it.section, it.key.clone()), it.value.clone())));
+        let own =
+            Vec::from_iter(puts.iter().map(|it| ((it.section, it.key.clone()), it.value.clone())));
         // A write that fails may still have happened.
         self.written.extend(own.iter().map(|(key, _)| (key.clone(), String::new())));
         let needed = Vec::from_iter(parts.iter().map(|it| (Section::Reports, it.key.as_str())));

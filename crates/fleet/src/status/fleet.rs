@@ -40,7 +40,7 @@ pub struct Status {
 pub struct Absent {
     #[serde(flatten)]
     pub node: Member,
-    /// Each `MODEL/VERSION` that it knew as live. The previous release does not say.
+    /// Each `MODEL/VERSION` that it knew as live.
     pub versions: BTreeSet<String>,
 }
 
