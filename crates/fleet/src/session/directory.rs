@@ -107,9 +107,15 @@ impl Directory {
     /// No cell is kept up while the first frontend is dead, so this asks the members' own keys.
     async fn poll(&mut self) {
         let Session { store, me, recheck, .. } = &*self.session;
-        if let Ok(first) = store.list_some(Section::Members, me.kind.keys(), LEADERS).await {
-            let is_among = first.len() < LEADERS || first.range(me.key()..).next().is_some();
-            self.rank = self.rank_among(&first, "", LEADERS).filter(|_| is_among);
+        let mut most = LEADERS;
+        while let Ok(first) = store.list_some(Section::Members, me.kind.keys(), most).await {
+            let rank = self.rank_among(&first, "", LEADERS);
+            if rank.is_none() || first.len() < most || first.range(me.key()..).next().is_some() {
+                self.rank = rank;
+                break;
+            }
+            // Those that have said goodbye stay listed for a lease.
+            most *= 2;
         }
         let slowest = self.session.layout().check_interval().max(POLL_EVERY);
         let turns = slowest.div_duration_f32(POLL_EVERY) as usize;
@@ -132,4 +138,26 @@ fn cell_keys(session: &Session) -> String {
 
 fn watch(session: &Session, cell: &str) -> watch::Receiver<Entries> {
     session.store.watch(if cell.is_empty() { Section::Members } else { Section::Reports }, cell)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{Address, Lease};
+
+    #[tokio::test]
+    async fn frontends_that_have_said_goodbye_keep_no_other_from_leading() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Address::Folder(dir.path().into()).open().unwrap();
+        for name in ["a", "b", "c", "d", "e"] {
+            let member = Member { leaving: name != "e", ..Member::frontend(name, "") };
+            let json = serde_json::to_string(&member).unwrap();
+            store.put(Section::Members, &member.key(), &json, Lease::NONE).await.unwrap();
+        }
+        let session = Session::new(store, Member::frontend("e", ""));
+        session.layout.send_replace(Some(Layout { cells: 2, ..Layout::default() }));
+        let mut directory = Directory::open(session).await;
+        directory.poll().await;
+        assert_eq!(directory.rank(), Some(0));
+    }
 }
