@@ -150,6 +150,7 @@ pub async fn announce(context: Arc<Context>, mut announced: Announcement) {
         let mut next =
             Announcement { has_lease: until.is_some(), round, partners, ..announced.clone() };
         next.coming = latest.number.order;
+        next.store = view.borrow().key.as_ref().map(|key| key.id());
         let needs_votes = quorums.iter().any(|it| !it.is_trivial());
         next.vouched = Some(vouched.borrow_and_update().clone()).filter(|_| needs_votes);
         next = next.corrected().unwrap_or(next);

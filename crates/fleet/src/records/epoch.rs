@@ -19,6 +19,7 @@ use tailcut_core::frontend::ServerId;
 use super::lease::LeaseEnd;
 use super::model::{Model, Phase};
 use super::settings::Defaults;
+use super::store_key::StoreId;
 
 /// How long a server takes to enforce a new epoch. It is time for the frontends to hear of it from
 /// the store, and for the queries that they have sent to arrive.
@@ -130,6 +131,9 @@ pub struct Announcement {
     /// A server's address and machine, as its member record has them or soon will.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<(ServerId, String)>,
+    /// The one that it last read. Release 0.4 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) store: Option<StoreId>,
     pub(crate) epoch: Epoch,
     /// The latest order that a server has heard of. It binds only once its epoch has it, after the [`GRACE`].
     #[serde(default)]
@@ -257,7 +261,7 @@ pub struct LeaseState {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::records::{Outcome, Plan, Version};
+    use crate::records::{HeardTerms, Outcome, Plan, Version};
 
     const BUNDLE: Digest = Digest([1; 32]);
 
@@ -284,6 +288,16 @@ mod tests {
                 is_allowed
             );
             assert!(frontend.may_use(&at(4, share, min_confidence), Instant::now(), BUNDLE));
+        }
+    }
+
+    #[test]
+    fn another_fleets_server_binds_no_other_link() {
+        for (store, is_allowed) in [(Some([1; 16]), false), (None, false), (Some([2; 16]), true)] {
+            let ours = Announcement { store: Some([1; 16]), ..at(5, Some(1), 0.0) };
+            let mut heard = HeardTerms::default();
+            heard.note(&ours, &Announcement { store, ..at(6, None, 0.0) }, Instant::now());
+            assert_eq!(heard.allow(&ours, BUNDLE), is_allowed);
         }
     }
 

@@ -14,6 +14,10 @@ pub struct HeardTerms(BTreeMap<String, (Terms, Instant)>);
 impl HeardTerms {
     /// Says whether any of the `server`'s terms are later than `ours` and than all that we had heard.
     pub fn note(&mut self, ours: &Announcement, server: &Announcement, now: Instant) -> bool {
+        // Another fleet's server may have come to the address of one of ours.
+        if ours.store.zip(server.store).is_some_and(|(ours, theirs)| ours != theirs) {
+            return false;
+        }
         let mut is_news = false;
         for (name, terms) in &server.epoch.models {
             let known = [self.0.get(name).map(|it| &it.0), ours.epoch.models.get(name)];
