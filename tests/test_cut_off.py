@@ -68,6 +68,18 @@ def test_frontends_pass_a_rollback_on_when_no_command_waits(nodes, images):
         wait_until(lambda: answer(fleet, images[:1]) == "unavailable", "a refusal")
 
 
+def test_a_rollback_withdraws_its_version_though_no_server_hears_of_it(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    _, distant = island(nodes)
+    near = nodes.frontend()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    with cut_off(nodes):
+        nodes.run("rollout", "rollback")
+        assert {answer(it, images[:1]) for it in [near, distant]} == {"unavailable"}
+    wait_until(lambda: answer(near, images[:1]) == "1", "the version before")
+
+
 @pytest.mark.parametrize("order", [["undeploy", "fashion", "--force"], ["rollout", "rollback"]])
 def test_no_withdrawal_is_confirmed_while_nodes_that_nobody_reaches_could_answer(nodes, order):
     for bundle in [DEMO_BUNDLE, SECOND]:

@@ -106,25 +106,37 @@ def test_a_restore_is_followed_though_the_store_was_refilled_first(nodes, images
     wait_until(lambda: answer(fleet, images[:1]) == "1", "the backup's version")
 
 
+def on_etcd(nodes):
+    nodes.etcd = nodes.enter_context(Etcd(nodes.folder))
+    nodes.environment["TAILCUT_STORE"] = nodes.etcd.address
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle, f"--bundle-store={nodes.folder}/bundles")
+    (server := nodes.server()).ready()
+    return server, nodes.frontend()
+
+
+def keep_disk(nodes):
+    with frozen(nodes.etcd.process.pid):
+        shutil.copytree(nodes.etcd.data, nodes.folder / "old-disk")
+
+
+def put_disk_back(nodes):
+    nodes.etcd.__exit__()
+    shutil.rmtree(nodes.etcd.data)
+    (nodes.folder / "old-disk").rename(nodes.etcd.data)
+    nodes.etcd.start()
+
+
 def lose_an_order(
     nodes, order, meanwhile=lambda *pids: nullcontext(), plan="--hold-s=0", **options
 ):
     """Version 2 serves until the order, and etcd then returns with its disk from before that."""
-    etcd, old_disk = nodes.enter_context(Etcd(nodes.folder)), nodes.folder / "old-disk"
-    nodes.environment["TAILCUT_STORE"] = etcd.address
-    for bundle in [DEMO_BUNDLE, SECOND]:
-        nodes.run("deploy", bundle, f"--bundle-store={nodes.folder}/bundles")
-    (server := nodes.server()).ready()
-    fleet = nodes.frontend()
+    server, fleet = on_etcd(nodes)
     nodes.run("rollout", "start", "2", plan)
-    with frozen(etcd.process.pid):
-        shutil.copytree(etcd.data, old_disk)
+    keep_disk(nodes)
     nodes.run(*order, **options)
     with meanwhile(server.process.pid, *fleet.pids("frontends")):
-        etcd.__exit__()
-        shutil.rmtree(etcd.data)
-        old_disk.rename(etcd.data)
-        etcd.start()
+        put_disk_back(nodes)
     return server, fleet
 
 
@@ -272,13 +284,89 @@ def test_a_lost_order_holds_though_every_node_is_lost_with_it(nodes, images):
     final_check(seen == "1", seen)
 
 
-@open_bug("a node's word must not change a version, and nobody signed that order")
 def test_a_lost_order_of_the_previous_release_holds_for_later_nodes(nodes, previous):  # noqa: F811
     lose_an_order(nodes, ["rollout", "rollback"], program=previous)
     wait_until_noticed(nodes)
+    wait_until(lambda: reports_of_losses(nodes), "the reports")
     (server := nodes.server()).ready()
     server.wait_for_log("loaded version")
-    final_check("loaded version 2" not in server.log.read_text(), server.log.read_text())
+    assert "loaded version 2" not in server.log.read_text()
+
+
+def reports_of_losses(nodes) -> int:
+    return nodes.etcd.control("get", "--prefix", "--keys-only", "/tailcut/").stdout.count("[lost]")
+
+
+def test_so_do_the_lost_steps_of_a_rollout(nodes, images):
+    server, _ = on_etcd(nodes)
+    with frozen(server.process.pid):
+        nodes.run("rollout", "start", "2", "--hold-s=0", "--detach")
+        keep_disk(nodes)
+    wait_until(lambda: "rolled out" in nodes.run("status").stdout, "the rollout")
+    wait_for_nodes_to_follow(nodes, 2)
+    put_disk_back(nodes)
+    wait_until(lambda: reports_of_losses(nodes), "the reports")
+    assert answer(nodes.frontend(), images[:1]) == "2"
+
+
+@pytest.mark.parametrize("order", [["rollout", "promote"], ["rollout", "rollback"]])
+def test_once_a_loss_is_settled_its_reports_go_and_a_rollback_works(nodes, images, order):
+    _, fleet = lose_an_order(nodes, order, plan="--manual" if "promote" in order else "--hold-s=0")
+    wait_until_noticed(nodes)
+    wait_until(lambda: reports_of_losses(nodes), "the reports")
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    wait_until_noticed(nodes, count=0)
+    nodes.run("rollout", "rollback")
+    assert answer(fleet, images[:1]) == "1"
+    wait_until(lambda: not reports_of_losses(nodes), "the reports to go")
+
+
+def test_a_lost_canary_that_was_held_is_passed_on_and_can_be_given_again(nodes, images):
+    order = ["rollout", "start", "1", "--manual", "--canary=1"]
+    lose_an_order(nodes, order)
+    wait_until_noticed(nodes)
+    wait_until(lambda: reports_of_losses(nodes), "the reports")
+    assert answer(new := nodes.frontend(), images[:1]) == "1"
+    assert "canary at 100%" in nodes.run(*order).stdout
+    wait_until_noticed(nodes, count=0)
+    assert answer(new, images[:1]) == "1"
+
+
+def restart(etcd):
+    etcd.__exit__()
+    etcd.start()
+
+
+def restored_once(nodes):
+    server, fleet = on_etcd(nodes)
+    nodes.etcd.pass_revisions(100)
+    nodes.etcd.back_up()
+    nodes.etcd.lose_data()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    return server, fleet
+
+
+def test_a_loss_is_seen_in_an_etcd_that_was_once_restored(nodes, images):
+    _, fleet = restored_once(nodes)
+    keep_disk(nodes)
+    for _ in range(2):
+        restart(nodes.etcd)
+    nodes.run("rollout", "rollback")
+    wait_for_nodes_to_follow(nodes, 2)
+    put_disk_back(nodes)
+    wait_until_noticed(nodes)
+    assert answer(fleet, images[:1]) == "1"
+
+
+def test_a_second_restore_does_not_pass_for_one(nodes, images):
+    server, fleet = restored_once(nodes)
+    nodes.etcd.pass_revisions(100)
+    nodes.etcd.back_up()
+    nodes.run("undeploy", "fashion", "--force")
+    with frozen(server.process.pid, *fleet.pids("frontends")):
+        nodes.etcd.lose_data()
+        restart(nodes.etcd)
+    wait_until(lambda: answer(fleet, images[:1]) == "2", "the backup's model")
 
 
 def test_a_lost_removal_holds_for_them_too_until_the_model_is_deployed_again(nodes, images):

@@ -65,6 +65,28 @@ def test_nor_does_one_whose_rollback_has_not_ended(nodes):
     assert_stays(nodes, "1")
 
 
+@pytest.mark.parametrize("plan", [["--mirror"], ["--manual", "--canary=0"]])
+def test_nor_does_one_that_is_held_with_no_traffic(nodes, plan):
+    deploy(nodes, "123")
+    nodes.server().ready()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    nodes.run("rollout", "start", "3", *plan)
+    nodes.run("undeploy", "fashion/2", "--force")
+    assert models(nodes)[0]["current"] == "1"
+
+
+@pytest.mark.parametrize("flags", [[], ["--replace"]])
+def test_a_canary_begins_only_once_a_rollback_has_ended(nodes, flags):
+    deploy(nodes, "123")
+    nodes.server().ready()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    # With no frontend, nothing takes the rollback's first step.
+    nodes.run("rollout", "rollback", "--detach")
+    nodes.run("rollout", "start", "3", "--manual", *flags)
+    [model] = models(nodes)
+    assert (model["current"], model["rollout"]["to"]) == ("1", "3")
+
+
 def test_the_operator_chooses_among_untried_versions_even_with_no_servers(nodes):
     deploy(nodes, "123")
     assert_stays(nodes, "1")

@@ -10,7 +10,7 @@ use crate::processes::Processes;
 use crate::records::{Model, Placement, Report, Settings};
 use crate::rollout::Driver;
 use crate::status::ModelStatus;
-use crate::store::{Store, StoreArgs};
+use crate::store::{Forbidden, Store, StoreArgs};
 use crate::validation::as_share;
 use crate::withdrawal;
 use crate::withdrawal::{Ended, Unconfirmed};
@@ -104,6 +104,11 @@ pub async fn follow_rollout(store: &dyn Store, mut status: ModelStatus) -> Resul
         };
         match stepped.await {
             Ok(now) => status = now,
+            Err(error) if error.is::<Forbidden>() => {
+                return Err(error.context(
+                    "the rollout has stopped; run this again with the current admin token",
+                ));
+            }
             Err(error) if matches!(Model::exists(store, &status.model.name).await, Ok(false)) => {
                 return Err(error);
             }

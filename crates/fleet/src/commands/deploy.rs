@@ -199,7 +199,7 @@ pub async fn deploy_to(
             *entry = Version { answers, ..version.clone() };
         }
         // To the nodes this is the model's first version, so it is the one that serves.
-        if transaction.lost.as_ref().is_some_and(|it| it.model.is_none()) {
+        if transaction.trusted_lost().is_some_and(|it| it.model.is_none()) {
             transaction.settle();
             model = model.settled(version_name, None);
         }

@@ -5,7 +5,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use tailcut_bundle::{Bundle, Manifest};
 
-use crate::records::{Model, Plan, Report, Settings, Transaction};
+use crate::records::{Model, Outcome, Plan, Report, Settings, Transaction};
 use crate::status::warnings;
 use crate::store::Store;
 
@@ -63,11 +63,26 @@ pub async fn rejoin(
 ) -> Result<()> {
     let Some(warning) = warnings::foreign(model, fleet) else { return Ok(()) };
     let (name, digest) = (&model.name, &model.version(version)?.digest);
+    let lost = Transaction::of(store, name).await?.lost.and_then(|it| it.model);
+    if lost.as_ref().is_some_and(|it| {
+        it.current == model.current && it.other_live(&it.current) == Some(version)
+    }) && plan.has_trial()
+    {
+        // It is their canary, and the order that is given again makes up for the lost one.
+        return Ok(());
+    }
     ensure!(is_theirs(fleet, name, digest) || !plan.has_trial(), warning);
     let settle = |transaction: &mut Transaction| {
         let model = transaction.existing_model()?;
         transaction.settle();
-        model.version(version).map(|_| model.settled(version, None))
+        model.version(version)?;
+        let lost = lost.as_ref().filter(|it| it.current == version);
+        Ok(match lost.and_then(|it| it.outcome.as_ref()) {
+            Some(outcome @ Outcome::Finished { from, .. }) if model.versions.contains_key(from) => {
+                model.settled(version, Some(outcome.clone()))
+            }
+            _ => model.ended_on(version),
+        })
     };
     Model::transact(store, name, settle).await.map(drop)
 }
@@ -78,7 +93,8 @@ pub async fn roll_back_again(store: &dyn Store, fleet: &[Report], model: &Model)
     let (Some(warning), name) = (warnings::foreign(model, fleet), &model.name) else {
         return Ok(());
     };
-    if let Some(lost) = Transaction::of(store, name).await?.lost.filter(|it| it.model.is_some()) {
+    let read = Transaction::of(store, name).await?;
+    if let Some(lost) = read.trusted_lost().filter(|it| it.model.is_some()) {
         let restore = |it: &mut Settings| {
             *it =
                 Settings { epoch: it.epoch, retired: it.retired.clone(), ..lost.settings.clone() };

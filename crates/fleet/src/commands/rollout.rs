@@ -255,6 +255,12 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     }
     let mut known = Interfaces::default();
     if let Order::Start(start @ Start { version, new_tensors, replace, .. }) = order {
+        if before.withdrawn() == Some(&before.current)
+            && !before.is_live(version)
+            && before.clone().start(version, start.plan(), servers).is_err()
+        {
+            before = finish_withdrawal(store, before, version, &fleet).await?;
+        }
         if !new_tensors && !start.goes_back(&before) {
             known = Interfaces::fetch(&target.store.address(), &before, version).await;
             // Here too, so that an order which will be refused abandons nothing.
@@ -377,12 +383,32 @@ fn mirror_of(model: &Model) -> Option<u64> {
     model.rollout.as_ref().filter(is_mirror).filter(|_| !model.is_rolling_back()).map(|it| it.began)
 }
 
+/// Sees the current version out, before a rollout of `version` begins.
+async fn finish_withdrawal(
+    store: &dyn Store,
+    model: Model,
+    version: &str,
+    fleet: &[Report],
+) -> Result<Model> {
+    model.version(version)?;
+    lost::check_followed(fleet, &model)?;
+    let withdrawn = model.current.clone();
+    let after = follow_rollout(store, ModelStatus::new(model, fleet)).await?.model;
+    ensure!(
+        after.current != withdrawn,
+        "the order to leave version {withdrawn} was stopped, and it is still serving\n\
+         hint: run this again to try version {version} beside it, or with `--hold-s 0` to replace it"
+    );
+    Ok(after)
+}
+
 /// Ends whatever rollout would stand in the way of one to `version`.
 async fn make_way(store: &dyn Store, name: &str, version: &str, fleet: &[Report]) -> Result<()> {
     let abandon = |transaction: &mut Transaction| {
         let model = transaction.existing_model()?;
         model.version(version)?;
-        let is_in_the_way = model.rollout.as_ref().is_some_and(|it| it.to != version);
+        let is_in_the_way = model.rollout.as_ref().is_some_and(|it| it.to != version)
+            && (!model.is_being_left() || model.current == version);
         Ok(if is_in_the_way { model.abandon() } else { model })
     };
     let model = Model::transact(store, name, abandon).await?;

@@ -47,8 +47,8 @@ pub struct View {
     /// Each model with each store that it has ever come from. Such a store is back only by a restore.
     former_origins: BTreeSet<(String, StoreId)>,
     pub lost_orders: LostOrders,
-    /// The digests of those of our versions whose names this store gives to other bundles.
-    renamed: BTreeSet<String>,
+    /// The digests of those of our versions that we [must refuse](Self::must_refuse).
+    refused: BTreeSet<String>,
     /// The model for requests that name none.
     oldest: Option<String>,
 }
@@ -95,10 +95,10 @@ impl View {
         self.lost_orders.undeployed().map(|(name, _)| name)
     }
 
-    /// Its live versions, but for those that a push has ended, or whose names now mean other bundles.
+    /// Its live versions, but for those that a push has ended, or that we must refuse.
     pub fn standing<'a>(&'a self, model: &'a Model) -> impl Iterator<Item = &'a Version> {
         model.live().filter(|Version { digest, .. }| {
-            !self.pushed.has_ended(&model.name, digest) && !self.renamed.contains(digest)
+            !self.pushed.has_ended(&model.name, digest) && !self.refused.contains(digest)
         })
     }
 
@@ -196,11 +196,10 @@ impl View {
         });
         self.settings.extend(kept);
         self.renumber(fresh);
-        let renamed = self.models.values().flat_map(|model| {
-            let renamed = model.versions.iter().filter(|(name, _)| fresh.renames(model, name));
-            renamed.map(|(_, version)| version.digest.clone())
-        });
-        self.renamed = renamed.collect();
+        let versions =
+            self.models.values().flat_map(|model| model.live_by_name().map(move |it| (model, it)));
+        let refused = versions.filter(|(model, (name, _))| self.must_refuse(model, name, fresh));
+        self.refused = refused.map(|(_, (_, version))| version.digest.clone()).collect();
 
         // Any other file among the records is a stray, and no model.
         let damaged = fresh.damage.keys().filter(|name| !self.models.contains_key(*name));
@@ -214,6 +213,15 @@ impl View {
             let oldest = Model::oldest(stored).filter(is_first);
             self.oldest = oldest.map(|model| model.name.clone());
         }
+    }
+
+    /// Whether the version's name now means another bundle, or only hearsay has it serve as it does.
+    fn must_refuse(&self, model: &Model, version: &str, fresh: &Contents) -> bool {
+        let (stored, settings) = (fresh.models.get(&model.name), fresh.settings.get(&model.name));
+        let is_as_stored = stored
+            .is_some_and(|it| it.default_name() == version && it.withdrawn() != Some(version))
+            && settings.is_some_and(|it| it.defaults == self.settings_of(model).defaults);
+        fresh.renames(model, version) || self.lost_orders.are_hearsay(&model.name) && !is_as_stored
     }
 
     /// Whether the store has been restored to before this model came, and to a time when it had

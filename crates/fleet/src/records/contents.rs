@@ -31,6 +31,8 @@ pub(crate) struct Contents {
     pub orders: BTreeMap<String, SignedOrder>,
     /// Those that nodes have reported, if they are in force.
     pub lost: Vec<LostOrder>,
+    /// The keys of the reports that have been made up for.
+    pub settled: Vec<String>,
 }
 
 impl Contents {
@@ -40,12 +42,8 @@ impl Contents {
 
     pub fn of(snapshot: &Snapshot) -> Self {
         let key = StoreKey::parse(snapshot.metadata.get(StoreKey::KEY));
-        let mut all = Self {
-            metadata: Metadata::parse(&snapshot.metadata),
-            key,
-            election: snapshot.election,
-            ..Self::default()
-        };
+        let mut all =
+            Self { metadata: Metadata::parse(&snapshot.metadata), key, ..Self::default() };
         all.blocked = Metadata::check(&snapshot.metadata).err().map(|it| it.to_string());
         for (name, json) in &snapshot.settings {
             all.settings.extend(Settings::parse(name, json).map(|it| (name.clone(), it)));
@@ -65,8 +63,17 @@ impl Contents {
             Some((key.strip_prefix(SignedOrder::KEYS)?.into(), SignedOrder::parse(json)?))
         });
         all.orders = orders.collect();
-        let reported = snapshot.lost.values().filter_map(|json| serde_json::from_str(json).ok());
-        all.lost = reported.filter(|it| all.vouches_for(it)).collect();
+        let orders = all.orders.values().filter_map(SignedOrder::read);
+        let last = orders.max_by_key(|it| it.history.latest()).map(|it| it.election);
+        all.election = snapshot.election.map(|it| it.counted_from(last.unwrap_or_default()));
+        for (key, json) in &snapshot.lost {
+            let Ok(lost) = serde_json::from_str::<LostOrder>(json) else { continue };
+            if all.vouches_for(&lost) {
+                all.lost.push(lost);
+            } else if lost.outcome().is_none_or(|it| !all.lacks(&it)) {
+                all.settled.push(key.clone());
+            }
+        }
         all
     }
 
@@ -74,17 +81,32 @@ impl Contents {
         self.orders.get(model).and_then(SignedOrder::read).map(|it| it.history).unwrap_or_default()
     }
 
-    /// Whether this store once confirmed the order, and has forgotten it with no restore.
-    pub fn has_lost(&self, order: &Order) -> bool {
+    /// Whether this store once confirmed the order, and has nothing in its place.
+    pub fn lacks(&self, order: &Order) -> bool {
         self.key.as_ref().is_some_and(|key| key.id() == order.store)
-            && self.election.is_some_and(|now| now.follows(order.election))
             && !self.history_of(&order.name).supersedes(&order.history)
+            && (!order.is_by_node || self.contradicts(order))
     }
 
-    /// Whether a node's report is of an order that an administrator gave, and the store has lost.
-    pub fn vouches_for(&self, LostOrder { signed, .. }: &LostOrder) -> bool {
-        signed.read().is_some_and(|it| self.has_lost(&it))
-            && self.key.as_ref().is_some_and(|key| signed.is_signed_by(key))
+    /// A store that has no record of the model has either removed it, or leaves the nodes to keep it.
+    fn contradicts(&self, Order { name, model, settings, .. }: &Order) -> bool {
+        let terms =
+            |model, settings: &Settings| Terms::of(model, settings.defaults, Number::default());
+        self.models.get(name).zip(self.settings.get(name)).is_some_and(|(ours, our_settings)| {
+            model.as_ref().map(|it| terms(it, settings)) != Some(terms(ours, our_settings))
+                || settings.placement != our_settings.placement
+        })
+    }
+
+    /// Whether it lacks the order, and no restore is the cause.
+    pub fn has_lost(&self, order: &Order) -> bool {
+        self.lacks(order) && self.election.is_some_and(|now| now.follows(order.election))
+    }
+
+    /// Whether a node's report is of an order that somebody had the right to, and the store has lost.
+    pub fn vouches_for(&self, lost: &LostOrder) -> bool {
+        self.key.as_ref().is_some_and(|key| lost.signed.is_signed_by(key))
+            && lost.outcome().is_some_and(|it| self.has_lost(&it))
     }
 
     pub fn epoch(&self) -> Epoch {

@@ -29,7 +29,7 @@ pub use layout::{Layout, SHORTEST_LEASE};
 pub(crate) use lease::LeaseEnd;
 pub use member::{Kind, Member};
 pub use model::{Model, Outcome, Phase, Plan, Rollout, Version};
-pub(crate) use order::{History, LostOrder, Order, SignedOrder};
+pub(crate) use order::{LostOrder, Order, SignedOrder};
 pub use report::{Findings, ModelSummary, Problem, Report, Withdrawn};
 pub use settings::{Defaults, Placement, Settings};
 pub(crate) use shared::{Part, Parts};

@@ -234,19 +234,19 @@ impl Model {
         }
     }
 
+    pub(crate) fn has_live_versions(&self) -> bool {
+        let has = |name| self.versions.contains_key(name);
+        has(&self.current) && self.rollout.as_ref().is_none_or(|rollout| has(&rollout.to))
+    }
+
     /// As it is stored.
     pub(crate) fn to_json(&self) -> Result<String> {
         Checksum::FIELD.write(self)
     }
 
     pub(crate) fn parse(key: &str, json: &str) -> Result<Self> {
-        let whole = |model: &Self| {
-            let has = |name| model.versions.contains_key(name);
-            // A copy under another key, such as a backup beside its file, must not pass for the model.
-            model.name == key
-                && has(&model.current)
-                && model.rollout.as_ref().is_none_or(|rollout| has(&rollout.to))
-        };
+        // A copy under another key, such as a backup beside its file, must not pass for the model.
+        let whole = |model: &Self| model.name == key && model.has_live_versions();
         let mut model = Checksum::FIELD.read(json).filter(whole).with_context(|| {
             format!(
                 "the store's record of model `{key}` is damaged, or is not one that this tailcut can read\n\

@@ -3,12 +3,15 @@
 //! Each command signs what it has made of a model, and names the orders that led there. A node that
 //! holds an order which is not in the store's history puts it among the reports, as a [`LostOrder`], for
 //! the nodes that never read it. It stays in force until an operator says what is to serve.
+//!
+//! The signature shows that the order was given, and not that no restore has undone it. So where only
+//! the admin token may change a version, a report can stop one, and never makes another serve.
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::checksum::Checksum;
-use super::model::Model;
+use super::model::{Model, Phase};
 use super::settings::Settings;
 use super::store_key::{Signer, StoreId, StoreKey};
 use crate::store::Election;
@@ -60,6 +63,26 @@ pub struct Order {
     /// With its live versions only. `None` if it is not deployed.
     pub model: Option<Model>,
     pub settings: Settings,
+    /// A node has made this of what it read, which has a rollout's steps and release 0.4's orders too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_by_node: bool,
+}
+
+impl Order {
+    pub fn new(
+        (store, election): (StoreId, Election),
+        name: &str,
+        history: History,
+        model: Option<&Model>,
+        settings: &Settings,
+    ) -> Self {
+        let model = model.map(|it| {
+            let live = it.live_by_name().map(|(name, version)| (name.clone(), version.clone()));
+            Model { versions: live.collect(), earlier: Vec::new(), ..it.clone() }
+        });
+        let settings = Settings { retired: [].into(), ..settings.clone() };
+        Self { store, election, name: name.into(), history, model, settings, is_by_node: false }
+    }
 }
 
 /// An [`Order`] as it is stored.
@@ -83,7 +106,8 @@ impl SignedOrder {
     }
 
     pub fn read(&self) -> Option<Order> {
-        serde_json::from_str(&self.json).ok()
+        let order = serde_json::from_str::<Order>(&self.json).ok();
+        order.filter(|it| it.model.as_ref().is_none_or(Model::has_live_versions))
     }
 
     pub fn is_signed_by(&self, key: &StoreKey) -> bool {
@@ -95,18 +119,33 @@ impl SignedOrder {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LostOrder {
     pub signed: SignedOrder,
-    /// The version that its rollout had left serving. That alone is a node's word.
-    pub serving: Option<String>,
+    /// The version that its rollout had left serving. This and the next are only a node's word.
+    serving: Option<String>,
+    /// That rollout was waiting for an operator.
+    #[serde(default)]
+    is_held: bool,
 }
 
 impl LostOrder {
-    /// The order, with its rollout ended.
+    /// `ours` is what had become of its model.
+    pub fn new(signed: SignedOrder, ours: Option<&Model>) -> Self {
+        let is_held = ours.and_then(|it| it.rollout.as_ref()).is_some_and(|it| it.is_held());
+        Self { signed, serving: ours.map(|it| it.default_name().into()), is_held }
+    }
+
+    /// The order, with its rollout ended or held, since no driver will take its next step.
     pub fn outcome(&self) -> Option<Order> {
         let mut order = self.signed.read()?;
-        if let Some(model) = &mut order.model {
+        let Some(model) = &mut order.model else { return Some(order) };
+        if self.is_held
+            && model.withdrawn().is_none()
+            && let Some(rollout) = model.rollout.as_mut().filter(|it| it.plan.hold_s.is_none())
+        {
+            rollout.phase = Phase::Canary;
+        } else {
             let serving = model.withdrawn().and_then(|it| model.other_live(it));
             let serving = serving.or(self.serving.as_deref().filter(|it| model.is_live(it)));
-            *model = model.settled(serving.unwrap_or(&model.current), None);
+            *model = model.ended_on(serving.unwrap_or(&model.current));
         }
         Some(order)
     }
@@ -132,19 +171,19 @@ mod tests {
     fn a_reported_order_is_heeded_only_if_the_admin_signed_it_and_no_restore_undid_it() {
         let admin = Some("an admin token that is long enough");
         let key = StoreKey::for_next_order(None, admin).unwrap();
-        let election = Election { cluster: 1, term: 3, was_restored: Some(false) };
+        let election =
+            Election { cluster: 1, term: 3, position: Some(Default::default()), restores: 0 };
         let (history, settings) = (History::default().then(1, true), Settings::default());
-        let order =
-            Order { store: key.id(), election, name: "m".into(), history, model: None, settings };
+        let order = Order::new((key.id(), election), "m", history, None, &settings);
         let is_heeded = |token, now| {
             let signed = SignedOrder::new(&order, &key.signer(token).unwrap()).unwrap();
             let store =
                 Contents { key: Some(key.clone()), election: Some(now), ..Contents::default() };
-            store.vouches_for(&LostOrder { signed, serving: None })
+            store.vouches_for(&LostOrder::new(signed, None))
         };
         assert!(is_heeded(admin, election) && !is_heeded(None, election));
         assert!(!is_heeded(admin, Election { cluster: 2, ..election }));
-        assert!(!is_heeded(admin, Election { was_restored: Some(true), ..election }));
+        assert!(!is_heeded(admin, Election { restores: 1, ..election }));
     }
 
     #[test]

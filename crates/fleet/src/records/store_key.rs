@@ -53,6 +53,11 @@ impl StoreKey {
         self.salt
     }
 
+    /// Whether it takes the admin token to sign.
+    pub fn needs_token(&self) -> bool {
+        !pair(&self.salt, None).is_ok_and(|it| it.public_key().as_ref() == self.public)
+    }
+
     /// Without the token that the key was made from, no server will heed what it signs.
     pub fn signer(&self, admin_token: Option<&str>) -> Result<Signer> {
         let mut keys = pair(&self.salt, admin_token)?;

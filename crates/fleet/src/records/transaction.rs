@@ -66,6 +66,11 @@ impl<'a> Transaction<'a> {
         })
     }
 
+    /// The lost order, unless the nodes that report it have no right to change a model.
+    pub fn trusted_lost(&self) -> Option<&Order> {
+        self.lost.as_ref().filter(|_| self.store.admin_token().is_none())
+    }
+
     /// Has the nodes follow what this writes, though they keep to an order that the store has lost.
     pub fn settle(&mut self) {
         self.settles = true;
@@ -188,20 +193,14 @@ impl<'a> Transaction<'a> {
         settings: &Settings,
     ) -> Result<Option<String>> {
         let Some(election) = self.election else { return Ok(None) };
-        let model = model.map(|it| {
-            let live = it.live_by_name().map(|(name, version)| (name.clone(), version.clone()));
-            Model { versions: live.collect(), earlier: Vec::new(), ..it.clone() }
-        });
-        let settings = Settings { retired: [].into(), ..settings.clone() };
         let is_given_again = self.lost.as_ref().is_some_and(|lost| {
             let digests = |it: &Model| Vec::from_iter(it.live().map(|it| it.digest.clone()));
-            lost.model.as_ref().map(digests) == model.as_ref().map(digests)
+            lost.model.as_ref().map(digests) == model.map(digests)
                 && (lost.settings.defaults, &lost.settings.placement)
                     == (settings.defaults, &settings.placement)
         });
         let history = self.history.clone().then(key.order, self.settles || is_given_again);
-        let order =
-            Order { store: key.id(), election, name: self.name.into(), history, model, settings };
+        let order = Order::new((key.id(), election), self.name, history, model, settings);
         let signed = SignedOrder::new(&order, &key.signer(self.store.admin_token())?)?;
         Checksum::FIELD.write(&signed).map(Some)
     }

@@ -17,6 +17,9 @@ const TIME_FOR_ALL: Duration = Duration::from_secs(1);
 /// How long it waits for nodes that show no sign of having heard of it, however many they are. The
 /// others must have left the version within [`GRACE`](crate::GRACE).
 const TIME_TO_HEAR: Duration = Duration::from_millis(1500);
+/// How long it waits for the first server to hear of it. After that they are down or cut off, and
+/// a refusal is better than an answer from the version.
+const TIME_FOR_ANY: Duration = Duration::from_secs(5);
 /// If some frontends' counts are lost, the others must have tried the new version this often. One
 /// that always fails is known by then.
 const ENOUGH_TRIES: u64 = 20;
@@ -94,7 +97,10 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     let heard = Progress::among(model, rollout, fleet, true);
     let are_rest_lost = is_urgent && waited >= TIME_TO_HEAR && heard.frontends.all();
     let is_enough = waited >= TIME_FOR_ALL && is_half || are_rest_lost && heard.servers.all();
-    let loaded = is_whole || is_urgent && servers.done > 0 && is_enough;
+    let are_all_lost = are_rest_lost
+        && heard.servers.of == 0
+        && (TIME_FOR_ANY..=Duration::from_secs(rollout.plan.load_timeout_s)).contains(&waited);
+    let loaded = is_whole || is_urgent && servers.done > 0 && is_enough || are_all_lost;
     // Frontends that came in the place of others need some time to count for them.
     let is_replaced = frontends.done >= rollout.witnesses.len() && impatient;
     let is_tried = loaded && (!lacks_counts(model, fleet) || is_replaced);

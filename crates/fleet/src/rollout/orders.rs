@@ -37,13 +37,16 @@ impl Model {
     /// `servers` is the size of the fleet now.
     pub fn start(mut self, to: &str, plan: Plan, servers: usize) -> Result<Self> {
         self.version(to)?;
-        let is_being_left = self.rollout.as_ref().is_some_and(|it| it.reverts || it.vacates);
         ensure!(
-            !(is_being_left && self.current == to && plan.hold_s.is_none()),
+            !(self.is_being_left() && self.current == to && plan.hold_s.is_none()),
             self.too_late_to_hold()
         );
-        // A way back that has moved no traffic yet stands in the way of no other.
-        self.rollout.take_if(|it| it.reverts && it.phase == Phase::Loading && it.to != to);
+        // A way back that has moved no traffic yet gives way to another way out, and to no canary,
+        // beside which the version that it withdrew would go on serving.
+        let may_replace = self.current == to || !plan.has_trial();
+        let way_back = self
+            .rollout
+            .take_if(|it| it.reverts && it.phase == Phase::Loading && it.to != to && may_replace);
         // To ask for the version that served before the rollout is to abandon that.
         if self.current == to {
             return Ok(self.abandon());
@@ -59,7 +62,13 @@ impl Model {
             ),
             None => self.begin(to.to_owned(), plan, servers, false),
         }
+        self.rollout.iter_mut().for_each(|rollout| rollout.vacates |= way_back.is_some());
         Ok(self)
+    }
+
+    /// Whether the rollout under way was ordered so as to be rid of the current version.
+    pub(crate) fn is_being_left(&self) -> bool {
+        self.rollout.as_ref().is_some_and(|it| it.reverts || it.vacates)
     }
 
     /// Whether it served until a rollout replaced it, and has not been rolled back since.
@@ -173,10 +182,33 @@ impl Model {
         Some(self.settled(self.other_live(version)?, Some(outcome)))
     }
 
-    /// The version that takes over if this live one is undeployed: the other end of the rollout, else
-    /// the one that served before, else the only one that may, if it is untried. It never guesses.
+    /// As it will be once `version` serves, and any rollout has ended.
+    pub(crate) fn ended_on(&self, version: &str) -> Self {
+        let turned_down = |version: &String, reason: &str| {
+            Some(Outcome::RolledBack { version: version.clone(), reason: reason.into() })
+        };
+        let outcome = match &self.rollout {
+            Some(Rollout { to, .. }) if to == version => {
+                Some(Outcome::Finished { from: self.current.clone(), to: to.clone() })
+            }
+            Some(Rollout { to, .. }) => turned_down(to, REPLACED),
+            None if self.has_served(version) => turned_down(&self.current, ON_REQUEST),
+            None => self.outcome.clone().filter(|_| self.current == version),
+        };
+        let rolled_back = self.rolled_back().filter(|it| it.current == version);
+        rolled_back.unwrap_or_else(|| self.settled(version, outcome))
+    }
+
+    /// The version that takes over if this live one is undeployed: the other end of the rollout, unless
+    /// that is held with no traffic, else the one that served before, else the only one that may, if it
+    /// is untried. It never guesses.
     pub fn successor(&self, version: &str) -> Option<&str> {
-        let next = self.rollout.as_ref().filter(|_| !self.is_rolling_back()).map(|it| &it.to);
+        let is_to_serve = |it: &&Rollout| it.plan.canary_share > 0.0 || it.plan.hold_s.is_some();
+        let next = self
+            .rollout
+            .as_ref()
+            .filter(|it| !self.is_rolling_back() && is_to_serve(it))
+            .map(|it| &it.to);
         let candidates = [&self.current].into_iter().chain(next).chain(self.predecessors());
         candidates.chain(self.only_choice()).map(String::as_str).find(|it| *it != version)
     }
@@ -203,6 +235,7 @@ impl Model {
             Some(rollout) if rollout.to == version => {
                 rollout.phase = Phase::RollingBack { reason: UNDEPLOYED.into() };
             }
+            Some(rollout) if rollout.to != successor => return self.abandon(),
             Some(rollout) => (rollout.plan.hold_s, rollout.witnesses) = (Some(0), [].into()),
             None => {
                 self.begin(successor, Plan { hold_s: Some(0), ..Plan::DEFAULT }, servers, false)

@@ -177,7 +177,10 @@ fn going_back_can_be_tried_again_or_go_elsewhere() {
     let failed = run_to_end(stored(advance(&model, &with_broken(&model, 10), NOW).unwrap()));
     assert_eq!(failed.current, "2");
     assert_eq!(run_to_end(stored(failed.roll_back(10).unwrap())).current, "1");
-    assert_eq!(run_to_end(stored(model.start("3", Plan::DEFAULT, 10).unwrap())).current, "3");
+    assert!(model.clone().start("3", Plan::DEFAULT, 10).is_err(), "2 would serve beside it");
+    let elsewhere = model.start("3", Plan { hold_s: Some(0), ..Plan::DEFAULT }, 10).unwrap();
+    assert_eq!(elsewhere.withdrawn(), Some("2"));
+    assert_eq!(run_to_end(stored(elsewhere)).current, "3");
 }
 
 #[test]
@@ -429,7 +432,11 @@ fn a_withdrawal_waits_for_no_lease_to_end() {
             let phase = phase_after(&model, &nodes, Duration::from_secs(seconds));
             assert_eq!(phase, Some(Phase::Promoting), "{lost} lost");
         }
-        assert_eq!(phase_after(&model, &fleet(&before), PATIENCE), None, "no server has it");
+        let all_lost = |seconds| phase_after(&model, &fleet(&before), Duration::from_secs(seconds));
+        assert_eq!([all_lost(4), all_lost(5)], [None, Some(Phase::Promoting)]);
+        let mut loading = fleet(&model);
+        loading[..10].iter_mut().for_each(|server| server.loaded = Arc::default());
+        assert_eq!(phase_after(&model, &loading, PATIENCE), None, "no server has it yet");
     }
 }
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::Result;
 use async_trait::async_trait;
 use futures::future::select_all;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+
+use super::election::Election;
 
 /// Keys are grouped by who needs them, so that each node watches as little as it can.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,34 +69,6 @@ pub struct Snapshot {
     /// From etcd, the [connection](Store::changes) and the revision at which it was read.
     pub revision: Option<(u64, i64)>,
     pub election: Option<Election>,
-}
-
-/// A cluster of etcd, and its leader's term.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Election {
-    pub cluster: u64,
-    pub term: u64,
-    /// Whether it has more revisions than entries in its log, which only a restore brings about. `None`
-    /// if etcd does not let us know.
-    pub was_restored: Option<bool>,
-}
-
-impl Election {
-    /// That of a new cluster's first leader. A restore makes a new cluster, even if its id is the old one's.
-    const FIRST_TERM: u64 = 2;
-
-    /// Whether etcd has gone on from the `earlier` one through an election, and not through a restore.
-    pub(crate) fn follows(self, earlier: Self) -> bool {
-        let is_same_log = match (earlier.was_restored, self.was_restored) {
-            (Some(false), Some(was_restored)) => !was_restored,
-            _ => self.term >= earlier.term,
-        };
-        self.cluster == earlier.cluster && self.may_have_lost_writes() && is_same_log
-    }
-
-    pub(crate) fn may_have_lost_writes(self) -> bool {
-        self.term > Self::FIRST_TERM
-    }
 }
 
 impl Snapshot {

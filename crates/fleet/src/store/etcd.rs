@@ -18,8 +18,9 @@ use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::api::{Election, Entries, Entry, Lease, Put, Section, Snapshot, Store};
+use super::api::{Entries, Entry, Lease, Put, Section, Snapshot, Store};
 use super::credentials::Credentials;
+use super::election::Election;
 use super::etcd_connection::{Connection, LARGEST_REPLY};
 use crate::backoff::Backoff;
 
@@ -131,9 +132,9 @@ impl Etcd {
         {
             return Ok(None);
         }
-        let was_restored = match since.and(snapshot.election) {
-            Some(known) => known.was_restored,
-            None => self.connection.was_restored().await?,
+        let position = match since.and(snapshot.election) {
+            Some(known) => known.position,
+            None => self.connection.position().await?,
         };
         let reports = self.key(Section::Reports, "");
         let lost = replies[roots.len()..].iter().flat_map(GetResponse::kvs);
@@ -147,7 +148,7 @@ impl Etcd {
         }
         snapshot.revision = Some((generation, revision));
         let (cluster, term) = (header.cluster_id(), header.raft_term());
-        snapshot.election = Some(Election { cluster, term, was_restored });
+        snapshot.election = Some(Election { cluster, term, position, restores: 0 });
         Ok(Some(has_changed))
     }
 

@@ -12,13 +12,14 @@ use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, Error, Identity, LeaseKeepAliveStream,
     LeaseKeeper, TlsOptions, Txn, TxnOp, WatchOptions, WatchResponse, WatchStream,
 };
-use futures::future::join_all;
+use futures::future::{self, BoxFuture, FutureExt, join_all};
 use tailcut_secure::{Pems, Reloading};
 use tokio::sync::{Mutex, Notify, OnceCell, watch};
 use tokio::time::timeout;
-use tonic::Code;
+use tonic::{Code, Status};
 
 use super::credentials::Credentials;
+use super::election::Position;
 use super::etcd_release;
 use super::etcd_release::Needs;
 
@@ -36,6 +37,9 @@ pub const LARGEST_REPLY: usize = 256 << 20;
      its etcd user; see docs/security.md"
 )]
 pub struct Forbidden(String);
+
+/// The outer error is etcd's. The inner one is our refusal to use it.
+type Connecting = future::Shared<BoxFuture<'static, Result<Result<Client, String>, Status>>>;
 
 #[derive(Clone)]
 pub struct Connection(Arc<Shared>);
@@ -55,7 +59,8 @@ struct Shared {
     turn: watch::Sender<usize>,
     /// Ends the calls' wait for a member that we have left.
     has_left: Notify,
-    client: Mutex<Option<(usize, Client)>>,
+    /// With the turn in which it was begun.
+    client: Mutex<Option<(usize, Connecting)>>,
     /// As in [`Store::set_spread`](super::Store::set_spread).
     spread: watch::Sender<Duration>,
     renewals: Mutex<Option<(usize, LeaseKeeper, LeaseKeepAliveStream)>>,
@@ -105,12 +110,27 @@ impl Connection {
         Ok(())
     }
 
-    /// The outer error is etcd's. The inner one is our refusal to use it.
+    /// All the calls of a turn share one attempt. If each made its own, one after another, each would
+    /// have only the time that its wait had left, and a slow etcd would never be reached.
     async fn client(&self, turn: usize) -> Result<Result<Client>, Error> {
         let mut cached = self.0.client.lock().await;
-        if let Some((_, client)) = cached.as_ref().filter(|(made_in, _)| *made_in >= turn) {
-            return Ok(Ok(client.clone()));
-        }
+        cached.take_if(|(begun_in, attempt)| {
+            *begun_in < turn || !matches!(attempt.peek(), None | Some(Ok(Ok(_))))
+        });
+        let this = self.clone();
+        let attempt = async move {
+            match this.open(turn).await {
+                Ok(client) => Ok(client.map_err(|refusal| refusal.to_string())),
+                Err(Error::GRpcStatus(status)) => Err(status),
+                Err(error) => Err(Status::unavailable(error.to_string())),
+            }
+        };
+        let attempt = cached.get_or_insert_with(|| (turn, attempt.boxed().shared())).1.clone();
+        drop(cached);
+        Ok(attempt.await?.map_err(anyhow::Error::msg))
+    }
+
+    async fn open(&self, turn: usize) -> Result<Result<Client>, Error> {
         let endpoint = &self.0.endpoints[turn % self.0.endpoints.len()];
         let client = self.connect(endpoint).await?;
         let release = self.release_of(endpoint, client.clone()).await?;
@@ -133,7 +153,7 @@ impl Connection {
             )));
         }
         self.0.may_batch_reads.fetch_and(etcd_release::survives_batched_reads(&release), Relaxed);
-        Ok(Ok(cached.insert((turn, client)).1.clone()))
+        Ok(Ok(client))
     }
 
     /// Asks for a write on a condition that never holds. etcd checks our rights and its room all the same.
@@ -148,11 +168,14 @@ impl Connection {
         matches!(reply, Ok(Err(Error::GRpcStatus(it))) if it.message().contains("space exceeded"))
     }
 
-    /// As in [`Election`](super::Election).
-    pub async fn was_restored(&self) -> Result<Option<bool>> {
+    /// `None` if etcd does not let us know.
+    pub async fn position(&self) -> Result<Option<Position>> {
         self.call(|mut client| async move {
             match client.status().await {
-                Ok(it) => Ok(it.header().map(|header| header.revision() as u64 > it.raft_index())),
+                Ok(it) => Ok(it.header().map(|header| Position {
+                    revision: header.revision() as u64,
+                    index: it.raft_applied_index(),
+                })),
                 Err(Error::GRpcStatus(status)) if is_forbidden(&status) => Ok(None),
                 Err(error) => Err(error),
             }
@@ -188,7 +211,7 @@ impl Connection {
     }
 
     /// Whether etcd has refused the token of a node, which needs only its certificate to follow the store.
-    fn can_do_without_token(&self, status: &tonic::Status) -> bool {
+    fn can_do_without_token(&self, status: &Status) -> bool {
         self.0.credentials.confirms_nothing && is_wrong_password(status)
     }
 
@@ -378,10 +401,27 @@ impl Watch {
     }
 }
 
-fn is_forbidden(status: &tonic::Status) -> bool {
+fn is_forbidden(status: &Status) -> bool {
     status.code() == Code::PermissionDenied || is_wrong_password(status)
 }
 
-fn is_wrong_password(status: &tonic::Status) -> bool {
+fn is_wrong_password(status: &Status) -> bool {
     status.message().contains("authentication failed")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn calls_that_give_up_leave_their_attempt_to_connect_to_the_next() {
+        let slow = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoints = [slow.local_addr().unwrap().to_string()];
+        let etcd = Connection::new(&endpoints, &Credentials::default(), String::new()).unwrap();
+        for _ in 0..10 {
+            let _ = timeout(Duration::from_millis(50), etcd.client(0)).await;
+        }
+        slow.set_nonblocking(true).unwrap();
+        assert!(slow.incoming().map_while(Result::ok).count() <= 2);
+    }
 }

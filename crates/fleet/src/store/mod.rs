@@ -3,6 +3,7 @@
 mod address;
 mod api;
 mod credentials;
+mod election;
 mod etcd;
 mod etcd_connection;
 mod etcd_release;
@@ -11,7 +12,8 @@ mod local_etcd;
 
 pub use address::{Address, StoreArgs};
 pub(crate) use api::MOST_WRITES;
-pub use api::{Election, Entries, Entry, Lease, Put, Section, Snapshot, Store};
+pub use api::{Entries, Entry, Lease, Put, Section, Snapshot, Store};
 pub use credentials::Credentials;
+pub use election::Election;
 pub(crate) use etcd_connection::Forbidden;
 pub use local_etcd::LocalEtcd;

@@ -1,0 +1,20 @@
+# 2464. What nodes did not pass on after a loss
+
+**Found by** independent tests of [2261](2261-an-order-had-no-identity.md) and [2269](2269-steps-and-unsigned-orders-were-lost.md), the last at e63038ca. In each, etcd came back with an old disk.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| New nodes followed the store if it had lost a rollout's steps, or an order of release 0.4 | Nobody had signed those | Where signing takes no token, a node signs what it had read. That holds until the store agrees, or an order settles it |
+| A lost `rollout start --manual` gave new nodes no canary, and could not be given again | A report always ended its rollout | A canary that was held stays held, and its order makes up for the lost one |
+| After a loss was settled, `rollback` had nothing to go back to | Settling dropped the last rollout's outcome | It keeps that, or records the one that was lost |
+| Reports stayed in the store for good | Nothing removed them | Nodes remove those that the store has made up for |
+
+**Tests.** Five cases in `tests/test_restores.py`, from `test_a_lost_order_of_the_previous_release_holds_for_later_nodes`, which was an expected failure. All failed before.
+
+**Cost.** None on a query's path. A node keeps a second copy of each model's live versions.
+
+## What cannot be mended
+
+- **No node that read the order is left.** A new node then has only the old disk, whose bytes are the same whether or not an order followed. It must serve in the second case, or no fleet could start after a power cut.
+- **Such nodes exist, but are silent.** Until one speaks, that is the same to a new node as the first case. A wait would only put the choice off, since it must end for the dead.
+- **Unsigned losses in a secured fleet.** An honest report and a forged one are the same bytes under the same key. To heed one would let any node's key withdraw any version at any time, which SECURITY.md rules out.
