@@ -45,6 +45,18 @@ def test_only_the_commonest_kind_serves_a_model_in_int8_even_while_it_is_lost(no
     assert runs(rare) == 0
 
 
+def test_status_says_why_the_other_kind_is_idle(nodes, images):
+    common, _, _ = mixed_fleet(nodes, images)
+
+    def complaint():
+        return nodes.run("status", "--check", check=False).stderr
+
+    wait_until(lambda: not complaint(), "the check to pass")
+    for server in common:
+        server.process.kill()
+    wait_until(lambda: "rare would give other scores" in complaint(), "the cause")
+
+
 def test_nor_does_a_restart_of_most_of_its_servers_change_the_kind(nodes, images):
     common, _, frontend = mixed_fleet(nodes, images)
     for kind in [processors.SSE, processors.AVX2]:

@@ -1,7 +1,9 @@
 """Orders in a secured fleet, whose nodes have few rights."""
 
+import json
 import os
 import signal
+import subprocess
 import time
 from contextlib import ExitStack, suppress
 
@@ -97,6 +99,92 @@ def test_a_rollout_ends_though_its_commands_machine_stops(tmp_path):
         final_check(not rollout_of(fleet), rollout_of(fleet))
 
 
+def put_the_backup_back(fleet):
+    fleet.etcd.kill()
+    fleet.etcd.wait()
+    fleet.shell("rm -r default.etcd; mv backup default.etcd")
+    fleet.start_etcd()
+
+
+def replace_the_token(fleet):
+    fleet.shell(
+        "openssl rand -hex 24 | tee admin-token | etcdctl --cacert=ca.crt --cert=root/tls.crt "
+        "--key=root/tls.key user passwd tailcut-admin --interactive=false"
+    )
+
+
+def test_a_rollout_whose_token_is_replaced_says_so_and_can_be_carried_on(tmp_path):
+    def is_reported():
+        return "run its command again" in str(fleet.status()["warnings"])
+
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        fleet.admin("deploy", SECOND)
+        fleet.environment["TAILCUT_ADMIN_TOKEN"] = fleet.admin_token
+        start = ["rollout", "start", "2", "--hold-s=0"]
+        with frozen(*(it["process"].pid for it in fleet.servers)):
+            command = fleet.spawn(TAILCUT, *start, "--cluster-tls=operator", stderr=subprocess.PIPE)
+            del fleet.environment["TAILCUT_ADMIN_TOKEN"]
+            assert b"loading" in command.stderr.readline()
+            replace_the_token(fleet)
+            wait_until(command.poll, "the command to fail")
+        assert b"current admin token" in command.stderr.read()
+        wait_until(is_reported, "the warning")
+        fleet.admin_token = (tmp_path / "admin-token").read_text().strip()
+        assert "rolled out" in fleet.admin(*start) and not is_reported()
+
+
+def test_a_nodes_key_makes_no_version_serve_by_replaying_an_order(tmp_path, images):
+    """An old disk with no old node left is what a restore looks like, once etcd's log has grown."""
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        with frozen(fleet.etcd.pid):
+            fleet.shell("cp -R default.etcd backup")
+        fleet.admin("deploy", SECOND)
+        fleet.admin("rollout", "start", "2", "--hold-s=0")
+        read = ["get", "--print-value-only", "/tailcut/lasting/order-fashion"]
+        report = {"signed": json.loads(fleet.etcdctl("server", *read).stdout), "serving": "2"}
+        for process in (it["process"] for it in [*fleet.servers, fleet.frontend]):
+            process.kill()
+            process.wait()
+        put_the_backup_back(fleet)
+        fleet.start_server()
+        fleet.frontend = fleet.start_frontend()
+        fleet.etcdctl("server", "put", "/tailcut/reports/server-[lost]fashion", json.dumps(report))
+
+        def heeding():
+            return [it for it in fleet.status()["nodes"] if "foreign" in it]
+
+        wait_until(lambda: len(heeding()) == 2, "the nodes to read it")
+        for _ in range(30):
+            assert version_of_answer(fleet, images[:1]) is None
+            time.sleep(0.1)
+        fleet.admin("rollout", "start", "1", "--hold-s=0")
+        wait_until(lambda: version_of_answer(fleet, images[:1]) == "1", "the store's version")
+
+
+@open_bug("a node's word must not change a version, and nobody signs a rollout's steps")
+def test_the_lost_steps_of_a_rollout_hold_for_later_nodes(tmp_path):
+    def serving() -> dict:
+        memories = {it["name"]: it.get("memories") for it in fleet.status()["nodes"]}
+        return {name: it["fashion"]["serving"] for name, it in memories.items() if it}
+
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        fleet.admin("deploy", SECOND)
+        with frozen(*(it["process"].pid for it in fleet.servers)):
+            fleet.admin("rollout", "start", "2", "--hold-s=0", "--detach")
+            with frozen(fleet.etcd.pid):
+                fleet.shell("cp -R default.etcd backup")
+        wait_until(lambda: set(serving().values()) == {"2"}, "the rollout")
+        fleet.kill_standbys()
+        put_the_backup_back(fleet)
+        wait_until(lambda: "has lost orders" in str(fleet.status()["warnings"]), "the nodes")
+        fleet.start_server("--name=new")
+        seen = wait_until(lambda: serving().get("new"), "its report")
+        final_check(seen == "2", seen)
+
+
 @open_bug("etcd's roles are by kind of node")
 def test_a_nodes_key_cannot_make_a_withdrawal_pass_for_done(tmp_path):
     with ExitStack() as stack:
@@ -117,15 +205,9 @@ def test_a_restore_brings_back_no_admin_token_that_was_replaced(tmp_path):
         fleet = Secured(tmp_path, stack)
         with frozen(fleet.etcd.pid):
             fleet.shell("cp -R default.etcd backup")
-        fleet.shell(
-            "openssl rand -hex 24 | etcdctl --cacert=ca.crt --cert=root/tls.crt "
-            "--key=root/tls.key user passwd tailcut-admin --interactive=false"
-        )
+        replace_the_token(fleet)
         order = [TAILCUT, "deploy", SECOND, "--cluster-tls=operator"]
         assert fleet.run(*order, TAILCUT_ADMIN_TOKEN=fleet.admin_token).returncode
-        fleet.etcd.kill()
-        fleet.etcd.wait()
-        fleet.shell("rm -r default.etcd; mv backup default.etcd")
-        fleet.start_etcd()
+        put_the_backup_back(fleet)
         done = fleet.run(*order, TAILCUT_ADMIN_TOKEN=fleet.admin_token)
         final_check("authentication failed" in done.stderr, done.stdout)

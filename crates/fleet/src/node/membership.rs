@@ -143,6 +143,11 @@ pub async fn follow(context: Arc<Context>) {
 async fn drive_rollouts(context: Arc<Context>) {
     let (Context { dialer, .. }, store) = (&*context, &context.session.store);
     let (mut rank, mut applied) = (context.rank.subscribe(), context.applied.subscribe());
+    let report = |stalled| {
+        context
+            .report
+            .send_if_modified(|it| std::mem::replace(&mut it.stalled, stalled) != it.stalled)
+    };
     loop {
         let (mut driver, mut driven) = (Driver::default(), BTreeSet::<String>::new());
         while let Some(rank) = { *rank.borrow_and_update() } {
@@ -162,8 +167,10 @@ async fn drive_rollouts(context: Arc<Context>) {
             if let Err(error) = driver.step(&**store).await {
                 tracing::debug!("cannot move the rollout on: {error:#}");
             }
+            report(driver.stalled());
             sleep(driver.rest(10 * (rank as u32 + 1))).await;
         }
+        report(BTreeSet::new());
         tokio::select! {
             Ok(()) = rank.changed() => {}
             Ok(()) = applied.changed() => {}

@@ -27,4 +27,5 @@ mod votes;
 
 pub use handle::{Node, NodeArgs};
 pub use host::{Host, Served};
+pub(crate) use processors::{Choices, KEY as CHOICES_KEY};
 pub use pushes::Pushes;

@@ -25,7 +25,7 @@ const MOST_BYSTANDERS: usize = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// What the runtime chooses its kernels by. Unlike a numeric class, no upgrade changes it.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Kind {
     has_vnni: bool,
     has_avx512: bool,
@@ -48,7 +48,7 @@ impl Kind {
     }
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Choice {
     kind: Kind,
     /// How many servers the next commonest kind had.
@@ -98,7 +98,7 @@ impl Choice {
 }
 
 /// Each is for one cell and bundle. The oldest is first.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Choices {
     choices: Vec<((String, Digest), Choice)>,
 }
@@ -112,6 +112,12 @@ impl Choices {
     pub fn of_cell(&self, cell: &str) -> BTreeMap<Digest, Choice> {
         let own = self.choices.iter().filter(|it| it.0.0 == cell);
         own.map(|it| (it.0.1, it.1.clone())).collect()
+    }
+
+    /// Whether no cell would give the server this bundle.
+    pub fn bar(&self, server: &Member, digest: &str) -> bool {
+        let mut own = self.choices.iter().filter(|it| it.0.1.to_string() == digest).peekable();
+        own.peek().is_some() && own.all(|it| it.1.bars(server))
     }
 
     /// Whether the server would get a bundle that it was barred from `before`.

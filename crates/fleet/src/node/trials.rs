@@ -8,6 +8,8 @@ use crate::records::{Counts, Model, Phase, Plan, Rollout, Trial};
 /// A trial's counts are reported at each of this many reviews, and then at one in this many. A
 /// canary can be held for days, and each report is a revision that etcd has to keep.
 const YOUNG: u32 = 30;
+/// A driver waits a minute at most for the canary's last requests. There is a review each second.
+const TIME_TO_JUDGE_S: u64 = 90;
 
 /// By model.
 #[derive(Default)]
@@ -25,6 +27,15 @@ struct Running {
     counts: Counts,
     /// Our own counts have condemned the canary.
     stopped: bool,
+}
+
+impl Running {
+    /// Whether any driver would have ended it by now. Each of a driver's steps starts the reviews anew.
+    fn is_overdue(&self) -> bool {
+        let Plan { hold_s, load_timeout_s, .. } = self.rollout.plan;
+        let longest = hold_s.map(|it| it.saturating_add(load_timeout_s.max(TIME_TO_JUDGE_S)));
+        longest.is_some_and(|seconds| u64::from(self.reviews) > seconds)
+    }
 }
 
 impl Trials {
@@ -61,11 +72,12 @@ impl Trials {
         }
     }
 
-    /// Stops each canary that is worse by this frontend's counts alone, and says whether there was
-    /// one. A rollback needs the store, and a right to write there that frontends may not have.
+    /// Stops each canary that is worse by this frontend's counts alone, or is overdue, and says whether
+    /// there was one. A rollback needs the store, and a right to write there that frontends may not have.
     pub fn review(&mut self) -> bool {
         let mut any = false;
         for (model, running) in &mut self.0 {
+            let was_overdue = running.is_overdue();
             let Running { rollout, group_size, trial, reviews, counts: reported, stopped, .. } =
                 running;
             let counts = trial.counts();
@@ -78,12 +90,16 @@ impl Trials {
             if *stopped || *reviews <= YOUNG || reviews.is_multiple_of(YOUNG) {
                 *reported = counts;
             }
+            if running.is_overdue() && !was_overdue {
+                tracing::warn!(model, "paused the canary, since nobody carries its rollout on");
+                any = true;
+            }
         }
         any
     }
 
     pub fn running(&self, model: &str) -> Option<(Plan, Arc<Trial>)> {
-        let running = self.0.get(model).filter(|running| !running.stopped)?;
+        let running = self.0.get(model).filter(|it| !it.stopped && !it.is_overdue())?;
         Some((running.rollout.plan, running.trial.clone()))
     }
 
@@ -103,15 +119,32 @@ mod tests {
     use super::*;
     use crate::Version;
 
-    #[test]
-    fn a_new_epoch_is_answered_with_the_latest_counts() {
+    fn in_canary(plan: Plan) -> Model {
         let version = Version::default();
         let mut model = Model::new("m", "1", version.clone());
         model.versions.insert("2".into(), version);
-        model = model.start("2", Plan::DEFAULT, 1).unwrap();
+        model = model.start("2", plan, 1).unwrap();
         model.rollout.as_mut().unwrap().phase = Phase::Canary;
+        model
+    }
 
-        let mut trials = Trials::default();
+    #[test]
+    fn a_canary_that_nobody_ends_loses_its_traffic_unless_it_is_held() {
+        for hold_s in [Some(10), None] {
+            let (mut model, mut trials) =
+                (in_canary(Plan { hold_s, ..Plan::DEFAULT }), Trials::default());
+            trials.follow([&model].into_iter());
+            assert_eq!((0..1000).position(|_| trials.review()), hold_s.map(|_| 310));
+            assert_eq!(trials.running("m").is_some(), hold_s.is_none());
+            model.epoch += 1;
+            trials.follow([&model].into_iter());
+            assert!(trials.running("m").is_some());
+        }
+    }
+
+    #[test]
+    fn a_new_epoch_is_answered_with_the_latest_counts() {
+        let (mut model, mut trials) = (in_canary(Plan::DEFAULT), Trials::default());
         trials.follow([&model].into_iter());
         trials.running("m").unwrap().1.count_request(true, None);
         trials.follow([&model].into_iter());

@@ -51,6 +51,9 @@ pub struct Report {
     /// The models being promoted for which a frontend still has requests that it took before.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub finishing: BTreeSet<String>,
+    /// The models whose rollouts have a step overdue, which this frontend has no right to take.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub stalled: BTreeSet<String>,
     /// It is still loading its first models, and takes no queries yet.
     #[serde(default)]
     pub joining: bool,

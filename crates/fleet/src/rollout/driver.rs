@@ -1,13 +1,15 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
 use super::advance::{PATIENCE, advance, is_barely_tried, present};
 use crate::records::{Model, Phase, Report};
-use crate::store::{Section, Store};
+use crate::store::{Forbidden, Section, Store};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(200);
+/// How long another driver has to take a step that this one has no right to.
+const TIME_FOR_OTHERS: Duration = Duration::from_secs(15);
 
 /// Moves rollouts along. Any number of drivers may run at once: they agree or lose the swap.
 #[derive(Default)]
@@ -25,6 +27,8 @@ struct Seen {
     /// The most frontends that have acted on it at once.
     frontends: usize,
     since: Instant,
+    /// When its next step was first due, if the driver has no right to take it.
+    refused_at: Option<Instant>,
 }
 
 impl Driver {
@@ -38,6 +42,13 @@ impl Driver {
             Err(_) => self.last_success.map(|(at, _)| (at, true)),
         };
         stepped
+    }
+
+    /// The models whose rollouts nobody with the right is carrying on.
+    pub fn stalled(&self) -> BTreeSet<String> {
+        let is_stalled =
+            |seen: &Seen| seen.refused_at.is_some_and(|it| it.elapsed() > TIME_FOR_OTHERS);
+        self.seen.iter().filter(|(_, seen)| is_stalled(seen)).map(|it| it.0.clone()).collect()
     }
 
     /// How long to rest between steps: `factor` times as long as one takes, within bounds.
@@ -63,7 +74,7 @@ impl Driver {
                 continue;
             }
             let (epoch, frontends) = (model.epoch, present(&model, &fleet).count());
-            let afresh = || Seen { epoch, frontends, since: now };
+            let afresh = || Seen { epoch, frontends, since: now, refused_at: None };
             let seen = self.seen.entry(name.clone()).or_insert_with(afresh);
             // A canary's time does not pass while the frontends that would try it have not heard of it.
             let is_canary = model.rollout.as_ref().is_some_and(|it| it.phase == Phase::Canary);
@@ -74,7 +85,10 @@ impl Driver {
             if let Some(mut next) = advance(&model, &fleet, now - seen.since) {
                 next.epoch += 1;
                 let json = next.to_json()?;
-                store.swap(Section::Models, name, Some(stored), &json).await?;
+                match store.swap(Section::Models, name, Some(stored), &json).await {
+                    Err(error) if error.is::<Forbidden>() => _ = seen.refused_at.get_or_insert(now),
+                    swapped => _ = swapped?,
+                }
             }
         }
         Ok(fleet)

@@ -10,6 +10,7 @@ use tailcut_core::frontend::Accused;
 use super::fences::FenceStatus;
 use super::model::ModelStatus;
 use super::{fences, warnings};
+use crate::node::{CHOICES_KEY, Choices};
 use crate::processes::{ProcessRecord, Processes};
 use crate::records::{Contents, FenceList, Member, Report};
 use crate::store::{Entries, Section, Store};
@@ -33,6 +34,8 @@ pub struct Status {
     pub is_damaged: bool,
     #[serde(skip)]
     pub(super) accused: Vec<Accused>,
+    #[serde(skip)]
+    pub(super) choices: Choices,
 }
 
 /// A node that has gone from the store, and could be answering though an order has said otherwise.
@@ -82,6 +85,7 @@ impl Status {
         }
         for status @ ModelStatus { model, .. } in &models {
             warnings.extend(warnings::bad_canary(status));
+            warnings.extend(warnings::stalled(model, &nodes));
             warnings.extend(
                 warnings::unplaced(model, &nodes).or(warnings::too_few_racks(model, &nodes)),
             );
@@ -107,7 +111,7 @@ impl Status {
         let members =
             Vec::from_iter(nodes.iter().filter(|it| it.is_server()).map(|it| it.member.clone()));
         let is_model = |name: &String| stored.metadata.rank_of(name).is_some();
-        Self {
+        let mut status = Self {
             servers,
             frontends: nodes.len() - servers,
             racks,
@@ -121,7 +125,12 @@ impl Status {
                 || stored.damage.keys().any(is_model),
             accused: list.map(|it| it.apply(&members).accused).unwrap_or_default(),
             left: processes.left.clone(),
-        }
+            choices: Choices::parse(suspects.get(CHOICES_KEY)),
+        };
+        let lost =
+            Vec::from_iter(status.models.iter().filter_map(|it| status.lost_kind(&it.model)));
+        status.warnings.extend(lost);
+        status
     }
 }
 

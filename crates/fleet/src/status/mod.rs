@@ -4,6 +4,7 @@ mod fences;
 mod fleet;
 mod model;
 mod outages;
+mod processors;
 pub mod warnings;
 
 pub use fences::FenceStatus;

@@ -4,7 +4,7 @@ use tailcut_core::frontend::{ServerId, Verdict};
 
 use super::fences::{FenceState, FenceStatus};
 use super::fleet::Status;
-use super::warnings::{foreign, names};
+use super::warnings::{foreign, names, stalled};
 use crate::records::{Model, Phase, Report, Version};
 
 /// Whether the node has loaded the version, and is not kept from using it.
@@ -19,7 +19,7 @@ pub fn is_serving(node: &Report, Version { digest, .. }: &Version, fences: &[Fen
 impl Status {
     /// Why some model's queries are not answered as the store says, if any are not.
     pub fn outage(&self) -> Option<String> {
-        self.models.iter().find_map(|it| self.outage_of(&it.model))
+        self.models.iter().find_map(|it| self.outage_of(&it.model).or(self.lost_kind(&it.model)))
     }
 
     /// Whether accusations leave it no server, or only one while two must agree.
@@ -41,7 +41,7 @@ impl Status {
         if model.closing {
             return Some(format!("`{}` is being undeployed", model.name));
         }
-        if let Some(warning) = foreign(model, &self.nodes) {
+        if let Some(warning) = foreign(model, &self.nodes).or(stalled(model, &self.nodes)) {
             return Some(warning);
         }
         let canary = model.rollout.iter();

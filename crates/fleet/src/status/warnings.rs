@@ -105,6 +105,15 @@ pub fn bad_canary(ModelStatus { model, trial, .. }: &ModelStatus) -> Option<Stri
     })
 }
 
+pub fn stalled(Model { name, rollout, .. }: &Model, nodes: &[Report]) -> Option<String> {
+    (rollout.is_some() && nodes.iter().any(|node| node.stalled.contains(name))).then(|| {
+        format!(
+            "no process with the admin token is carrying the rollout of `{name}` on; run its command \
+             again"
+        )
+    })
+}
+
 /// Nodes that do not follow this store's record of a model, as they have another store's.
 pub fn foreign(model: &Model, nodes: &[Report]) -> Option<String> {
     let Model { name, current, .. } = model;
