@@ -3,6 +3,7 @@
 import re
 import struct
 import subprocess
+import zlib
 from pathlib import Path
 
 import numpy as np
@@ -189,3 +190,52 @@ def test_greys_in_a_limited_range_are_stretched_before_alpha_is_divided_out(tmp_
         "AVIF", clear, quality=95, subsampling="4:0:0", range="limited", alpha_premultiplied=True
     )
     assert distance(tmp_path, file, SCENE.convert("L")) < 3
+
+
+def deep(heif_enc, tmp_path, image: Image.Image) -> bytes:  # noqa: F811
+    """A HEIC of 10 bits, from a PNG of 16, which Pillow cannot write."""
+
+    def chunk(content: bytes) -> bytes:
+        return (len(content) - 4).to_bytes(4) + content + zlib.crc32(content).to_bytes(4)
+
+    rows = b"".join(b"\0" + row.repeat(2).tobytes() for row in np.array(image))
+    parts = b"IHDR" + struct.pack(">2I2B3x", *image.size, 16, 2), b"IDAT" + zlib.compress(rows)
+    png, file = tmp_path / "deep.png", tmp_path / "deep.heic"
+    png.write_bytes(b"\x89PNG\r\n\x1a\n" + b"".join(map(chunk, [*parts, b"IEND"])))
+    subprocess.run([heif_enc, png, "-o", file, "-q", "90"], check=True, capture_output=True)
+    return file.read_bytes()
+
+
+@pytest.mark.parametrize("kind", ["AVIF", "a HEIC of 10 bits"])
+def test_a_photo_is_cropped_turned_and_mirrored_in_its_files_order(heif_enc, tmp_path, kind):  # noqa: F811
+    def crop(image):
+        middle = 2 * 21 + 100 - image.width, 2, 2 * 10 + 75 - image.height, 2
+        return b"clap", struct.pack(">8i", 100, 1, 75, 1, *middle), image.crop((21, 10, 121, 85))
+
+    def turn(image):
+        return b"irot", b"\1", image.rotate(90, expand=True)
+
+    def mirror(image):
+        return b"imir", b"\1", ImageOps.mirror(image)
+
+    def flip(image):
+        return b"imir", b"\0", ImageOps.flip(image)
+
+    file = saved(kind, SCENE, quality=95) if kind == "AVIF" else deep(heif_enc, tmp_path, SCENE)
+    for steps in [crop], [mirror], [flip], [crop, turn, mirror], [turn, crop]:
+        image, properties = SCENE, []
+        for step in steps:
+            name, content, image = step(image)
+            properties.append(box(name, content, False))
+        assert distance(tmp_path, container([coded(file, *properties)]), image) < 1.5, steps
+
+
+def test_a_heic_whose_last_bytes_hold_only_colour_is_whole(heif_enc, tmp_path):  # noqa: F811
+    """Other bytes there make a valid end about once in a hundred, so it has many images."""
+    noise = np.random.default_rng(0).integers(0, 256, (400, 64, 64, 3), np.uint8)
+    pngs, file = [tmp_path / f"{it}.png" for it in range(len(noise))], tmp_path / "all.heic"
+    for pixels, png in zip(noise, pngs, strict=True):
+        Image.fromarray(pixels).save(png)
+    flags = ["-q", "100", "-p", "preset=ultrafast", "-p", "chroma=444"]
+    subprocess.run([heif_enc, *pngs, "-o", file, *flags], check=True, capture_output=True)
+    assert prepared(tmp_path, [file.read_bytes()])[0] is not None

@@ -106,3 +106,16 @@ def test_no_photo_takes_more_memory_than_the_limit_says(start_fleet, kind, mode,
     [frontend] = fleet.pids("frontends")
     peak_kb = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{frontend}/status").read_text())[1]
     assert int(peak_kb) < 150_000
+
+
+def test_a_photo_that_was_held_up_is_not_refused_while_it_may_be_answered(start_fleet):
+    fleet = start_fleet(median_ms=1000)
+    with ThreadPoolExecutor(32) as pool:
+        assert {*pool.map(lambda _: request(fleet, "/classify", PHOTO)[0], range(96))} == {200}
+    with connect(fleet.http) as connection:
+        with frozen(*fleet.pids("frontends")):
+            sent = time.monotonic()
+            connection.sendall(upload(PHOTO, "/classify?timeout=3000000&exact_only=true"))
+            time.sleep(2.15)
+        status, body = read_response(connection)
+    assert status == 200 or time.monotonic() - sent > 2.8, body

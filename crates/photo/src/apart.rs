@@ -19,6 +19,7 @@ const IS_DAMAGED: i32 = 3;
 const NEEDS_LIBRARY: i32 = 4;
 const LACKS_MEMORY: i32 = 5;
 const IS_BOMB: i32 = 6;
+const IS_BEYOND_LIBRARY: i32 = 7;
 /// Threads' stacks count against the child's limit, though little of them is used.
 const UNTOUCHED_BYTES: u64 = 256 << 20;
 /// How many times its forecast it may take.
@@ -61,6 +62,9 @@ pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
         }
         Some(IS_DAMAGED) => Err(damaged(String::from_utf8_lossy(&said))),
         Some(NEEDS_LIBRARY) => Err(PhotoError::NeedsLibheif(String::from_utf8_lossy(&said).into())),
+        Some(IS_BEYOND_LIBRARY) => {
+            Err(PhotoError::BeyondLibheif(String::from_utf8_lossy(&said).into()))
+        }
         _ if ended_by(status, Signal::XCPU) => Err(PhotoError::Bomb),
         _ => Err(PhotoError::DecoderEnded(status)),
     }
@@ -111,6 +115,7 @@ fn fail(error: PhotoError) -> ! {
     let (code, why) = match error {
         PhotoError::Damaged(why) => (IS_DAMAGED, why),
         PhotoError::NeedsLibheif(why) => (NEEDS_LIBRARY, why),
+        PhotoError::BeyondLibheif(why) => (IS_BEYOND_LIBRARY, why),
         PhotoError::NoProcess(_) => (LACKS_MEMORY, String::new()),
         PhotoError::Bomb | PhotoError::TooLarge { .. } => (IS_BOMB, String::new()),
         other => (IS_DAMAGED, other.to_string()),

@@ -71,6 +71,10 @@ pub enum PhotoError {
          `libheif-plugin-aomdec` if it has those, or send a JPEG"
     )]
     NeedsLibheif(String),
+    #[error(
+        "this release of libheif cannot read the photo ({0}); upgrade `libheif1`, or send a JPEG"
+    )]
+    BeyondLibheif(String),
     #[error("no process could be run to decode the photo ({0}); retry later")]
     NoProcess(io::Error),
     #[error(

@@ -157,6 +157,9 @@ impl Edge {
                 is_reducible,
             )
         };
+        // A photo that would have been decoded in time on an idle core is not to blame.
+        let is_tight = CAUTION * decoding + kept + TIMER_SLACK > timeout;
+        let too_late = || if is_tight { too_slow() } else { caller.too_late("decoded", deadline) };
         let is_live = options.priority != Priority::BACKGROUND;
         let decode_for_all = async |index: usize, file: Bytes| {
             let (takes, end_by) = (times[index], deadline - kept);
@@ -177,9 +180,10 @@ impl Edge {
                     .and_then(|it| Photo::decode_all(&it))
                     .map_err(|it| in_row(index, it))
             };
-            let rows = self.workers.run_taking(takes, work, caller.tenant, end_by, job).await;
+            let rows =
+                self.workers.run_taking(takes, kept, work, caller.tenant, deadline, job).await;
             let rows = rows.map_err(|error| match error.reason {
-                Reason::Refused(Refusal::Deadline) => too_slow(),
+                Reason::Refused(Refusal::Deadline) => too_late(),
                 _ => error,
             })?;
             rows.into_iter().map(|row| self.memory_of(caller.tenant).hold(row)).collect()
@@ -188,8 +192,8 @@ impl Edge {
         let decode = async |(index, file)| match first {
             Some(rows) => {
                 let rows = rows.get_or_try_init(|| decode_for_all(index, file));
-                let rows = timeout_at((deadline - kept - TIMER_SLACK).into(), rows).await;
-                Ok(rows.map_err(|_| too_slow())??[own].clone())
+                let rows = timeout_at((deadline - TIMER_SLACK).into(), rows).await;
+                Ok(rows.map_err(|_| too_late())??[own].clone())
             }
             None => decode_for_all(index, file).await.map(|mut rows: Vec<_>| rows.swap_remove(own)),
         };
@@ -197,7 +201,10 @@ impl Edge {
         if decoding + kept + TIMER_SLACK > timeout {
             return Err(too_slow());
         }
-        if deadline <= Instant::now() + decoding + kept + TIMER_SLACK {
+        // Half of the model's runs beat its usual time, and more once a crowded spell is over. So a
+        // photo that was held up is left to the core, as a tensor is, unless it is costly to decode.
+        let needed = if decoding > LARGE { decoding + kept } else { decoding };
+        if deadline <= Instant::now() + needed + TIMER_SLACK {
             let delay = caller.delay(deadline).filter(|delay| delay.took > decoding);
             return Err(delay.map_or_else(too_slow, |it| Error::too_late("read").because(it.cause)));
         }
@@ -221,9 +228,10 @@ fn describe(error: PhotoError) -> Error {
         PhotoError::NeedsLibheif(_) | PhotoError::DecoderEnded(_) => {
             Error::unavailable(error.to_string()).because(Cause::Decoding)
         }
-        PhotoError::TensorsOnly | PhotoError::UnknownFormat | PhotoError::Unsupported(_) => {
-            Error::bad_input(error.to_string())
-        }
+        PhotoError::TensorsOnly
+        | PhotoError::UnknownFormat
+        | PhotoError::Unsupported(_)
+        | PhotoError::BeyondLibheif(_) => Error::bad_input(error.to_string()),
     }
 }
 

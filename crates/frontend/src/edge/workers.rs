@@ -93,13 +93,15 @@ impl Workers {
         deadline: Instant,
         job: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        self.run_taking(Duration::ZERO, work, tenant, deadline, job).await
+        self.run_taking(Duration::ZERO, Duration::ZERO, work, tenant, deadline, job).await
     }
 
-    /// The same for a job that is known to take this long, and is no use if it starts too late.
+    /// The same for a job that is known to take this long. It waits behind others only while it
+    /// would still leave this much time for what comes `afterwards`.
     pub async fn run_taking<T: Send + 'static>(
         &self,
         takes: Duration,
+        afterwards: Duration,
         work: Work,
         tenant: Tenant,
         deadline: Instant,
@@ -110,7 +112,7 @@ impl Workers {
             return Err(too_late());
         }
         // A job that must wait is on a busy core, which may be half as quick.
-        let start_by = end_by - 2 * takes;
+        let start_by = end_by - afterwards - 2 * takes;
         // After a freeze no thread is left, and starting one costs as much as several refusals.
         wait_turn(|| start_by.saturating_duration_since(Instant::now())).await;
         self.run_between(start_by, end_by, work, tenant, job).await
@@ -554,7 +556,9 @@ mod tests {
     async fn a_job_is_refused_once_it_could_no_longer_finish() {
         while_ann_is_busy(async |workers| {
             let (takes, deadline) = (Duration::from_secs(299), in_ms(600_000));
-            let result = workers.run_taking(takes, Work::LargeTensor, ANN, deadline, || Ok(()));
+            let result =
+                workers
+                    .run_taking(takes, Duration::ZERO, Work::LargeTensor, ANN, deadline, || Ok(()));
             assert_eq!(result.await.unwrap_err().reason, Reason::Refused(Refusal::Overloaded));
             assert!(Instant::now() < deadline - takes);
         })

@@ -123,18 +123,39 @@ impl<'a> MainImage<'a> {
         grid.into_iter().flat_map(Reference::targets).collect()
     }
 
+    /// Its crops, turns and mirrorings, in their order.
+    pub fn transformations(&self, file: &'a [u8]) -> Vec<Property<'a>> {
+        let mut own = properties_of(file, self.id).unwrap_or_default();
+        own.retain(is_transformation);
+        own
+    }
+
+    /// The indices that name those, and its alpha's.
+    pub fn own_transformations(&self, file: &'a [u8]) -> Vec<&'a [u8]> {
+        let of = |layer| associations(file, move |id| id == layer, 1);
+        let theirs = self.layers(file).into_iter().filter_map(of).flatten();
+        theirs.filter(|it| is_transformation(&it.1)).map(|it| it.0).collect()
+    }
+
     /// The indices by which its tiles, and its alpha's, repeat the turn or crop of the whole photo.
     pub fn repeated_transformations(&self, file: &'a [u8]) -> Vec<&'a [u8]> {
-        let layers = references(file).filter(|it| it.name == b"auxl" && it.to == self.id);
-        let grids: HashSet<_> = layers.map(|it| it.from).chain([self.id]).collect();
+        let (grids, own) = (self.layers(file), self.transformations(file));
         let parts = references(file)
             .filter(|it| it.name == b"dimg" && it.count > 1 && grids.contains(&it.from));
         let tiles: HashSet<_> = parts.flat_map(Reference::targets).collect();
-        let mut own = properties_of(file, self.id).unwrap_or_default();
-        own.retain(|it| matches!(it.0, b"irot" | b"imir" | b"clap"));
         let theirs = associations(file, |id| tiles.contains(&id), tiles.len()).unwrap_or_default();
         theirs.into_iter().filter(|it| own.contains(&it.1)).map(|it| it.0).collect()
     }
+
+    /// Itself, and its maps of alpha, depth or gain.
+    fn layers(&self, file: &[u8]) -> HashSet<u64> {
+        let maps = references(file).filter(|it| it.name == b"auxl" && it.to == self.id);
+        maps.map(|it| it.from).chain([self.id]).collect()
+    }
+}
+
+fn is_transformation(property: &Property) -> bool {
+    matches!(property.0, b"irot" | b"imir" | b"clap")
 }
 
 /// From one item to `count` others, of which `to` is the first.
@@ -165,7 +186,7 @@ pub fn references(file: &[u8]) -> impl Iterator<Item = Reference<'_>> {
 }
 
 /// Its name and content.
-type Property<'a> = (&'a [u8], &'a [u8]);
+pub type Property<'a> = (&'a [u8], &'a [u8]);
 
 fn properties_of(file: &[u8], item: u64) -> Option<Vec<Property<'_>>> {
     Some(associations(file, |id| id == item, 1)?.into_iter().map(|it| it.1).collect())

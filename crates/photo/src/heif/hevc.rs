@@ -18,6 +18,7 @@ const DISABLE_SAO: c_int = 8;
 const THREADS: usize = 4;
 /// More bytes than an encoder writes to close a stream.
 const END_BYTES: usize = 32;
+const MONOCHROME: c_int = 0;
 const UNSPECIFIED: c_int = 2;
 
 type Decoder = *mut c_void;
@@ -43,7 +44,9 @@ pub struct Checker {
     release: unsafe extern "C" fn(Decoder),
     peek: unsafe extern "C" fn(Decoder) -> Picture,
     plane: unsafe extern "C" fn(Picture, c_int, *mut c_int) -> *const u8,
-    sides: [unsafe extern "C" fn(Picture, c_int) -> c_int; 2],
+    chroma: unsafe extern "C" fn(Picture) -> c_int,
+    /// A plane's width, height and bits in a sample.
+    sizes: [unsafe extern "C" fn(Picture, c_int) -> c_int; 3],
     /// The flag for the full range, and the matrix. Old releases have neither.
     colours: [Option<unsafe extern "C" fn(Picture) -> c_int>; 2],
     warning: unsafe extern "C" fn(Decoder) -> c_int,
@@ -66,9 +69,11 @@ impl Checker {
                 release: *library.get("de265_release_next_picture")?,
                 peek: *library.get("de265_peek_next_picture")?,
                 plane: *library.get("de265_get_image_plane")?,
-                sides: [
+                chroma: *library.get("de265_get_chroma_format")?,
+                sizes: [
                     *library.get("de265_get_image_width")?,
                     *library.get("de265_get_image_height")?,
+                    *library.get("de265_get_bits_per_pixel")?,
                 ],
                 colours: ["de265_get_image_full_range_flag", "de265_get_image_matrix_coefficients"]
                     .map(|name| library.get(name).ok().map(|it| *it)),
@@ -119,16 +124,22 @@ impl Checker {
             (self.flush)(decoder);
             // Any error is libheif's to find.
             while has_more != 0 && (self.decode)(decoder, &mut has_more) == 0 {
-                let (picture, mut stride) = ((self.peek)(decoder), 0);
+                let picture = (self.peek)(decoder);
                 if !picture.is_null() {
                     let [is_full, matrix] = self.colours.map(|get| get.map(|get| get(picture)));
                     reading.has_limited_range = is_full == Some(0);
                     reading.describes_colours = matrix.is_some_and(|it| it != UNSPECIFIED);
-                    let [width, height] = self.sides.map(|side| side(picture, 0) as usize);
-                    let (plane, mut hasher) =
-                        ((self.plane)(picture, 0, &mut stride), DefaultHasher::new());
-                    for row in (0..height).map(|row| plane.add(row * stride as usize)) {
-                        hasher.write(std::slice::from_raw_parts(row, width));
+                    let (mut hasher, mut stride) = (DefaultHasher::new(), 0);
+                    // A stream's last bytes may hold nothing but colour.
+                    let channels = if (self.chroma)(picture) == MONOCHROME { 1 } else { 3 };
+                    for channel in 0..channels {
+                        let [width, height, bits] =
+                            self.sizes.map(|size| size(picture, channel) as usize);
+                        let plane = (self.plane)(picture, channel, &mut stride);
+                        for row in 0..height {
+                            let row = plane.add(row * stride as usize);
+                            hasher.write(std::slice::from_raw_parts(row, width * bits.div_ceil(8)));
+                        }
                     }
                     reading.hash = hasher.finish();
                     (self.release)(decoder);

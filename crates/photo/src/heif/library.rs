@@ -10,6 +10,7 @@ use image::RgbImage;
 
 use crate::{PhotoError, damaged};
 
+const UNSUPPORTED_FEATURE: c_int = 4;
 const UNSUPPORTED_CODEC: c_int = 3000;
 const PLUGIN_LOADING: c_int = 11;
 const MEMORY_ALLOCATION: c_int = 6;
@@ -55,7 +56,9 @@ impl Status {
         let message = unsafe { CStr::from_ptr(self.message) }.to_string_lossy().into_owned();
         Err(match (self.code, self.subcode) {
             (PLUGIN_LOADING, _) | (_, UNSUPPORTED_CODEC) => PhotoError::NeedsLibheif(message),
-            (MEMORY_ALLOCATION, SECURITY_LIMIT) => damaged(message),
+            (UNSUPPORTED_FEATURE, _) | (MEMORY_ALLOCATION, SECURITY_LIMIT) => {
+                PhotoError::BeyondLibheif(message)
+            }
             (MEMORY_ALLOCATION, _) => PhotoError::NoProcess(ErrorKind::OutOfMemory.into()),
             _ => damaged(message),
         })
@@ -184,6 +187,7 @@ impl Library {
                     false => pixels.extend(row),
                 }
             }
+            (self.release)(image);
             Ok(RgbImage::from_raw(width as u32, height as u32, pixels).expect("they fill it"))
         }
     }

@@ -6,8 +6,10 @@
 mod boxes;
 mod hevc;
 mod library;
+mod transform;
 
 use bytes::Bytes;
+use image::DynamicImage;
 use image::metadata::Orientation;
 use tailcut_bundle::manifest::InputSpec;
 
@@ -66,10 +68,14 @@ impl<'a> Decoder<'a> {
         let mended = mended(file, &main, has_full_range || main.is_grey);
         let must_stretch = main.is_grey && !has_full_range;
         let image = library.decode(&mended, is_avif, main.is_premultiplied, must_stretch)?;
-        // The library has turned it upright.
+        let (mut image, steps) = (DynamicImage::from(image), main.transformations(file));
+        if transform::is_beyond_libheif(&steps) {
+            let upright = steps.into_iter().try_fold(image, transform::apply);
+            image = upright.ok_or_else(|| damaged("its crop leaves no pixels"))?;
+        }
         let size = [image.width(), image.height()];
         let fits = specs.iter().map(|spec| Fit::new(size, 1, Orientation::NoTransforms, spec));
-        Ok(Fit::apply_all(fits.collect(), image.into()))
+        Ok(Fit::apply_all(fits.collect(), image))
     }
 }
 
@@ -98,7 +104,11 @@ fn mended<'a>(file: &'a [u8], main: &MainImage<'a>, has_full_range: bool) -> Vec
         copy[place(flags)] = if has_full_range { FULL_RANGE } else { 0 };
     }
     // Some encoders write these, and libheif would then turn each tile as well.
-    for index in main.repeated_transformations(file) {
+    let mut unwanted = main.repeated_transformations(file);
+    if transform::is_beyond_libheif(&main.transformations(file)) {
+        unwanted.extend(main.own_transformations(file));
+    }
+    for index in unwanted {
         copy[place(&index[0])..][..index.len()].fill(0);
     }
     // Old releases refuse a gain map or EXIF that is for two images, as from iOS 18 on. We need neither.
