@@ -1,5 +1,6 @@
 """The Python client changes nothing that it sends, and leaves its application room to work."""
 
+import asyncio
 import io
 import os
 import resource
@@ -9,7 +10,7 @@ import pytest
 from PIL import Image
 
 from fleets import DEMO_BUNDLE, ROOT, frozen, wait_until
-from tailcut.client import BadRequest, Client, pool
+from tailcut.client import AsyncClient, BadRequest, Client, pool
 from tailcut.client.connection import Connection
 from tailcut.client.photos import file_of
 
@@ -67,3 +68,18 @@ def test_background_calls_leave_connections_for_live_ones(start_fleet, images, m
         with pytest.raises(BadRequest, match="not a JPEG"):
             client.classify(b"no photo")
         assert not any(outcome.done() for outcome in waiting)
+
+
+def test_so_do_those_that_were_cancelled(start_fleet, images, monkeypatch):
+    async def cancel_and_call():
+        async with AsyncClient(fleet.http, "fashion", deadline=30) as client:
+            for _ in range(20):
+                with pytest.raises(TimeoutError):
+                    await asyncio.wait_for(client.infer(images[:1], priority="background"), 0.05)
+            with pytest.raises(BadRequest, match="not a JPEG"):
+                await client.classify(b"no photo")
+
+    monkeypatch.setattr(pool, "MOST_CONNECTIONS", 8)
+    fleet = start_fleet(policy="plain")
+    with frozen(*fleet.pids("servers")):
+        asyncio.run(cancel_and_call())

@@ -39,6 +39,9 @@ class Connection(asyncio.Protocol):
         self._transport.write(request)
         return self._waiter
 
+    def is_waiting_for(self, response: asyncio.Future[Response]) -> bool:
+        return self._waiter is response
+
     def close(self) -> None:
         self._transport.abort()
 
@@ -64,6 +67,7 @@ class Connection(asyncio.Protocol):
         response.status = self._parser.get_status_code()
         if self._waiter and not self._waiter.done():
             self._waiter.set_result(response)
+        self._waiter = None
         if self._parser.should_keep_alive():
             self._on_idle(self)
         else:

@@ -28,9 +28,9 @@ class Pool:
     async def exchange(self, encode: Callable[[], bytes], is_background: bool) -> Response:
         """Background calls leave half of the turns to the others."""
         async with self._background if is_background else nullcontext():
-            return await self._exchange(encode)
+            return await self._exchange(encode, is_background)
 
-    async def _exchange(self, encode: Callable[[], bytes]) -> Response:
+    async def _exchange(self, encode: Callable[[], bytes], is_background: bool) -> Response:
         """The request is encoded once it has a connection, since it says how much time is left."""
         await self._turns.acquire()
         try:
@@ -46,7 +46,13 @@ class Pool:
         except BaseException:
             self._keep(connection)
             raise
-        return await response
+        try:
+            return await response
+        except asyncio.CancelledError:
+            # It could hold a turn for a minute, outside that half. Closing also withdraws its work.
+            if is_background and connection.is_waiting_for(response):
+                connection.close()
+            raise
 
     def close(self) -> None:
         for connection in [*self._idle, *self._busy]:
