@@ -124,6 +124,26 @@ def test_a_saved_model_answers_as_its_pipeline_does(nodes, tmp_path, photo, kind
     np.testing.assert_allclose(found, expected, atol=0.02 * np.abs(expected).max())
 
 
+@pytest.mark.parametrize("kind", ["CLIPModel", "SiglipModel", "CLIPVisionModelWithProjection"])
+def test_a_model_of_texts_and_images_gives_its_images_embedding(nodes, tmp_path, photo, kind):
+    import torch
+    import transformers
+
+    sizes = {"hidden_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2}
+    has_text, architecture = "Vision" not in kind, getattr(transformers, kind)
+    fields = {"text_config": sizes, "vision_config": sizes} if has_text else sizes
+    model = architecture(architecture.config_class(**fields)).eval()
+    processor = getattr(transformers, f"{'CLIP' if 'CLIP' in kind else 'Siglip'}ImageProcessor")()
+    for part in model, processor:
+        part.save_pretrained(folder := tmp_path / "saved")
+    export_apart(folder)
+    nodes.run("deploy", folder)
+    text = {"input_ids": torch.ones(1, 4, dtype=int)} if has_text else {}
+    [own] = model(**processor(Image.open(photo), return_tensors="pt"), **text).image_embeds
+    found = torch.tensor(answer_for(nodes, photo, "/embed")["embedding"])
+    assert torch.cosine_similarity(found, own, 0) > 0.999
+
+
 def test_a_timm_folder_is_trained_and_gets_imagenets_labels(nodes, tmp_path, photo):
     import timm
     import torch

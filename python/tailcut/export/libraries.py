@@ -32,15 +32,16 @@ class Loaded:
     output_name: str
     """tailcut takes an output's meaning from its name, its last operator and `config`."""
     output: Callable[[Any], torch.Tensor]
+    method: str = "__call__"
 
 
 class OneOutput(torch.nn.Module):
     def __init__(self, loaded: Loaded):
         super().__init__()
-        self.model, self.output = loaded.model, loaded.output
+        self.model, self.method, self.output = loaded.model, loaded.method, loaded.output
 
     def forward(self, image: torch.Tensor) -> torch.Tensor:
-        return self.output(self.model(image))
+        return self.output(getattr(self.model, self.method)(image))
 
 
 def export(source: Path, file: Path) -> None:
@@ -95,7 +96,7 @@ def _from_transformers(source: Path, config: Config) -> Loaded:
             "it has no preprocessor_config.json, which says how it takes photos",
             "if it is a model of images, save its processor beside it with `save_pretrained`",
         )
-    if not is_classifier and not architecture.endswith("Model"):
+    if not is_classifier and not architecture.endswith(("Model", "VisionModelWithProjection")):
         raise CannotExport(f"{architecture} gives neither an image's classes nor its embedding")
 
     transformers.logging.disable_progress_bar()
@@ -114,8 +115,14 @@ def _from_transformers(source: Path, config: Config) -> Loaded:
         )
     processor = transformers.AutoImageProcessor.from_pretrained(source, trust_remote_code=False)
     shape = processor(Image.new("RGB", (64, 64)), return_tensors="pt").pixel_values.shape[1:]
+    if architecture.endswith("WithProjection"):
+        return Loaded(model, shape, config, "embedding", lambda x: x.image_embeds)
     if not is_classifier:
-        return Loaded(model, shape, config, "embedding", lambda x: x.pooler_output.flatten(1))
+        # CLIP and its like give the embedding that a text's is compared with.
+        method = "get_image_features" if hasattr(model, "get_text_features") else "__call__"
+        return Loaded(
+            model, shape, config, "embedding", lambda x: x.pooler_output.flatten(1), method
+        )
     if model.config.problem_type == "multi_label_classification":
         return Loaded(model, shape, config, "tags", lambda x: x.logits.sigmoid())
     return Loaded(model, shape, config, "logits", lambda x: x.logits)
