@@ -1,5 +1,6 @@
 """One version gives one exact answer, though the fleet's processors round differently in int8."""
 
+import shutil
 import signal
 from functools import partial
 
@@ -11,6 +12,7 @@ from fleets import DEMO_BUNDLE, wait_until
 from open_bugs import final_check, open_bug
 from test_known_answers import in_int8, on, scores, server_on
 from test_models import is_ready
+from test_upgrade import PREVIOUS
 from variants import constant, ending_in, node
 from wrong_servers import kill, runs, stop, wait_for_links
 
@@ -122,6 +124,29 @@ def test_a_move_to_a_processor_that_saturates_changes_no_score(nodes, images):
     model = in_int8(nodes.folder / "fashion.onnx", images)
     before, after = scores_around_a_move(nodes, model, images, processors.SSE, processors.AVX2)
     assert before == after
+
+
+@pytest.mark.parametrize("first", ["saturates", "does not", "release 0.4", "no answers"])
+def test_nor_does_deploying_it_again_from_another_kind(nodes, images, first):
+    def deploy(kind: str, *flags, **program):
+        assert not nodes.start("deploy", model, *flags, **on(nodes, kind), **program).process.wait()
+
+    def new_servers_scores() -> list:
+        (server := server_on(nodes, processors.AVX2)).ready()
+        given = wait_until(partial(scores, nodes.frontend(), images[:100]), "answers")
+        stop(server)
+        return given
+
+    model = in_int8(nodes.folder / "fashion.onnx", images)
+    kinds = [processors.AVX2, processors.SSE][:: -1 if first == "does not" else 1]
+    if first == "release 0.4":
+        deploy(kinds[0], program=PREVIOUS)
+    else:
+        deploy(kinds[0], *["--no-known-answers"] * (first == "no answers"))
+    before, [model] = new_servers_scores(), nodes.folder.glob("store/bundles/*")
+    model = shutil.copytree(model, nodes.folder / "again")
+    deploy(kinds[1])
+    assert new_servers_scores() == before
 
 
 @open_bug("the runtime cannot be made to saturate")

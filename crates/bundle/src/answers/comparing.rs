@@ -20,7 +20,12 @@ const IF_ONE_SATURATES: f32 = 0.5;
 impl KnownAnswers {
     /// Whether [`check`](Self::check) holds that class to the very bits.
     pub fn are_exact_for(&self, class: &NumericClass) -> bool {
-        *class == self.class
+        *class == self.class && !self.alone_saturate()
+    }
+
+    /// They were recorded again on a processor that saturates, as the version's servers do not.
+    fn alone_saturate(&self) -> bool {
+        self.avoids_saturation && self.class.saturates
     }
 
     /// In the class that recorded them, every one of `ours` must have the same bits. In another, most
@@ -45,14 +50,14 @@ impl KnownAnswers {
                     Outcome::Overruns => continue,
                     Outcome::Varies | Outcome::Fails => f32::INFINITY,
                 };
-                let is_right = match *class == self.class {
+                let is_right = match self.are_exact_for(class) {
                     true => outcome.output() == Some(&expected),
                     false => distance <= self.allowed(bundle, *role, known, class).max(tolerated),
                 };
                 compared += 1;
                 misses.extend((!is_right).then_some(distance));
             }
-            if misses.len() > if *class == self.class { 0 } else { compared / 2 } {
+            if misses.len() > if self.are_exact_for(class) { 0 } else { compared / 2 } {
                 let (count, worst) = (misses.len(), misses.into_iter().fold(0.0, f32::max));
                 let how = match worst.is_finite() {
                     true => format!("by up to {worst:.1e} of the largest value"),
@@ -70,7 +75,8 @@ impl KnownAnswers {
 
     fn allowed(&self, bundle: &Bundle, role: Role, known: &Known, class: &NumericClass) -> f32 {
         let in_steps = IN_STEPS.max(IN_SENSITIVITIES * known.sensitivity);
-        match (bundle.graph(role).rounds_coarsely, class.saturates != self.class.saturates) {
+        let one_saturates = class.saturates != self.class.saturates || self.alone_saturate();
+        match (bundle.graph(role).rounds_coarsely, one_saturates) {
             // Frontends measure what that does to reconstructions, and stop making poor ones.
             (true, true) if role.is_parity() => f32::MAX,
             (true, true) => in_steps.max(IF_ONE_SATURATES),
@@ -82,7 +88,7 @@ impl KnownAnswers {
     fn advice(&self, class: &NumericClass) -> String {
         let faulty = "if other servers load it, replace this machine, and if none does, run `tailcut \
                       deploy` again on another";
-        match *class == self.class {
+        match self.are_exact_for(class) {
             true => {
                 format!("it is of the kind that deployed it, so one of them is faulty: {faulty}")
             }

@@ -15,6 +15,9 @@ pub struct KnownAnswers {
     /// One for each probe.
     #[prost(message, repeated, tag = 3)]
     pub answers: Vec<Known>,
+    /// The model could saturate, and did not where it was first deployed, so it does on no server.
+    #[prost(bool, tag = 4)]
+    pub avoids_saturation: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

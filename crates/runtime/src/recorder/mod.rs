@@ -147,7 +147,8 @@ pub(super) fn record_here(bundle: &Bundle, limit: Duration) -> Result<(KnownAnsw
         Known::new(output, run(role, &input).map_or(f32::MAX, |it| bundle.distance(&it, output)))
     });
     let (digest, class) = (bundle.digest_hex().into(), Device::ONE_CORE.numeric_class()?);
-    let answers = KnownAnswers { digest, class, answers: known.collect() };
+    let avoids_saturation = bundle.graph(Role::Model).may_saturate && !class.saturates;
+    let answers = KnownAnswers { digest, class, answers: known.collect(), avoids_saturation };
     let is_whole = bundle.roles().take(2).all(|role| runtime.take_changes(role).is_empty());
     ensure!(is_whole || runtime.may_change_itself(), "its weights have changed in memory");
     times.sort();

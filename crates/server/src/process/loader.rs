@@ -11,7 +11,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use rustix::process::{Pid, Signal, kill_process};
 use tailcut_bundle::Bundle;
-use tailcut_core::Role;
 use tailcut_observe::log::BackgroundStderr;
 use tailcut_runtime::{Device, Library};
 
@@ -92,8 +91,7 @@ impl Loader {
             // A reference must compute as the backend beside it does.
             avoids_saturation: class.saturates
                 && settings.backend.backend.is_none()
-                && bundle.graph(Role::Model).may_saturate
-                && bundle.answers().is_some_and(|it| !it.class.saturates),
+                && bundle.answers().is_some_and(|it| it.avoids_saturation),
             in_idle_time: priority.is_low(),
         };
         channel.send(&order, &Vec::from_iter(bundle.held().values().map(|it| it.as_fd())))?;
