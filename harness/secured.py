@@ -70,13 +70,21 @@ class Secured:
         self.stack.callback(process.kill)
         return process
 
-    def kill_standbys(self) -> None:
-        """Ends the processes that this fleet's commands have left, as if their machine stopped."""
+    def standbys(self) -> list[int]:
+        """The processes that this fleet's commands have left."""
+        found = []
         for process in Path("/proc").glob("[0-9]*"):
             with suppress(OSError):
                 is_ours = (process / "cwd").samefile(self.folder)
                 if is_ours and b"_TAILCUT_STANDBY=" in (process / "environ").read_bytes():
-                    os.kill(int(process.name), signal.SIGKILL)
+                    found.append(int(process.name))
+        return found
+
+    def kill_standbys(self) -> None:
+        """As if their machine stopped."""
+        for pid in self.standbys():
+            with suppress(OSError):
+                os.kill(pid, signal.SIGKILL)
 
     def start_etcd(self):
         clients, peers = (f"https://{self.etcd_host}:{port}" for port in (23790, 23800))

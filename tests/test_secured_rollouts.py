@@ -7,6 +7,7 @@ import subprocess
 import time
 from contextlib import ExitStack, suppress
 
+import pytest
 from tritonclient.utils import InferenceServerException
 
 from fleets import SECOND, TAILCUT, frozen, wait_until
@@ -163,6 +164,38 @@ def test_a_nodes_key_makes_no_version_serve_by_replaying_an_order(tmp_path, imag
         wait_until(lambda: version_of_answer(fleet, images[:1]) == "1", "the store's version")
 
 
+def test_a_new_token_voids_no_report_of_a_lost_order(tmp_path):
+    def heeding() -> set:
+        return {it["name"] for it in fleet.status()["nodes"] if "foreign" in it}
+
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        with frozen(fleet.etcd.pid):
+            fleet.shell("cp -R default.etcd backup")
+        fleet.admin("undeploy", "fashion", "--force")
+        put_the_backup_back(fleet)
+        keys = ["get", "--prefix", "--keys-only", "/tailcut/reports/server-[lost]"]
+        wait_until(lambda: fleet.etcdctl("root", *keys).stdout, "the report")
+        replace_the_token(fleet)
+        fleet.admin_token = (tmp_path / "admin-token").read_text().strip()
+        fleet.admin("deploy", SECOND)
+        fleet.start_server("--name=new")
+        wait_until(lambda: "new" in heeding(), "the new server to heed it")
+
+
+def test_a_command_that_never_reached_the_store_leaves_no_process(tmp_path):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        order = [
+            "rollout",
+            "rollback",
+            "--cluster-tls=operator",
+            f"--store=etcd://{fleet.etcd_host}:1",
+        ]
+        failed = fleet.run(TAILCUT, *order, TAILCUT_ADMIN_TOKEN=fleet.admin_token)
+        assert "cannot use etcd" in failed.stderr and not fleet.standbys()
+
+
 @open_bug("a node's word must not change a version, and nobody signs a rollout's steps")
 def test_the_lost_steps_of_a_rollout_hold_for_later_nodes(tmp_path):
     def serving() -> dict:
@@ -186,13 +219,16 @@ def test_the_lost_steps_of_a_rollout_hold_for_later_nodes(tmp_path):
 
 
 @open_bug("etcd's roles are by kind of node")
-def test_a_nodes_key_cannot_make_a_withdrawal_pass_for_done(tmp_path):
+@pytest.mark.parametrize("erased", [None, "server", "frontend"])
+def test_a_nodes_key_cannot_make_a_withdrawal_pass_for_done(tmp_path, erased):
+    """It reports the frontend as ended, or erases the records of its own kind."""
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
         [frontend] = [it for it in fleet.status()["nodes"] if it["kind"] == "frontend"]
         with frozen(*(it["process"].pid for it in [*fleet.servers, fleet.frontend])):
-            key = f"/tailcut/reports/server-[ended]{frontend['process']}"
-            fleet.etcdctl("server", "put", key, "{}")
+            end = ["put", f"/tailcut/reports/server-[ended]{frontend['process']}", "{}"]
+            erasure = ["del", "--prefix", f"/tailcut/reports/{erased}-"]
+            assert fleet.etcdctl(erased or "server", *(erasure if erased else end)).returncode == 0
             order = [TAILCUT, "undeploy", "fashion", "--force", "--cluster-tls=operator"]
             done = fleet.run(*order, TAILCUT_ADMIN_TOKEN=fleet.admin_token)
         assert done.returncode == 0 or "may go on answering" in done.stderr

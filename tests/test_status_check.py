@@ -3,7 +3,7 @@
 import shutil
 
 from etcd import Etcd
-from fleets import DEMO_BUNDLE, SECOND, copy_of, digest_of, wait_until
+from fleets import DEMO_BUNDLE, SECOND, TAILCUT, copy_of, digest_of, wait_until
 from test_damaged_stores import flip_after
 from test_disputes import two_that_differ
 
@@ -48,6 +48,15 @@ def test_a_full_etcd_fails_it(nodes, monkeypatch):
         wait_until(lambda: etcd.control("put", "/ballast", **ballast).returncode, "it to fill")
         done = nodes.run("status", "--check", check=False)
         assert done.returncode and "the store is full" in done.stdout
+
+
+def test_so_does_a_full_folder(nodes):
+    script = """mount -t tmpfs -o size=16m store "$1" && "$0" deploy "$2" --store="$1/store" &&
+        ! cat /dev/zero > "$1/ballast" && "$0" status --store="$1/store"
+    """
+    (disk := nodes.folder / "disk").mkdir()
+    command = ["--map-root-user", "--mount", "sh", "-c", script, TAILCUT, disk, DEMO_BUNDLE]
+    assert "the store is full" in nodes.run(*command, program="unshare").stdout
 
 
 def test_two_servers_that_differ_fail_it(nodes):

@@ -67,7 +67,7 @@ impl LostOrders {
         self.followed.clone_from(&fresh.orders);
         self.settled.clone_from(&fresh.settled);
         self.undone.clone_from(&before.undone);
-        let all = fresh.lost.iter().map(|it| (it.clone(), true)).chain(own.map(|it| (it, false)));
+        let all = fresh.lost.values().map(|it| (it.clone(), true)).chain(own.map(|it| (it, false)));
         for (lost, is_reported) in all {
             let Some(order) = lost.outcome().filter(|it| fresh.lacks(it)) else { continue };
             let (name, id) = (order.name.clone(), order.history.latest());

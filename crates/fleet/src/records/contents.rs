@@ -29,8 +29,8 @@ pub(crate) struct Contents {
     pub election: Option<Election>,
     /// By model, its latest order. A folder has none.
     pub orders: BTreeMap<String, SignedOrder>,
-    /// Those that nodes have reported, if they are in force.
-    pub lost: Vec<LostOrder>,
+    /// Those that nodes have reported, if they are in force, by their reports' keys.
+    pub lost: BTreeMap<String, LostOrder>,
     /// The keys of the reports that have been made up for.
     pub settled: Vec<String>,
 }
@@ -69,7 +69,7 @@ impl Contents {
         for (key, json) in &snapshot.lost {
             let Ok(lost) = serde_json::from_str::<LostOrder>(json) else { continue };
             if all.vouches_for(&lost) {
-                all.lost.push(lost);
+                all.lost.insert(key.clone(), lost);
             } else if lost.outcome().is_none_or(|it| !all.lacks(&it)) {
                 all.settled.push(key.clone());
             }

@@ -3,6 +3,8 @@
 //! Commands write only through this, and the write holds only if none of it has changed since. One
 //! that loses a race reads again and decides afresh, so two commands act as if one came first.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail};
 
 use super::checksum::Checksum;
@@ -13,7 +15,7 @@ use super::order::{History, LostOrder, Order, SignedOrder};
 use super::report::Report;
 use super::settings::Settings;
 use super::store_key::StoreKey;
-use crate::store::{Election, Entry, Section, Store};
+use crate::store::{Election, Entry, MOST_WRITES, Section, Store};
 
 pub(crate) struct Transaction<'a> {
     store: &'a dyn Store,
@@ -26,10 +28,11 @@ pub(crate) struct Transaction<'a> {
     model: Option<Model>,
     settings: Option<Settings>,
     pub metadata: Metadata,
-    /// These three are as in [`Contents`].
+    /// These four are as in [`Contents`].
     blocked: Option<String>,
     election: Option<Election>,
     history: History,
+    reports: BTreeMap<String, LostOrder>,
     /// The outcome of the latest order on the model that the store has lost.
     pub lost: Option<Order>,
     /// This order says what is to serve, whatever came before it.
@@ -41,9 +44,16 @@ impl<'a> Transaction<'a> {
         let mut stored = store.snapshot().await?;
         let contents = Contents::of(&stored);
         let history = contents.history_of(name);
-        let Contents { mut models, mut settings, mut metadata, blocked, election, lost, .. } =
-            contents;
-        let lost = lost.iter().filter_map(LostOrder::outcome).filter(|it| it.name == name);
+        let Contents {
+            mut models,
+            mut settings,
+            mut metadata,
+            blocked,
+            election,
+            lost: reports,
+            ..
+        } = contents;
+        let lost = reports.values().filter_map(LostOrder::outcome).filter(|it| it.name == name);
         // An `undeploy` that is killed on a folder may leave this behind.
         if !stored.models.contains_key(name) && settings.get(name).is_some_and(|it| it.undeployed) {
             metadata.forget_deployment(name);
@@ -62,6 +72,7 @@ impl<'a> Transaction<'a> {
             election,
             history,
             lost: lost.max_by_key(|it| it.history.latest()),
+            reports,
             settles: false,
         })
     }
@@ -205,6 +216,19 @@ impl<'a> Transaction<'a> {
         Checksum::FIELD.write(&signed).map(Some)
     }
 
+    /// The reports that a new admin token would void, signed with that.
+    fn sign_reports(&self, key: &StoreKey) -> Result<Vec<(&str, String)>> {
+        let mut renewed = Vec::new();
+        for (name, report) in self.reports.iter().take(MOST_WRITES) {
+            if let Some(order) = report.signed.read().filter(|_| !report.signed.is_signed_by(key)) {
+                let mut report = report.clone();
+                report.signed = SignedOrder::new(&order, &key.signer(self.store.admin_token())?)?;
+                renewed.push((name.as_str(), serde_json::to_string(&report)?));
+            }
+        }
+        Ok(renewed)
+    }
+
     /// Makes the `writes`, which leave this `model` and these `settings`.
     async fn write(
         &self,
@@ -226,6 +250,7 @@ impl<'a> Transaction<'a> {
         let key = StoreKey::for_next_order(last, self.store.admin_token())?;
         let (order, order_key) =
             (self.sign(&key, model, settings)?, [SignedOrder::KEYS, self.name].concat());
+        let reports = self.sign_reports(&key)?;
         let key = Checksum::FIELD.write(&key)?;
         // A model's rank changes only once it has come or gone, in case this is killed on a folder.
         // Every node would be sent it, so it is left out if it has not changed.
@@ -234,6 +259,7 @@ impl<'a> Transaction<'a> {
         let has_record = writes.iter().any(|(section, ..)| *section == Section::Models);
         let mut writes = if has_record { [writes, metadata] } else { [metadata, writes] }.concat();
         writes.extend(order.as_deref().map(|json| (Section::Metadata, &*order_key, Some(json))));
+        writes.extend(reports.iter().map(|(key, json)| (Section::Reports, *key, Some(&**json))));
         // This changes every time, so no reading that began before the last write still holds.
         writes.push((Section::Metadata, StoreKey::KEY, Some(&key)));
         self.store.write_if(&read, &writes).await

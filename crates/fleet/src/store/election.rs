@@ -1,7 +1,8 @@
 //! Tells an etcd that was restored from one that has lost writes.
 //!
 //! A restore keeps the revision, and begins Raft's log and its terms anew. Each revision takes an entry
-//! in the log, so only a restore lets the revision gain on the log's index.
+//! in the log, so only a restore lets the revision gain on the log's index. And only a restore leaves
+//! an order in a store whose term is lower than that order's.
 
 use serde::{Deserialize, Serialize};
 
@@ -39,20 +40,32 @@ impl Election {
     /// Counts its restores, given the election of the `last` order that the store has.
     pub(crate) fn counted_from(self, last: Self) -> Self {
         let then = last.position.unwrap_or_default();
-        let is_restored = self.position.is_some_and(|it| it.shows_restore_since(then));
+        let is_restored =
+            self.term < last.term || self.position.is_some_and(|it| it.shows_restore_since(then));
         Self { restores: last.restores + u64::from(is_restored), ..self }
     }
 
     /// Whether etcd has gone on from the `earlier` one through an election, and not through a restore.
     pub(crate) fn follows(self, earlier: Self) -> bool {
-        let is_same_log = match self.position.and(earlier.position) {
-            Some(_) => self.restores <= earlier.restores,
-            None => self.term >= earlier.term,
-        };
-        self.cluster == earlier.cluster && self.may_have_lost_writes() && is_same_log
+        self.cluster == earlier.cluster
+            && self.may_have_lost_writes()
+            && self.restores <= earlier.restores
     }
 
     pub(crate) fn may_have_lost_writes(self) -> bool {
         self.term > Self::FIRST_TERM
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn where_etcd_hides_its_log_only_a_term_below_a_stored_orders_shows_a_restore() {
+        let at = |term| Election { term, ..Election::default() };
+        let (stored, missing) = (at(4), at(9));
+        assert!(at(5).counted_from(stored).follows(missing));
+        assert!(!at(3).counted_from(stored).follows(missing));
     }
 }

@@ -287,6 +287,13 @@ impl Store for Folder {
         Ok(())
     }
 
+    async fn is_full(&self) -> bool {
+        let written = tempfile::tempfile_in(&self.dir).and_then(|mut it| it.write_all(&[0; 4096]));
+        written.is_err_and(|it| {
+            matches!(it.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        })
+    }
+
     async fn renew(&self, lease: Lease) -> Result<bool> {
         let mut leases = self.leases.lock().unwrap();
         let Some(held) = leases.get(&lease) else {

@@ -16,8 +16,9 @@ use crate::web;
 
 /// How long a frozen node keeps the operator waiting.
 const PATIENCE: Duration = Duration::from_secs(1);
-const STORE_IS_FULL: &str = "the store is full, so it takes no order and no new node; compact and \
-                             defragment etcd, and run `etcdctl alarm disarm`";
+const STORE_IS_FULL: &str = "the store is full, so it takes no order and no new node; make room on \
+                             a folder's disk, or compact and defragment etcd, and run `etcdctl \
+                             alarm disarm`";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
