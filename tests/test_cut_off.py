@@ -68,6 +68,19 @@ def test_frontends_pass_a_rollback_on_when_no_command_waits(nodes, images):
         wait_until(lambda: answer(fleet, images[:1]) == "unavailable", "a refusal")
 
 
+def test_a_rollout_does_not_take_servers_that_are_cut_off_out_of_service(nodes, images):
+    for bundle in [DEMO_BUNDLE, SECOND]:
+        nodes.run("deploy", bundle)
+    _, fleet = island(nodes)
+    nodes.server().ready()
+    with cut_off(nodes):
+        wait_for_leases_to_end(nodes, servers=1)
+        stopped = nodes.run("rollout", "start", "2", "--load-timeout-s=10", check=False)
+        assert stopped.returncode and "had loaded it" in stopped.stderr
+        assert answer(fleet, images[:1]) == "1"
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+
+
 def test_a_rollback_withdraws_its_version_though_no_server_hears_of_it(nodes, images):
     for bundle in [DEMO_BUNDLE, SECOND]:
         nodes.run("deploy", bundle)

@@ -25,7 +25,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const PUSH_TIMEOUT: Duration = Duration::from_secs(8);
 const PUSH_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Each takes two descriptors, and a command may have only 1,024.
-const PUSHES_AT_ONCE: usize = 256;
+pub const CALLS_AT_ONCE: usize = 256;
 
 /// What a frontend sends a server in place of an epoch.
 #[derive(Serialize, Deserialize)]
@@ -154,7 +154,7 @@ pub async fn push(store: &dyn Store, dialer: &Dialer, servers: &[&Member]) -> Re
     }
     let push = Push::new(&Contents::read(store).await?, store.admin_token())?;
     let pushes = Vec::from_iter(servers.iter().map(|server| push.send_to(dialer, server)));
-    Ok(stream::iter(pushes).buffered(PUSHES_AT_ONCE).collect().await)
+    Ok(stream::iter(pushes).buffered(CALLS_AT_ONCE).collect().await)
 }
 
 struct Push {

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tailcut_secure::Dialer;
 
 use crate::processes::Processes;
 use crate::records::{Model, Placement, Report, Settings};
@@ -69,7 +68,7 @@ impl AbsentArgs {
         model: &str,
         ended: Ended<'_>,
     ) -> Result<Unconfirmed> {
-        let dialer = Dialer::new(args.credentials.cluster_tls.as_deref())?;
+        let dialer = args.dialer()?;
         let unconfirmed =
             withdrawal::confirm(store, &dialer, model, ended, self.forget_absent).await;
         unconfirmed.context("the order is stored, but we cannot tell that all nodes follow it")
@@ -87,8 +86,12 @@ pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// Shows progress until the rollout ends or is held. It drives the rollout too, so that one can
 /// finish in a fleet that has no frontend yet.
-pub async fn follow_rollout(store: &dyn Store, mut status: ModelStatus) -> Result<ModelStatus> {
-    let (mut driver, mut shown) = (Driver::default(), String::new());
+pub async fn follow_rollout(
+    store: &dyn Store,
+    args: &StoreArgs,
+    mut status: ModelStatus,
+) -> Result<ModelStatus> {
+    let (mut driver, mut shown) = (Driver::new(args.dialer()?), String::new());
     let ours = began(&status.model);
     while let Some((rollout, progress)) = status.model.rollout.as_ref().zip(status.progress) {
         if Some(rollout.began) != ours || rollout.is_held() && progress.frontends.all() {

@@ -68,11 +68,8 @@ pub fn run(args: Args, bundle: Bundle, took: Option<Duration>) -> Result<()> {
     let (name, version) = (&model.name, &bundle.manifest().version);
     println!("deployed version {version} of {name} ({:.12})", bundle.digest().to_string());
     let nodes = block_on(async { Report::list(&*args.store.address().open()?).await });
-    if nodes.as_ref().is_ok_and(Vec::is_empty) {
+    if nodes.is_ok_and(|it| it.is_empty()) {
         eprintln!("note: no node uses this store yet; that of `tailcut up` is `STATE/store`");
-    }
-    if let Some(warning) = warnings::too_old(bundle.manifest().format, &nodes.unwrap_or_default()) {
-        eprintln!("warning: {warning}");
     }
     if let Some(why) = &model.versions[version].exact_only {
         let level =

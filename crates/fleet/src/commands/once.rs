@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use super::common::follow_rollout;
 use crate::records::{Model, Outcome, Report, Transaction};
 use crate::status::ModelStatus;
-use crate::store::Store;
+use crate::store::{Store, StoreArgs};
 
 /// The model, if `order` has been given already.
 pub async fn find_repeat(
@@ -50,6 +50,7 @@ pub async fn forget(store: &dyn Store, name: &str, version: &str) -> Result<()> 
 /// Changes nothing, but sees the rollout through if it is still under way.
 pub async fn repeat(
     store: &dyn Store,
+    args: &StoreArgs,
     model: Model,
     version: &str,
     fleet: &[Report],
@@ -59,7 +60,7 @@ pub async fn repeat(
     };
     let mut status = ModelStatus::new(model, fleet);
     if is_under_way(&status.model) {
-        status = follow_rollout(store, status).await?;
+        status = follow_rollout(store, args, status).await?;
         ensure!(
             is_under_way(&status.model) || status.model.current == version,
             "{}\nversion {} is still serving",

@@ -251,7 +251,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
         && let Some(identity) = start.identity()
         && let Some(model) = once::find_repeat(store, &name, version, &identity).await?
     {
-        return once::repeat(store, model, version, &fleet).await;
+        return once::repeat(store, &target.store, model, version, &fleet).await;
     }
     let mut known = Interfaces::default();
     if let Order::Start(start @ Start { version, new_tensors, replace, .. }) = order {
@@ -259,7 +259,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
             && !before.is_live(version)
             && before.clone().start(version, start.plan(), servers).is_err()
         {
-            before = finish_withdrawal(store, before, version, &fleet).await?;
+            before = finish_withdrawal(store, &target.store, before, version, &fleet).await?;
         }
         if !new_tensors && !start.goes_back(&before) {
             known = Interfaces::fetch(&target.store.address(), &before, version).await;
@@ -268,7 +268,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
         }
         lost::rejoin(store, &fleet, &before, version, start.plan()).await?;
         if *replace {
-            make_way(store, &name, version, &fleet).await?;
+            make_way(store, &target.store, &name, version, &fleet).await?;
         }
     }
     match order {
@@ -326,7 +326,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     }
     let mut status = ModelStatus::new(model.clone(), &fleet);
     if !target.detach {
-        status = follow_rollout(store, status).await?;
+        status = follow_rollout(store, &target.store, status).await?;
     } else if store.admin_token().is_some() {
         eprintln!(
             "note: a process on this machine carries this out; if that is stopped, and no frontend \
@@ -386,6 +386,7 @@ fn mirror_of(model: &Model) -> Option<u64> {
 /// Sees the current version out, before a rollout of `version` begins.
 async fn finish_withdrawal(
     store: &dyn Store,
+    args: &StoreArgs,
     model: Model,
     version: &str,
     fleet: &[Report],
@@ -393,7 +394,7 @@ async fn finish_withdrawal(
     model.version(version)?;
     lost::check_followed(fleet, &model)?;
     let withdrawn = model.current.clone();
-    let after = follow_rollout(store, ModelStatus::new(model, fleet)).await?.model;
+    let after = follow_rollout(store, args, ModelStatus::new(model, fleet)).await?.model;
     ensure!(
         after.current != withdrawn,
         "the order to leave version {withdrawn} was stopped, and it is still serving\n\
@@ -403,7 +404,13 @@ async fn finish_withdrawal(
 }
 
 /// Ends whatever rollout would stand in the way of one to `version`.
-async fn make_way(store: &dyn Store, name: &str, version: &str, fleet: &[Report]) -> Result<()> {
+async fn make_way(
+    store: &dyn Store,
+    args: &StoreArgs,
+    name: &str,
+    version: &str,
+    fleet: &[Report],
+) -> Result<()> {
     let abandon = |transaction: &mut Transaction| {
         let model = transaction.existing_model()?;
         model.version(version)?;
@@ -413,7 +420,7 @@ async fn make_way(store: &dyn Store, name: &str, version: &str, fleet: &[Report]
     };
     let model = Model::transact(store, name, abandon).await?;
     if model.is_rolling_back() {
-        follow_rollout(store, ModelStatus::new(model, fleet)).await?;
+        follow_rollout(store, args, ModelStatus::new(model, fleet)).await?;
     }
     Ok(())
 }

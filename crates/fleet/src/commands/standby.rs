@@ -38,16 +38,20 @@ pub fn behind(
     if store.admin_token().is_none() {
         return block_on(order);
     }
-    let mut standby = Command::new(env::current_exe()?)
-        .args(env::args_os().skip(1))
-        .env(IS_STANDBY, "1")
-        .stdin(Stdio::piped())
-        .stdout(Stdio::null())
-        .stderr(Stdio::null())
-        .process_group(0)
-        .spawn()
-        .context("cannot start the process that would carry this order on")?;
-    block_on(order)?;
+    let mut standby = block_on(async {
+        // It would wait for ever for a store that was named wrongly.
+        Model::list(store).await?;
+        let standby = Command::new(env::current_exe()?)
+            .args(env::args_os().skip(1))
+            .env(IS_STANDBY, "1")
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()
+            .context("cannot start the process that would carry this order on")?;
+        order.await.map(|()| standby)
+    })?;
     if let Some(mut pipe) = standby.stdin.take().filter(|_| !goes_on) {
         let _ = pipe.write_all(b"done");
         drop(pipe);
@@ -59,7 +63,7 @@ pub fn behind(
 /// Until the model's rollout has ended, and servers that have lost the store have been told so. It
 /// outlasts any outage of the store, unless its token is refused or its certificate is removed.
 async fn carry_on(store: &dyn Store, args: &StoreArgs, model: Option<&str>) -> Result<()> {
-    let (mut driver, mut name) = (Driver::default(), model.map(str::to_owned));
+    let (mut driver, mut name) = (Driver::new(args.dialer()?), model.map(str::to_owned));
     let has_certificate = || args.credentials.cluster_tls.as_deref().is_some_and(Path::exists);
     loop {
         // Gives the rollout, if it goes on.

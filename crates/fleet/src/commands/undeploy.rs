@@ -86,7 +86,7 @@ impl Args {
                          its traffic to version `{successor}`"
                     );
                     let known = Interfaces::fetch(&self.store.address(), &model, successor).await;
-                    vacate(store, name, version, &known).await?;
+                    vacate(store, &self.store, name, version, &known).await?;
                 }
                 // The name is set aside first, so that it cannot be reused if this is killed.
                 Some(_) if settings.retired.get(version) != Some(&digest) => {
@@ -205,7 +205,13 @@ impl Removal<'_> {
 }
 
 /// Moves the traffic by a rollout, so that no query misses, or else clears the way for one.
-async fn vacate(store: &dyn Store, name: &str, version: &str, known: &Interfaces) -> Result<()> {
+async fn vacate(
+    store: &dyn Store,
+    args: &StoreArgs,
+    name: &str,
+    version: &str,
+    known: &Interfaces,
+) -> Result<()> {
     let fleet = Report::list(store).await?;
     let servers = servers_for_rollout(store, name, &fleet).await;
     let order = |transaction: &mut Transaction| {
@@ -224,7 +230,7 @@ async fn vacate(store: &dyn Store, name: &str, version: &str, known: &Interfaces
     };
     let model = Model::transact(store, name, order).await?;
     let is_in_the_way = model.is_rolling_back() && model.current == version;
-    let ended = follow_rollout(store, ModelStatus::new(model, &fleet)).await?;
+    let ended = follow_rollout(store, args, ModelStatus::new(model, &fleet)).await?;
     // That rollback had to end before another rollout could begin, perhaps to another version.
     if is_in_the_way {
         return Ok(());

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tailcut_core::frontend::ServerId;
-use tailcut_secure::Dialer;
 use tailcut_wire::vital;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, watch};
@@ -89,7 +88,7 @@ impl Node {
         let machine = me.machine.clone().map(|it| (ServerId::of(&me.address), it));
         let announced = Announcement { process, machine, needs_store, ..Announcement::default() };
         host.announce(announced.clone());
-        let dialer = Dialer::new(args.store.credentials.cluster_tls.as_deref())?;
+        let dialer = args.store.dialer()?;
         let context = Context::new(session.clone(), host, dialer, registration.registered());
         let (declare, bundles) = watch::channel(Arc::default());
         let (suspects, partners) = (context.host.suspects(), context.host.partners());

@@ -149,7 +149,7 @@ async fn drive_rollouts(context: Arc<Context>) {
             .send_if_modified(|it| std::mem::replace(&mut it.stalled, stalled) != it.stalled)
     };
     loop {
-        let (mut driver, mut driven) = (Driver::default(), BTreeSet::<String>::new());
+        let (mut driver, mut driven) = (Driver::new(dialer.clone()), BTreeSet::<String>::new());
         while let Some(rank) = { *rank.borrow_and_update() } {
             let rolling_out = applied.borrow_and_update().rolling_out.clone();
             // No command may be there to see the end through.

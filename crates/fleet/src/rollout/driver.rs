@@ -2,8 +2,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use tailcut_secure::Dialer;
 
 use super::advance::{PATIENCE, advance, is_barely_tried, present};
+use super::cut_off::cut_off_servers;
 use crate::records::{Model, Phase, Report};
 use crate::store::{Forbidden, Section, Store};
 
@@ -12,8 +14,8 @@ const STEP_INTERVAL: Duration = Duration::from_millis(200);
 const TIME_FOR_OTHERS: Duration = Duration::from_secs(15);
 
 /// Moves rollouts along. Any number of drivers may run at once: they agree or lose the swap.
-#[derive(Default)]
 pub struct Driver {
+    dialer: Dialer,
     /// By model.
     seen: BTreeMap<String, Seen>,
     last_step_took: Duration,
@@ -32,6 +34,11 @@ struct Seen {
 }
 
 impl Driver {
+    pub fn new(dialer: Dialer) -> Self {
+        let (seen, last_step_took, last_success) = Default::default();
+        Self { dialer, seen, last_step_took, last_success }
+    }
+
     /// Takes each rollout's next step if it is due. Returns the reports that it went by.
     pub async fn step(&mut self, store: &dyn Store) -> Result<Vec<Report>> {
         let began = Instant::now();
@@ -58,7 +65,7 @@ impl Driver {
 
     async fn try_step(&mut self, store: &dyn Store, now: Instant) -> Result<Vec<Report>> {
         let models = store.list(Section::Models).await?;
-        let fleet = Report::list(store).await?;
+        let (mut fleet, mut has_looked) = (Report::list(store).await?, false);
         if let Some((last, true)) = self.last_success {
             // Nodes could not report during an outage either, so it does not count as waiting, and
             // they get time to catch up. A long canary keeps the rest of what it has run.
@@ -82,7 +89,14 @@ impl Driver {
             if seen.epoch != epoch || has_more && is_barely_tried(&model, &fleet) {
                 *seen = afresh();
             }
-            if let Some(mut next) = advance(&model, &fleet, now - seen.since) {
+            let mut next = advance(&model, &fleet, now - seen.since);
+            if next.as_ref().is_some_and(|it| gives_more_traffic(&model, it))
+                && !std::mem::replace(&mut has_looked, true)
+            {
+                fleet.extend(cut_off_servers(store, &self.dialer).await?);
+                next = advance(&model, &fleet, now - seen.since);
+            }
+            if let Some(mut next) = next {
                 next.epoch += 1;
                 let json = next.to_json()?;
                 match store.swap(Section::Models, name, Some(stored), &json).await {
@@ -93,4 +107,10 @@ impl Driver {
         }
         Ok(fleet)
     }
+}
+
+/// Whether this step begins a canary or a promotion. A withdrawal waits for no lost server.
+fn gives_more_traffic(before: &Model, after: &Model) -> bool {
+    let [old, new] = [before, after].map(|it| it.rollout.as_ref().map(|it| &it.phase));
+    old != new && new.is_some() && after.withdrawn().is_none()
 }

@@ -11,6 +11,7 @@
 //! whether a canary is worse than the version that it is to replace.
 
 mod advance;
+mod cut_off;
 mod driver;
 mod orders;
 #[cfg(test)]

@@ -103,7 +103,6 @@ impl Status {
         warnings.extend(warnings::was_wrong(&nodes));
         warnings.extend(warnings::joining(&nodes));
         warnings.extend(warnings::unreached(&nodes));
-        warnings.extend(warnings::too_old(tailcut_bundle::manifest::FORMAT, &nodes));
         warnings.extend(warnings::behind(&models, &nodes));
         warnings.extend(warnings::absent(absent.iter().map(|it| &it.node)));
         warnings.extend(warnings::orphans(stored, &nodes));

@@ -187,15 +187,6 @@ pub fn unreached(nodes: &[Report]) -> Option<String> {
     ))
 }
 
-/// Nodes that could not load a bundle of this format.
-pub fn too_old(format: u32, nodes: &[Report]) -> Option<String> {
-    let names = names(nodes.iter().filter(|node| node.release.bundle_format < format))?;
-    Some(format!(
-        "bundles of format {format} do not load on the older tailcut of {names}; finish the \
-         upgrade before you serve one"
-    ))
-}
-
 /// Nodes that act on another state than the store's. Epochs start again when the store is wiped, so
 /// a node that holds a bundle which no model wants counts too.
 pub fn behind(models: &[ModelStatus], nodes: &[Report]) -> Option<String> {

@@ -23,6 +23,11 @@ pub struct StoreArgs {
 }
 
 impl StoreArgs {
+    /// For calls to this fleet's servers.
+    pub(crate) fn dialer(&self) -> Result<tailcut_secure::Dialer> {
+        tailcut_secure::Dialer::new(self.credentials.cluster_tls.as_deref())
+    }
+
     /// The address, with the credentials to use there.
     pub fn address(&self) -> Address {
         let mut address = self.store.clone();

@@ -95,7 +95,8 @@ async fn a_rollout_survives_its_drivers(fleet: &Harness) {
     let server = fleet.server("s").await;
     fleet.order(|model| model.start("2", Plan { hold_s: Some(0), ..Plan::DEFAULT }, 1)).await;
     until("the rollout ends", async || {
-        let (mut one, mut other) = (Driver::default(), Driver::default());
+        let [mut one, mut other] =
+            [(); 2].map(|()| Driver::new(tailcut_secure::Dialer::new(None).unwrap()));
         let _ = tokio::join!(one.step(&*fleet.store), other.step(&*fleet.store));
         fleet.model().await.rollout.is_none()
     })
