@@ -21,7 +21,7 @@ impl World<'_> {
         input: u64,
         outcome: Result<Answer<SymbolCode>, Miss>,
     ) {
-        let Some(Accepted { request, version, proxy_call, was_read_late }) =
+        let Some(Accepted { request, version, proxy_call, was_read_late, .. }) =
             self.frontends[frontend].accepted.remove(&input)
         else {
             return self.violation(frontend, "answered a query twice");
@@ -82,8 +82,11 @@ impl World<'_> {
             let held_up_lately = node.condition.paused
                 || self.now - node.condition.last_held_up <= self.workload.deadline();
             let backlog = std::mem::take(&mut node.condition.backlog);
-            for (_, Accepted { request, proxy_call, .. }) in std::mem::take(&mut node.accepted) {
-                if !held_up_lately {
+            for (_, Accepted { request, proxy_call, deadline, .. }) in
+                std::mem::take(&mut node.accepted)
+            {
+                // A call that a full network has held up may only just have come.
+                if !held_up_lately && self.now > deadline {
                     self.violation(frontend, "dropped a query");
                 }
                 if proxy_call.is_none() {

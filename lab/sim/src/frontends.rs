@@ -79,8 +79,11 @@ impl World<'_> {
             most_rebuilt: self.settings.most_rebuilt,
         };
         let was_read_late = self.now - (START + request.due) > self.workload.deadline() / 4;
-        node.accepted
-            .insert(request.input, Accepted { request, version, proxy_call, was_read_late });
+        let deadline = query.deadline;
+        node.accepted.insert(
+            request.input,
+            Accepted { request, version, proxy_call, was_read_late, deadline },
+        );
         self.tell_frontend(index, Event::Query(query))
     }
 

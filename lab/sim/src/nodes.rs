@@ -68,6 +68,8 @@ pub struct FrontendNode {
 
 pub struct Accepted {
     pub was_read_late: bool,
+    /// As its frontend knows it.
+    pub deadline: Time,
     pub request: Request,
     pub version: usize,
     pub proxy_call: Option<ProxyCall>,
