@@ -1,13 +1,14 @@
 """Neither hanging inputs nor background work keep a live query from a core."""
 
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from clients import INFER, json_request, request
 from fleets import TAILCUT, wait_until
 from nodes import ANY_PORT
 from test_fault_model import ARC_TANGENT
-from test_known_answers import on, scores
+from test_known_answers import on, scores, server_on
 from test_self_checks import deploy
 from test_worker_probes import arc_tangent_that
 from test_workers import HANGS, WAITS, buggy_server, image_that, jobs, start_job
@@ -36,3 +37,18 @@ def test_a_query_takes_the_core_of_a_background_job_though_lanes_are_free(nodes,
             pool.submit(request, fleet, INFER, json_request(image_that(WAITS), parameters))
         wait_until(lambda: jobs(server) >= 2, "both to have a lane")
         assert scores(fleet, images[:1])
+
+
+def test_a_hanging_input_costs_four_workers_at_most_as_background_work(nodes, images):
+    deploy(nodes, ARC_TANGENT)
+    note = 'sprintf(path + strlen(path), "/hung-%d", getpid()), symlink("x", path)'
+    hangs = arc_tangent_that(f"if (x == {HANGS}) for ({note};;)", nodes.folder)
+    (server := server_on(nodes, hangs, "--lanes=1")).ready()
+    fleet, parameters = nodes.frontend(), {"priority": "background", "timeout": 20_000_000}
+    with ThreadPoolExecutor() as pool:
+        refusal = pool.submit(request, fleet, INFER, json_request(image_that(HANGS), parameters))
+        while not refusal.done():
+            assert scores(fleet, images[:1])
+            time.sleep(0.004)
+    assert refusal.result()[0] != 200 and server.process.poll() is None
+    assert 1 <= len(list(nodes.folder.glob("hung-*"))) <= 4

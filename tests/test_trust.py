@@ -4,13 +4,15 @@ import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from io import BytesIO
 
 import numpy as np
 import pytest
+from PIL import Image
 
 from backends.stand_in import StandIn
 from clients import json_request, request
-from fleets import Oracle, copy_of, wait_until
+from fleets import DEMO_BUNDLE, Oracle, copy_of, wait_until
 from linear_bundle import random_pixels
 from monitoring import metric
 from nodes import Nodes
@@ -323,6 +325,13 @@ class CrashingOnBrightImages(StandIn):
         return super().scores(name, inputs)
 
 
+class CrashingOnOneGrey(StandIn):
+    def scores(self, name, inputs):
+        if (inputs["image"] == 201).all():
+            self.crash()
+        return super().scores(name, inputs)
+
+
 def bright_pixels(rows: int) -> np.ndarray:
     return odd_pixels(rows) - np.arange(rows, dtype=np.uint8).reshape(-1, 1, 1, 1)
 
@@ -356,6 +365,16 @@ def test_nor_do_they_through_a_proxy(tmp_path_factory):
                     ask(proxy, dim_pixels(1))
                 ask(proxy, bright_pixels(64), timeout=3_000_000)
             assert sum(backend.crashed for backend in backends) < 8
+
+
+def test_nor_does_one_photo_for_two_models(nodes):
+    for name in ["first", "second"]:
+        nodes.run("deploy", DEMO_BUNDLE / "model.onnx", f"--name={name}")
+    start_behind(nodes, backends := [CrashingOnOneGrey(DEMO_BUNDLE) for _ in range(5)])
+    wait_for_links(fleet := nodes.frontend(policy="resend"), 5)
+    Image.new("L", (28, 28), 201).save(photo := BytesIO(), "PNG")
+    request(fleet, "/classify?models=first,second", photo.getvalue())
+    assert 1 <= sum(backend.crashed for backend in backends) < 5
 
 
 def test_nor_do_their_mirrored_copies(nodes, deploy):

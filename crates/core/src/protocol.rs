@@ -397,6 +397,13 @@ pub struct Passing {
     pub wait: Duration,
 }
 
+impl Passing {
+    /// A queued job lets another go first if it has 250 ms `left`, and twice as long as that one.
+    pub(crate) fn allowed_by(left: Duration) -> Option<Duration> {
+        (left >= Duration::from_millis(250)).then(|| left / 2)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Update<O> {
     /// What the server can run, sent again whenever that changes. A draining server lists no bundles.

@@ -177,6 +177,7 @@ impl Frontend {
             trace_parent: None,
             tracking: None,
             opens_batch: None,
+            part_of: None,
         }
     }
 }

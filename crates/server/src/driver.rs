@@ -146,6 +146,12 @@ impl Driver {
             .overruns
             .drain(..)
             .for_each(|lane| self.core.handle(Event::Overran { lane }, now()));
+        for (stop, lane) in self.jobs.stopping.drain(..) {
+            self.core.handle(Event::Stopping { lane, stop }, now());
+        }
+        for (stop, has_hung) in self.jobs.stopped.drain(..) {
+            self.core.handle(Event::Stopped { stop, has_hung }, now());
+        }
         self.jobs.outcomes.drain(..).for_each(|outcome| self.gate.finish(outcome, now()));
         while let Some(Outcome { lane, mut result, is_the_references }) = self.gate.release(now()) {
             self.stood_in |= is_the_references;

@@ -12,6 +12,7 @@ use std::{io, thread};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tailcut_core::Time;
 use tailcut_core::protocol::DropReason;
+use tailcut_core::server::StopId;
 use tailcut_wire::{Vital, now};
 
 use crate::mailbox::{Command, Mailbox};
@@ -30,6 +31,11 @@ pub struct Jobs {
     pub outcomes: VecDeque<Outcome>,
     /// The lanes whose jobs have just overrun.
     pub overruns: Vec<usize>,
+    /// Jobs that yield and have just been told to stop, with their lanes.
+    pub stopping: Vec<(StopId, usize)>,
+    /// Those that have ended since, and whether each had hung.
+    pub stopped: Vec<(StopId, bool)>,
+    stops: u64,
 }
 
 struct Running {
@@ -37,6 +43,8 @@ struct Running {
     inference: Option<Inference>,
     worker: Lease,
     has_overrun: bool,
+    /// Set until we know whether it stops or hangs.
+    stop: Option<StopId>,
 }
 
 impl Jobs {
@@ -55,7 +63,19 @@ impl Jobs {
             })?;
         }
         let (waiting, running, outcomes, overruns) = Default::default();
-        Ok(Self { waiting, running, cores, can_stop, threads, outcomes, overruns })
+        let (stopping, stopped, stops) = Default::default();
+        Ok(Self {
+            waiting,
+            running,
+            cores,
+            can_stop,
+            threads,
+            outcomes,
+            overruns,
+            stopping,
+            stopped,
+            stops,
+        })
     }
 
     pub fn add(&mut self, inference: Inference) {
@@ -101,7 +121,12 @@ impl Jobs {
                     // If that fails, its reply is found at its first look.
                     worker.is_watched = worker.is_watched || watch(worker.as_fd()).is_ok();
                     let inference = Some(inference);
-                    self.running.push(Running { inference, worker, has_overrun: false });
+                    self.running.push(Running {
+                        inference,
+                        worker,
+                        has_overrun: false,
+                        stop: None,
+                    });
                     on_cores += 1;
                 }
                 Err(mishap) => self.outcomes.push_back(inference.conclude(Err(mishap))),
@@ -115,8 +140,12 @@ impl Jobs {
         self.waiting.retain(|it| it.lane != lane);
         let mut was_ours = self.waiting.len() < count;
         self.running.retain_mut(|running| {
-            if running.inference.take_if(|it| it.lane == lane).is_some() {
+            if let Some(inference) = running.inference.take_if(|it| it.lane == lane) {
                 was_ours = true;
+                if inference.yields && !running.has_overrun {
+                    self.stops += 1;
+                    self.stopping.push((*running.stop.insert(StopId(self.stops)), lane));
+                }
                 running.worker.cancel();
             }
             !running.is_abandoned()
@@ -157,20 +186,30 @@ impl Jobs {
     }
 
     fn look_at(&mut self, running: &mut Running) -> Result<(), Failure> {
-        if running.worker.look()? && !std::mem::replace(&mut running.has_overrun, true) {
-            self.overruns.extend(running.inference.as_ref().map(|it| it.lane));
-            if running.worker.pool.source.forks() {
-                running.worker.replace();
-            }
+        if !running.worker.look()? {
+            return Ok(());
+        } else if std::mem::replace(&mut running.has_overrun, true) {
+            self.stopped.extend(running.stop.take().map(|it| (it, true)));
+            return Ok(());
+        }
+        self.overruns.extend(running.inference.as_ref().map(|it| it.lane));
+        let is_replaced = running.worker.pool.source.forks();
+        if is_replaced {
+            running.worker.replace();
+        }
+        if running.stop.is_some() {
+            running.worker.let_operator_end(is_replaced);
         }
         Ok(())
     }
 
     fn finish(
         &mut self,
-        Running { inference, worker, .. }: Running,
+        Running { inference, worker, stop, .. }: Running,
         reply: Result<Reply, Failure>,
     ) {
+        let has_hung = matches!(reply, Err(Failure::Endless(_) | Failure::Crashed));
+        self.stopped.extend(stop.map(|it| (it, has_hung)));
         let Some(inference) = inference else { return };
         let has_changes = reply.as_ref().is_ok_and(|it| !it.changes.is_empty());
         if has_changes || inference.model.reference.is_some() {
@@ -184,6 +223,9 @@ impl Jobs {
 impl Running {
     /// Whether a fresh worker would be had sooner than this one.
     fn is_abandoned(&self) -> bool {
-        self.inference.is_none() && self.has_overrun && self.worker.pool.source.forks()
+        self.inference.is_none()
+            && self.stop.is_none()
+            && self.has_overrun
+            && self.worker.pool.source.forks()
     }
 }

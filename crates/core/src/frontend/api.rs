@@ -26,7 +26,7 @@ pub struct Query<C: Code, T> {
     pub input: C::Input,
     /// It shares a group only with the same tenant's queries.
     pub tenant: Tenant,
-    /// The same for all the rows of one request, if it has several, and for no others.
+    /// The same for all the queries of one request, if it has several, and for no others.
     pub batch: Option<u64>,
     /// When the client needs the response in hand.
     pub deadline: Time,

@@ -60,7 +60,7 @@ struct Record {
     losses: VecDeque<Loss>,
     choices: FxHashMap<Digest, Choice>,
     /// Its request whose rows are coming. Others' may come between them.
-    request: Option<(u64, KeptBack)>,
+    request: Option<((u64, Digest), KeptBack)>,
 }
 
 struct Loss {
@@ -105,14 +105,22 @@ impl Isolation {
         self.age(now);
         let record = self.tenants.entry(tenant).or_default();
         record.asked_at = now;
+        let request = request.map(|it| (it, bundle));
         if let Some((_, kept)) = record.request.as_ref().filter(|it| Some(it.0) == request) {
             return kept.clone();
         }
+        // Its job for another model may have left too few servers for a fresh choice.
+        let is_same = |it: &((u64, Digest), KeptBack)| Some(it.0.0) == request.map(|it| it.0);
+        let earlier = record.request.clone().filter(is_same).map(|it| it.1).unwrap_or_default();
         let mut kept = self.kept_from(tenant, bundle, (servers, busy), now);
         if let Some(request) = request {
-            if kept.is_empty() {
-                let all = in_order(servers.places(bundle), request);
-                kept = all[..(all.len() / ONE_IN).max((all.len() >= FEWEST).into())].into();
+            if serving(&kept, bundle, servers) == 0 {
+                kept = [kept, earlier].concat().into();
+            }
+            if serving(&kept, bundle, servers) == 0 {
+                let all = in_order(servers.places(bundle), request.0);
+                let more = &all[..(all.len() / ONE_IN).max((all.len() >= FEWEST).into())];
+                kept = [&kept, more].concat().into();
             }
             self.tenants.entry(tenant).or_default().request = Some((request, kept.clone()));
         }
@@ -141,11 +149,17 @@ impl Isolation {
         let is_deprived = |it: &Choice| {
             standing == Standing::Confined && left_by(&it.kept, bundle, servers) < it.left
         };
+        let count = match standing {
+            Standing::Free | Standing::Confined => 0,
+            Standing::Largest => (among / ONE_IN).div_ceil(2),
+            Standing::Small => among / ONE_IN,
+        };
         let stands = |it: &&Choice| {
             it.standing == standing
                 && now - it.made_at < STANDS_FOR
                 && among <= it.among
                 && !is_deprived(it)
+                && (count == 0 || serving(&it.kept, bundle, servers) >= count)
         };
         if record.choices.get(&bundle).filter(stands).is_some() {
             let has_settled = record.losses.back().is_some_and(|it| now - it.at > 2 * ONE_LOSS);
@@ -156,12 +170,9 @@ impl Isolation {
             }
             return choice.kept.clone();
         }
-        let first = |count| KeptBack::from(&in_order(servers.places(bundle), tenant.0)[..count]);
         let kept = match standing {
-            Standing::Free => first(0),
-            Standing::Largest => first((among / ONE_IN).div_ceil(2)),
-            Standing::Small => first(among / ONE_IN),
             Standing::Confined => self.kept_from_the_blamed(bundle, servers, now),
+            _ => in_order(servers.places(bundle), tenant.0)[..count].into(),
         };
         let left = left_by(&kept, bundle, servers);
         let choice = Choice { kept: kept.clone(), standing, made_at: now, among, left };
@@ -195,6 +206,18 @@ impl Isolation {
         });
         *work += ran.max(LEAST_WORK);
         self.work += ran.max(LEAST_WORK);
+    }
+
+    /// Whether that counts towards confining the tenant, which the only one never is.
+    pub fn is_blamed_for(&self, tenant: Tenant, query: JobId) -> bool {
+        let mut losses = self.tenants.get(&tenant).into_iter().flat_map(|it| &it.losses);
+        self.tenants.len() > 1 && losses.any(|it| it.unproven.contains(&query))
+    }
+
+    /// Another task of the same input is to show whether that `query` was harmless.
+    pub fn hand_over(&mut self, tenant: Tenant, query: JobId, heir: JobId) {
+        let losses = self.tenants.get_mut(&tenant).into_iter().flat_map(|it| &mut it.losses);
+        losses.flat_map(|it| &mut it.unproven).filter(|it| **it == query).for_each(|it| *it = heir);
     }
 
     /// A backend has been lost with these tenants' `jobs`, each with its query unless it was a parity's.
@@ -232,6 +255,11 @@ impl Isolation {
 
 fn awake(bundle: Digest, servers: &Servers) -> impl Iterator<Item = Place> {
     servers.places(bundle).into_iter().filter(|it| !servers.is_silent(it.link))
+}
+
+/// To keep back a server that has gone protects nobody.
+fn serving(kept: &[ServerId], bundle: Digest, servers: &Servers) -> usize {
+    servers.places(bundle).iter().filter(|it| kept.contains(&it.server)).count()
 }
 
 fn left_by(kept: &[ServerId], bundle: Digest, servers: &Servers) -> usize {

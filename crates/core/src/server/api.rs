@@ -7,6 +7,10 @@ use crate::{Digest, Role};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerId(pub u64);
 
+/// One inference that is being stopped. The driver never reuses an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StopId(pub u64);
+
 pub enum Event<I, O> {
     Connected(PeerId),
     Disconnected(PeerId),
@@ -22,6 +26,16 @@ pub enum Event<I, O> {
     /// A lane's inference has computed for several times as long as its model usually does.
     Overran {
         lane: usize,
+    },
+    /// A lane's inference is about to be reported as cancelled, but may yet hang. Its frontend is told
+    /// nothing until it has [`Stopped`](Self::Stopped).
+    Stopping {
+        lane: usize,
+        stop: StopId,
+    },
+    Stopped {
+        stop: StopId,
+        has_hung: bool,
     },
     /// The bundles that are warm and ready. An empty list drains the server.
     Serving(Vec<Digest>),

@@ -2,7 +2,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use super::api::PeerId;
+use super::api::{PeerId, StopId};
 use super::times::{Kind, RunTimes};
 use crate::protocol::{JobId, Keep, Load, Opening, Priority};
 use crate::{Digest, Role, Time};
@@ -65,6 +65,7 @@ pub struct Running {
     crowd: usize,
     pub is_preempted: bool,
     pub has_overrun: bool,
+    pub stop: Option<StopId>,
 }
 
 impl Lanes {
@@ -123,6 +124,10 @@ impl Lanes {
             running.job.demote();
             self.busy.change(-1, now);
         }
+    }
+
+    pub fn running(&mut self) -> impl Iterator<Item = (usize, &mut Running)> {
+        self.slots.iter_mut().enumerate().filter_map(|(lane, it)| Some((lane, it.as_mut()?)))
     }
 
     /// The tenant of each running job that has overrun.
@@ -204,6 +209,7 @@ impl Lanes {
             crowd,
             is_preempted: false,
             has_overrun: false,
+            stop: None,
         });
         if self.batches {
             for row in self.slots.iter_mut().flatten() {
@@ -274,18 +280,17 @@ impl Lanes {
         now: Time,
     ) -> Opening {
         let mut batches: Vec<(Kind, usize)> = Vec::new();
-        let place_for = |batches: &[(Kind, usize)], job: Option<Kind>| {
-            let is_like =
-                |first: Kind| job.map_or(!first.1.is_parity(), |job| is_same_model(first, job));
-            batches.iter().position(|&(first, rows)| is_like(first) && rows < self.count())
-        };
+        // Only a model's last batch can have room.
         for job in queue {
-            match place_for(&batches, Some(job)) {
-                Some(place) => batches[place].1 += 1,
-                None => batches.push((job, 1)),
+            match batches.iter_mut().rfind(|it| is_same_model(it.0, job)) {
+                Some((_, rows)) if *rows < self.count() => *rows += 1,
+                _ => batches.push((job, 1)),
             }
         }
-        let (ahead, own) = batches.split_at(place_for(&batches, kind).unwrap_or(batches.len()));
+        let is_like =
+            |first: Kind| kind.map_or(!first.1.is_parity(), |job| is_same_model(first, job));
+        let place = batches.iter().position(|&(first, rows)| is_like(first) && rows < self.count());
+        let (ahead, own) = batches.split_at(place.unwrap_or(batches.len()));
         let ahead: Duration =
             ahead.iter().map(|&(kind, rows)| self.times.expected(kind, rows)).sum();
         let running = self.free_times(Priority::BACKGROUND, now).max().unwrap_or(now) - now;

@@ -13,7 +13,7 @@ mod times;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub use api::{Action, Event, PeerId, Rechecks};
+pub use api::{Action, Event, PeerId, Rechecks, StopId};
 use lanes::{Held, Lanes, is_same_model};
 use queue::Queued;
 use reservations::Reservations;
@@ -53,6 +53,8 @@ pub struct Server<I, O> {
     is_on_cores: bool,
     has_backend: bool,
     lanes: Lanes,
+    /// See [`Event::Stopping`]. They have only idle time, so each keeps a lane from other work that yields.
+    stopping: Vec<(StopId, Held)>,
     reservations: Reservations,
     retained: Retained<O>,
     tenants: Tenants,
@@ -123,6 +125,7 @@ impl<I, O: Clone> Server<I, O> {
             is_on_cores: false,
             has_backend: false,
             lanes,
+            stopping: Vec::new(),
             reservations: Reservations::default(),
             retained: Retained::new(),
             tenants: Tenants::default(),
@@ -218,6 +221,11 @@ impl<I, O: Clone> Server<I, O> {
             }
             Event::Finished { lane, result } => self.finish(lane, result, now),
             Event::Overran { lane } => self.overran(lane, now),
+            Event::Stopping { lane, stop } => {
+                let running = self.lanes.running().filter(|it| it.0 == lane);
+                running.for_each(|(_, it)| it.stop = Some(stop));
+            }
+            Event::Stopped { stop, has_hung } => self.stopped(stop, has_hung, now),
             // The models are the driver's.
             Event::Message {
                 message:
@@ -368,6 +376,14 @@ impl<I, O: Clone> Server<I, O> {
         }
     }
 
+    fn stopped(&mut self, stop: StopId, has_hung: bool, now: Time) {
+        self.lanes.running().for_each(|(_, it)| _ = it.stop.take_if(|it| *it == stop));
+        let Some(at) = self.stopping.iter().position(|it| it.0 == stop) else { return };
+        let Held { peer, id, .. } = self.stopping.remove(at).1;
+        let why = if has_hung { DropReason::Overran } else { DropReason::Cancelled };
+        self.tell(peer, Update::Dropped { job: id, why }, now);
+    }
+
     /// The jobs that it holds already are treated as new ones of their tenants would be.
     fn demote_debtors(&mut self, now: Time) {
         if !self.is_on_cores {
@@ -401,7 +417,13 @@ impl<I, O: Clone> Server<I, O> {
     fn grant_lanes(&mut self, now: Time) {
         while let Some(Reservation { priority, may_stop, .. }) = self.reservations.first() {
             let claim = if may_stop { priority } else { Priority::BACKGROUND };
-            let taken = self.rivals(claim).count() + self.reservations.grants(claim).count();
+            let taken = self.rivals(claim).count()
+                + self.reservations.grants(claim).count()
+                + if priority.yields() {
+                    self.stopping.iter().filter(|it| !it.1.priority.yields_to(claim)).count()
+                } else {
+                    0
+                };
             let lanes = match self.lanes.count() {
                 // Some are left for queries, if such a job could not be stopped for them.
                 _ if priority.yields() && self.needs_a_lull() && now < self.lull_at => 0,
@@ -482,6 +504,9 @@ impl<I, O: Clone> Server<I, O> {
             }
             Err(DropReason::Cancelled) if running.has_overrun => {
                 Update::Dropped { job, why: DropReason::Overran }
+            }
+            Err(DropReason::Cancelled) if let Some(stop) = running.stop => {
+                return self.stopping.push((stop, running.job));
             }
             Err(why) => Update::Dropped { job, why },
         };
@@ -570,14 +595,18 @@ impl<I, O: Clone> Server<I, O> {
         let reports_changes = self.is_on_cores && self.can_report_changes(to);
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == to) else { return };
         peer.news = if reports_changes { News::Promised } else { News::None };
-        let held = || self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
+        let held = || {
+            let queued = self.queue.iter().map(|it| &it.job);
+            self.lanes.jobs().chain(queued).chain(self.stopping.iter().map(|it| &it.1))
+        };
         let silence = held().filter(|job| job.peer == to).filter_map(|job| job.silence(now)).min();
         peer.heartbeat = silence.map(|silence| Heartbeat::within(silence, now));
 
         let rivals = self.rivals(Priority::LIVE).map(|job| job.peer);
         let others = rivals.chain(self.reservations.grants(Priority::LIVE)).filter(|&it| it != to);
-        let queue = self.queue.iter().map(Queued::kind);
-        let load = self.lanes.load(others.count(), queue, self.claim_of(Priority::LIVE), now);
+        let claim = self.claim_of(Priority::LIVE);
+        let ahead = self.queue.iter().filter(|it| !it.job.priority.yields_to(claim));
+        let load = self.lanes.load(others.count(), ahead.map(Queued::kind), claim, now);
         let would_stop = self.lanes.would_stop(self.queue.iter().map(|queued| &queued.job), now);
         let cores = Cores { reports_changes, would_stop };
         let holds_ours = held().any(|job| job.peer == to);

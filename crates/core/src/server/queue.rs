@@ -8,8 +8,6 @@ use super::times::Kind;
 use crate::protocol::{Job, Passing, Priority, QUEUED_PER_LANE};
 use crate::{Digest, Role, SMALLER, Time};
 
-/// A queued job lets one that cannot wait go first, if it has this long left, and twice as long as that.
-const TIME_TO_SPARE: Duration = Duration::from_millis(250);
 /// A queue that is full still has some room for those.
 const FULLEST: f32 = 1.125;
 
@@ -30,9 +28,7 @@ impl<I> Queued<I> {
 
     /// See [`Passing::below`]. A frontend's checks are few, and are not sent again.
     fn passed_below(&self, now: Time) -> Option<Duration> {
-        Some(self.last_start - now)
-            .filter(|&left| left >= TIME_TO_SPARE && !self.job.extra)
-            .map(|left| left / 2)
+        Passing::allowed_by(self.last_start - now).filter(|_| !self.job.extra)
     }
 }
 
@@ -72,8 +68,10 @@ impl<I, O: Clone> Server<I, O> {
         );
         // One that is passed for longer than its patience goes back to its frontend, and is never overdue.
         let passing = || {
-            let goes_first =
-                |it: &Queued<I>| it.job.priority < job.priority || it.last_start <= last_start;
+            // A check may run out of time far back in the queue, and must not keep queries behind it.
+            let goes_first = |it: &Queued<I>| {
+                !it.job.extra && (it.job.priority < job.priority || it.last_start <= last_start)
+            };
             let first = self.queue.range(..place).rposition(goes_first).map_or(0, |it| it + 1);
             (first..place).find(|&at| self.queue[at].passed_below(now) > Some(last_start - now))
         };

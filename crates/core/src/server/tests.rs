@@ -105,6 +105,23 @@ fn a_job_that_cannot_wait_passes_those_with_far_more_time_though_they_fill_the_q
 }
 
 #[test]
+fn it_passes_them_though_a_check_behind_them_is_about_to_expire() {
+    let mut server = server(1);
+    server.handle(run(0, 0, 100), at(0));
+    drain(&mut server, 0);
+    server.handle(finished(), at(20));
+    drain(&mut server, 20);
+    (100..120).for_each(|id| server.handle(run(id, 20, 60_000), at(20)));
+    let Event::Message { peer, message: ToServer::Run(job) } = run(1, 20, 1020) else {
+        unreachable!()
+    };
+    let message = ToServer::Run(Job { extra: true, ..job });
+    server.handle(Event::Message { peer, message }, at(20));
+    server.handle(run(2, 1000, 1040), at(1000));
+    assert_eq!(drain(&mut server, 1000), ["start 2"]);
+}
+
+#[test]
 fn work_that_expired_or_was_cancelled_during_a_freeze_never_starts() {
     let mut server = server(4);
     server.handle(run(1, 0, 20), at(0));

@@ -79,13 +79,16 @@ fn each_copy_gets_a_draw_of_its_own_from_a_random_model() {
 }
 
 #[test]
-fn copies_of_an_input_that_has_just_been_answered_do_not_wait() {
+fn draws_for_an_input_that_has_just_been_answered_do_not_wait() {
     let h = &mut Harness::with_backends(Policy::Plain, 16, 4);
+    h.versions[0] = Multiply { is_random: true, ..Multiply::new(1) }.into();
     for (clients, later_ms, jobs) in [(0..20, 0, 3), (20..40, 4000, 20), (40..60, 11_000, 3)] {
         h.run_until(h.now_ms() + later_ms, &[]);
         ask(h, clients, 0);
         assert_eq!(own_jobs(h), jobs);
-        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+        while let Some(sent) = h.sent.pop() {
+            h.complete(&sent);
+        }
     }
 }
 

@@ -363,3 +363,13 @@ fn one_busy_input_that_is_always_lost_does_not_stop_them() {
     }
     assert!(!h.frontend.status().versions[0].withheld);
 }
+
+#[test]
+#[should_panic(expected = "it was rebuilt")]
+fn known_issue_an_input_is_not_rebuilt_before_the_model_has_failed_on_it() {
+    let h = &mut timed();
+    for Sent { link, job, .. } in hurry(h, 5, 1.0, 0) {
+        h.tell(link, Update::Dropped { job: job.id, why: DropReason::Failed });
+    }
+    assert!(!matches!(h.outcome(5).unwrap(), Outcome::Rebuilt(_)), "it was rebuilt");
+}

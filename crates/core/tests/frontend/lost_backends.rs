@@ -116,14 +116,15 @@ fn known_issue_copies_that_reach_several_frontends_at_once_share_their_servers()
 }
 
 #[test]
-#[should_panic(expected = "its copies left together")]
-fn known_issue_a_burst_of_an_input_that_has_just_turned_harmful_reaches_four_servers_at_most() {
+fn a_burst_of_an_input_that_has_just_turned_harmful_reaches_four_servers_at_most() {
     let h = &mut Harness::with_backends(Policy::Resend, 16, 4);
     h.query(POISON);
     h.answer(POISON);
     h.sent.clear();
     ask_copies(h, 100..116, 0);
     assert!(own_jobs(h) <= 4, "its copies left together");
+    h.answer(POISON);
+    assert!((100..116).all(|it| h.outcome(it) == Some(&Outcome::Exact(POISON))));
 }
 
 #[test]
@@ -164,6 +165,27 @@ fn nor_do_its_later_rows_after_anothers_request() {
             ask_in_one_request(h, tenant, rows);
             assert!(crash_all_reached(h) < 16, "none is left for the others");
         }
+    }
+}
+
+#[test]
+fn nor_do_they_after_the_servers_have_been_replaced() {
+    for servers in [5, 16] {
+        let h = &mut warm_fleet();
+        answer_one_of(h, 1);
+        h.list(&Vec::from_iter(16..16 + servers));
+        h.run_until(h.now_ms() + 5000, &[]);
+        ask_in_one_request(h, 1, 1..129);
+        assert!(crash_all_reached(h) < servers, "none is left for the others");
+    }
+}
+
+#[test]
+fn nor_do_its_jobs_for_two_models() {
+    let h = &mut Harness::with_backends(Policy::Resend, 5, 5);
+    for (input, code) in (0..).zip(h.versions.clone()) {
+        h.query_with(input, |it| (it.batch, it.code) = (Some(7), code));
+        assert!(crash_all_reached(h) < 5, "none is left for the others");
     }
 }
 
@@ -375,6 +397,30 @@ fn backends_that_restart_in_turn_get_no_tenant_confined() {
             ask(h, 1, input..input + 1);
             let lost = h.sent.remove(0);
             crash(h, &lost);
+            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
+            h.dead.clear();
+            h.run_until(h.now_ms() + 3000, &[]);
+        }
+        ask(h, 1, 100..164);
+        assert_eq!(reached(h), 14, "{policy}");
+    }
+}
+
+#[test]
+fn nor_do_they_if_its_queries_have_no_time_for_a_second_job() {
+    for policy in [Policy::Plain, Policy::Resend, Policy::Auto] {
+        let h = &mut Harness::with_backends(policy, 16, 4);
+        h.warm_up_with(100, 50);
+        for input in 0..8 {
+            h.query_with(input, |it| (it.tenant, it.exact_only) = (Tenant(1), true));
+            let lost = h.sent.remove(0);
+            h.run_until(h.now_ms() + 45, &[]);
+            while let Some(spare) = h.sent.pop() {
+                h.turn_away(&spare);
+            }
+            crash(h, &lost);
+            h.run_until(h.now_ms() + 20, &[]);
+            assert!(matches!(h.outcome(input), Some(Outcome::Refused(_))));
             std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
             h.dead.clear();
             h.run_until(h.now_ms() + 3000, &[]);

@@ -24,9 +24,12 @@ const QUICK_SHARE: f64 = 0.15;
 struct Fleet {
     models: [Arc<Multiply>; 2],
     takes_ms: [f64; 2],
+    /// The rows of a batch have none, as they end together.
+    spread: f64,
     frontends: Vec<Frontend<Multiply, usize>>,
     servers: Vec<Server<i64, i64>>,
-    running: BTreeMap<usize, (Time, server::Event<i64, i64>)>,
+    /// By server and lane.
+    running: BTreeMap<(usize, usize), (Time, server::Event<i64, i64>)>,
     /// Each link's frontend, id and server. Its place here is its peer id.
     links: Vec<(usize, LinkId, usize)>,
     to_frontends: Vec<(usize, Event<Multiply, usize>)>,
@@ -52,6 +55,7 @@ impl Fleet {
         let serving = || server::Event::Serving(models.iter().map(|it| it.digest()).collect());
         Self {
             takes_ms: [QUICK_MS, slow_ms],
+            spread: 1.0,
             frontends: vec![frontend(2 * seed), frontend(2 * seed + 1)],
             servers: (0..servers).map(|_| Server::new(1).on_cores(true)).collect(),
             running: BTreeMap::new(),
@@ -140,23 +144,26 @@ impl Fleet {
 
     fn step_servers(&mut self, events: Vec<(usize, server::Event<i64, i64>)>) {
         let now = self.now;
-        let ended = self.running.extract_if(.., |_, it| it.0 <= now).map(|(at, it)| (at, it.1));
+        let ended = self.running.extract_if(.., |_, it| it.0 <= now).map(|(at, it)| (at.0, it.1));
         ended.chain(events).for_each(|(at, event)| self.servers[at].handle(event, now));
         for (at, server) in self.servers.iter_mut().enumerate() {
             server.handle(server::Event::Tick, now);
             while let Some(action) = server.poll_action(now) {
-                let (takes, result) = match action {
+                let (lane, takes, result) = match action {
                     server::Action::Start {
-                        bundle: bundle @ Digest([version, ..]), input, ..
+                        bundle: bundle @ Digest([version, ..]),
+                        input,
+                        lane,
+                        ..
                     } => {
                         // Most take about their usual time, and a few nearly twice that.
-                        let luck = 0.9 + self.rng.random::<f64>().powi(9);
+                        let luck = 0.9 + self.spread * self.rng.random::<f64>().powi(9);
                         let takes_ms = luck * self.takes_ms[usize::from(version) - 1];
                         let output = input * i64::from(version);
-                        (Duration::from_secs_f64(takes_ms / 1e3), Ok((bundle, output)))
+                        (lane, Duration::from_secs_f64(takes_ms / 1e3), Ok((bundle, output)))
                     }
-                    server::Action::Stop { .. } => {
-                        (STOPS_WITHIN.mul_f64(self.rng.random()), Err(DropReason::Cancelled))
+                    server::Action::Stop { lane } => {
+                        (lane, STOPS_WITHIN.mul_f64(self.rng.random()), Err(DropReason::Cancelled))
                     }
                     server::Action::Send { peer, message } => {
                         let (to, link, _) = self.links[peer.0 as usize];
@@ -164,7 +171,8 @@ impl Fleet {
                         continue;
                     }
                 };
-                self.running.insert(at, (now + takes, server::Event::Finished { lane: 0, result }));
+                self.running
+                    .insert((at, lane), (now + takes, server::Event::Finished { lane, result }));
             }
         }
     }
@@ -259,12 +267,13 @@ fn a_query_that_makes_way_still_stops_background_work() {
 }
 
 #[test]
-#[should_panic(expected = "every lane was held")]
-fn known_issue_two_frontends_do_not_take_the_last_two_lanes_at_once() {
-    let fleet = &mut Fleet { takes_ms: [0.1, 100.0], ..Fleet::new(3, 100.0, 1) };
-    fleet.run([0.0, 0.5], 10);
-    let [quick, _] = fleet.run([0.01, 0.5], 300);
-    assert!(quick < 0.0001, "every lane was held: {quick}");
+fn two_frontends_do_not_take_the_last_two_lanes_at_once() {
+    for seed in 1..=3 {
+        let fleet = &mut Fleet { takes_ms: [0.1, 100.0], ..Fleet::new(3, 100.0, seed) };
+        fleet.run([0.0, 0.5], 10);
+        let [quick, slow] = fleet.run([0.01, 0.5], 300);
+        assert!(quick < 0.0001 && slow < 0.03, "every lane was held: {quick} {slow}");
+    }
 }
 
 #[test]
@@ -274,4 +283,26 @@ fn a_slow_model_makes_way_at_a_lower_priority_too() {
     fleet.run([QUICK_SHARE, 0.0], 2);
     let [quick, slow] = fleet.run([QUICK_SHARE, 0.45], 50);
     assert!(quick < 0.001 && slow < 0.02, "{quick} {slow}");
+}
+
+#[test]
+fn a_patient_batch_gets_no_live_query_refused_on_devices_that_batch() {
+    for (are_apart, deadline_ms) in [(false, 70), (true, 70), (false, 250)] {
+        let deadlines = [Duration::from_millis(deadline_ms), Duration::from_secs(60)];
+        let fleet = &mut Fleet {
+            takes_ms: [28.0; 2],
+            spread: 0.0,
+            deadlines,
+            are_apart,
+            ..Fleet::new(2, 28.0, 1)
+        };
+        fleet.models[1] = fleet.models[0].clone();
+        fleet.servers = vec![Server::with_batches(4), Server::with_batches(4)];
+        fleet.run([0.6, 0.1], 20);
+        for _ in 0..1024 {
+            fleet.now = fleet.now + Duration::from_nanos(1);
+            fleet.ask(1);
+        }
+        assert_eq!(fleet.run([0.6, 0.0], 15), [0.0, 0.0], "{are_apart}, {deadline_ms} ms");
+    }
 }

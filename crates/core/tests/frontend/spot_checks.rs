@@ -90,20 +90,36 @@ fn two_versions_that_take_turns_are_each_checked_on_every_input() {
     assert!(checks.iter().all(|&count| count >= 10), "{checks:?}");
 }
 
-#[test]
-fn a_check_yields_to_queries_and_is_repeated_until_it_has_run() {
+/// The input and priority of each check of 5,000 queries of a slow model.
+fn checks_of_a_slow_model(has_idle_time: bool) -> Vec<(i64, Priority)> {
     let h = &mut Harness::new(Policy::Plain, 5, 5);
     h.warm_up_with(200, 20);
     let mut tries = Vec::new();
     h.shows_checks = true;
-    for input in 0..1100 {
+    for input in 0..5000 {
         h.query(input);
         h.pause(20);
         while let Some(sent) = h.sent.pop() {
             tries.extend(sent.job.extra.then_some((sent.job.input, sent.job.priority)));
-            if sent.job.priority.yields() { h.turn_away(&sent) } else { h.complete(&sent) }
+            let is_dropped = sent.job.priority.yields() && !has_idle_time;
+            if is_dropped { h.turn_away(&sent) } else { h.complete(&sent) }
         }
     }
-    let live = Vec::from_iter(tries.iter().filter(|it| it.1 == Priority::LIVE));
-    assert_eq!(live, [&(tries[0].0, Priority::LIVE)]);
+    tries
+}
+
+#[test]
+fn a_check_yields_to_queries_and_is_repeated_until_it_has_run() {
+    let tries = checks_of_a_slow_model(true);
+    assert!(tries.iter().filter(|it| it.1.yields()).count() >= 90);
+    let tries = checks_of_a_slow_model(false);
+    assert!(tries[0].1.yields());
+    assert_eq!(tries.iter().find(|it| !it.1.yields()), Some(&(tries[0].0, Priority::LIVE)));
+}
+
+#[test]
+fn servers_with_no_idle_time_are_checked_as_often() {
+    let tries = checks_of_a_slow_model(false);
+    let live = tries.iter().filter(|it| it.1 == Priority::LIVE).count();
+    assert!((94..=100).contains(&live), "{live}");
 }

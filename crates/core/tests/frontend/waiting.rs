@@ -278,15 +278,20 @@ fn an_input_that_overruns_and_is_stopped_has_three_jobs_and_the_last_does_not_yi
 
 #[test]
 fn rows_that_frozen_servers_miss_are_not_put_down_to_a_quick_model() {
-    let h = &mut Harness::new(Policy::Auto, 3, 3);
-    h.warm_up_with(200, 1);
-    let frozen = Vec::from_iter(h.servers.keys().copied());
-    for batch in 0..10 {
-        (0..16).for_each(|row| h.query_with(16 * batch + row, |it| it.batch = Some(batch as u64)));
-        h.run_until(h.now_ms() + 70, &frozen);
+    for (policy, is_frozen) in
+        [Policy::Auto, Policy::Plain].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let h = &mut Harness::new(policy, 3, 3);
+        h.warm_up_with(200, 1);
+        let frozen = Vec::from_iter(h.servers.keys().copied().filter(|_| is_frozen));
+        for batch in 0..10 {
+            (0..16)
+                .for_each(|row| h.query_with(16 * batch + row, |it| it.batch = Some(batch as u64)));
+            h.run_until(h.now_ms() + 70, &frozen);
+        }
+        let stalled = h.causes.values().filter(|it| **it == Cause::StalledServer).count();
+        assert_eq!(stalled, if is_frozen { 160 } else { 0 }, "{policy}");
     }
-    // The first batch is over before any heartbeat is due.
-    assert_eq!(h.causes.range(16..).filter(|it| *it.1 == Cause::StalledServer).count(), 144);
 }
 
 #[test]

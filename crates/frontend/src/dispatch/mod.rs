@@ -52,6 +52,8 @@ pub struct Request {
     pub input: Input,
     /// For a request's first row, how many it has.
     pub opens_batch: Option<usize>,
+    /// When its request arrived, if that names several models.
+    pub part_of: Option<Instant>,
     pub tenant: Tenant,
     /// When the client needs the response in hand.
     pub deadline: Instant,
@@ -111,8 +113,8 @@ impl Dispatcher {
         let (reply, response) = oneshot::channel();
         // Rows of one request have one deadline, to the nanosecond, until it is put on another clock.
         let has_siblings = request.input.row > 0 || request.opens_batch > Some(1);
-        let batch =
-            has_siblings.then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(deadline));
+        let batch = (request.part_of.or(has_siblings.then_some(deadline)))
+            .map(|it| BuildHasherDefault::<DefaultHasher>::new().hash_one(it));
         let query = Query {
             client: Client {
                 reply,
@@ -167,6 +169,7 @@ impl Dispatcher {
             bundle: bundle.clone(),
             input,
             opens_batch: rows.take(),
+            part_of: None,
             tenant,
             deadline,
             delay: None,

@@ -182,6 +182,7 @@ impl Edge {
                     .as_ref()
                     .map(|it| it.track(bundle, caller.tenant, &input, caller.part)),
                 opens_batch: (input.row == 0).then_some(request.rows.len()),
+                part_of: request.shared.is_some().then_some(caller.arrived),
                 input,
                 tenant: caller.tenant,
                 deadline,

@@ -91,6 +91,11 @@ impl Timer {
         *self = Self::start(self.process, self.device, Limits { usual, ..self.limits });
     }
 
+    /// The reverse of that.
+    pub fn expect_no_stop(&mut self) {
+        self.limits.usual *= 2 * OVERRUN_IN_RUNS;
+    }
+
     pub fn has_overrun(&self) -> bool {
         self.worked > self.limits.usual
     }

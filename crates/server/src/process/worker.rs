@@ -253,6 +253,15 @@ impl Worker {
         self.signal(Signal::USR1);
     }
 
+    /// Its job did not stop promptly. It gets the time of any other, so that a long operator is not
+    /// taken for a hang. A worker that has it `in_idle_time` is of no further use.
+    pub fn let_operator_end(&mut self, in_idle_time: bool) {
+        self.timer.iter_mut().for_each(Timer::expect_no_stop);
+        if in_idle_time {
+            self.enter_idle_class();
+        }
+    }
+
     /// Only while it is at work, since the id of one that has ended may be another process's.
     fn signal(&self, signal: Signal) {
         if self.timer.is_some() && !self.channel.is_ready_within(Duration::ZERO) {

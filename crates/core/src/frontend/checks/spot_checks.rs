@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use super::case::Case;
 use crate::frontend::api::{Finding, Tenant};
 use crate::frontend::context::Context;
-use crate::frontend::servers::Witness;
+use crate::frontend::servers::{Flight, Witness};
 use crate::frontend::status::Checks;
 use crate::protocol::{Dispute, JobId, LinkId, Priority, ToServer};
 use crate::{Code, Digest, Role, Time};
@@ -27,7 +27,13 @@ const JOBS_PER_CHECK: RangeInclusive<u32> = 30..=70;
 /// A check that was dropped is sent again after so many jobs, and so many times.
 const JOBS_TO_REPEAT: u32 = 10;
 const MOST_REPEATS: usize = 200;
-/// Checks yield to queries, but for one in this many jobs if the servers have no idle time.
+/// Each check makes up for this many jobs.
+const MEAN_GAP: u32 = u32::midpoint(*JOBS_PER_CHECK.start(), *JOBS_PER_CHECK.end());
+/// Checks yield to queries until they are this many jobs behind. Then they catch up while any lane is free.
+const BEHIND: u32 = 2 * MEAN_GAP;
+/// From here on they keep pace on full servers too.
+const FAR_BEHIND: u32 = 6 * MEAN_GAP;
+/// Only then does one stop a job. It gets its turn when that ends, unless that takes seconds.
 const MOST_UNCHECKED: u32 = 1000;
 /// To stop a shorter job would cost a query more than to wait for it.
 const WORTH_STOPPING: Duration = Duration::from_millis(5);
@@ -48,6 +54,38 @@ struct Turn<C: Code> {
     due_in: u32,
     unchecked: u32,
     dropped: Option<Case<C>>,
+}
+
+impl<C: Code> Turn<C> {
+    /// That of the check which is due on this server, or `None` if it waits for a lull.
+    fn priority<T>(
+        &mut self,
+        cx: &Context<C, T>,
+        (link, bundle): (LinkId, Digest),
+        now: Time,
+    ) -> Option<Priority> {
+        let timing = cx.versions.get(bundle).and_then(|it| it.latency.measured(Role::Model));
+        let takes = timing.map_or(Duration::ZERO, |it| it.turn);
+        let would_stop_a_job = cx.servers.has_job_to_stop(link);
+        if self.unchecked >= MOST_UNCHECKED || takes < WORTH_STOPPING && !would_stop_a_job {
+            self.unchecked = 0;
+            return Some(Priority::LIVE);
+        } else if self.unchecked < BEHIND || would_stop_a_job {
+            return Some(Priority::BACKGROUND);
+        } else if cx.servers.may_be_the_last_lane(link, bundle)
+            && cx.versions.would_hold_up_another((bundle, takes), &cx.servers, now)
+        {
+            // So would its own queries be.
+            return Some(Priority::PATIENT);
+        }
+        self.due_in = self.due_in * JOBS_TO_REPEAT / MEAN_GAP;
+        (self.unchecked >= FAR_BEHIND || cx.servers.has_lane_for(Priority::LIVE, false)).then(
+            || {
+                self.unchecked -= MEAN_GAP;
+                Priority::LIVE
+            },
+        )
+    }
 }
 
 impl<C: Code> SpotChecks<C> {
@@ -79,17 +117,16 @@ impl<C: Code> SpotChecks<C> {
             turn.dropped.take().filter(|it| cx.servers.witness(it.first().link).is_some());
         let first = dropped.as_ref().map_or(first, Case::first);
         let class = cx.servers.class_to_compare(first, bundle);
-        if let (_, Some(link)) = cx.servers.peers(bundle, class, &[first.server], &mut self.rng) {
-            let timing = cx.versions.get(bundle).and_then(|it| it.latency.measured(Role::Model));
-            let mut priority = Priority::BACKGROUND;
-            let is_quick = timing.is_none_or(|it| it.turn < WORTH_STOPPING);
-            if turn.unchecked >= MOST_UNCHECKED || is_quick && !cx.servers.has_job_to_stop(link) {
-                (priority, turn.unchecked) = (Priority::LIVE, 0);
+        let (_, peer) = cx.servers.peers(bundle, class, &[first.server], &mut self.rng);
+        match peer.map(|link| (link, turn.priority(cx, (link, bundle), now))) {
+            Some((link, Some(priority))) => {
+                let case = dropped.unwrap_or_else(case);
+                if !code.is_random(case.role) {
+                    self.ask(cx, case, (link, priority), now);
+                }
             }
-            let case = dropped.unwrap_or_else(case);
-            if !code.is_random(case.role) {
-                self.ask(cx, case, (link, priority), now);
-            }
+            Some((_, None)) => turn.dropped = dropped,
+            None => turn.unchecked = 0,
         }
         self.turns.retain(|&it, _| it == bundle || cx.versions.get(it).is_some());
     }
@@ -112,6 +149,10 @@ impl<C: Code> SpotChecks<C> {
         }
     }
 
+    pub fn awaits(&self, job: JobId) -> bool {
+        self.pending.contains_key(&job)
+    }
+
     /// A check that waits must not keep a version which no server holds.
     pub fn review<T>(&mut self, cx: &Context<C, T>) {
         self.turns.retain(|&bundle, it| it.dropped.is_none() || cx.servers.holding(bundle) > 0);
@@ -121,7 +162,7 @@ impl<C: Code> SpotChecks<C> {
     pub(super) fn compare<T>(
         &mut self,
         cx: &mut Context<C, T>,
-        (link, job): (LinkId, JobId),
+        (link, &Flight { job, priority, .. }): (LinkId, &Flight),
         output: &C::Output,
         now: Time,
     ) -> Option<Case<C>> {
@@ -134,7 +175,11 @@ impl<C: Code> SpotChecks<C> {
             }
         };
         let (code, bundle) = (&case.code, case.code.digest());
-        self.turns.entry(bundle).and_modify(|it| it.unchecked = 0);
+        if priority.yields() {
+            self.turns
+                .entry(bundle)
+                .and_modify(|it| it.unchecked = it.unchecked.saturating_sub(MEAN_GAP));
+        }
         let ((first, theirs), (second, own)) = (&case.answers[0], &case.answers[1]);
         let by = code.distance(theirs, own);
         let tolerate = [first, second].map(|it| by <= it.numerics.tolerance);

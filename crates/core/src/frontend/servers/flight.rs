@@ -16,10 +16,14 @@ pub struct Flight {
     /// It was sent to a lane that should be free, and would not queue.
     pub had_lane: bool,
     pub sent_at: Time,
+    /// For how long it is taken to hold its lane.
+    pub turn: Duration,
     /// When its output stops being of use.
     pub expires: Time,
     /// If its server still holds it then, its input may have hung the model.
     pub hangs_at: Time,
+    /// Its server was asked to speak at least this often.
+    pub longest_silence: Option<Duration>,
     pub watch: Option<Watch>,
     /// We no longer count on it, though its output is welcome if it comes.
     pub written_off: bool,
@@ -37,8 +41,10 @@ impl Flight {
             priority: job.priority,
             had_lane: false,
             sent_at: job.sent_at,
+            turn: Duration::ZERO,
             expires,
             hangs_at: expires,
+            longest_silence: job.heartbeat.map(|it| it.max(job.quiet)),
             watch: None,
             written_off: false,
             stalled: false,

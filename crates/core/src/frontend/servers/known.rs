@@ -212,9 +212,17 @@ impl Servers {
         })
     }
 
-    /// Whether one more job would leave no lane that a query could have at once, of several.
-    pub fn have_one_lane_left(&self, bundle: Digest) -> bool {
-        self.healthy(bundle).map(Link::free_lanes).sum::<usize>() <= 1
+    /// Whether one more job there might leave no lane that a query could have at once, of several.
+    ///
+    /// Other frontends may be taking the rest at this moment. So while there are enough of them
+    /// for that, all count the same server's lanes as the last.
+    pub fn may_be_the_last_lane(&self, id: LinkId, bundle: Digest) -> bool {
+        let agreed = self
+            .healthy(bundle)
+            .filter(|it| it.has_free_lane() || it.id == id)
+            .min_by_key(|it| it.server_id.0);
+        let free = self.healthy(bundle).map(Link::free_lanes).sum::<usize>();
+        (free <= 1 || free <= self.ring.frontends() && agreed.is_some_and(|it| it.id == id))
             && self.healthy(bundle).map(|link| usize::from(link.lanes)).sum::<usize>() > 1
     }
 

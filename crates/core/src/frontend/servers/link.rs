@@ -13,7 +13,7 @@ use super::queue::{Pace, Queue};
 use super::remote::Remote;
 use crate::numerics::Numerics;
 use crate::point::{ServerId, ServerInfo};
-use crate::protocol::{JobId, LinkId, Load, Priority, QUEUED_PER_LANE, Reservation};
+use crate::protocol::{JobId, LinkId, Load, Passing, Priority, QUEUED_PER_LANE, Reservation};
 use crate::{Digest, Time};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
@@ -289,12 +289,13 @@ impl Link {
         let turn = self.pace.turn;
         if self.runs_batches() {
             self.queue.add_to_batch(self.lanes, turn, flight.sent_at);
-        } else {
+        } else if !self.can_stop(&flight) {
             self.queue.add_to_lane(self.lanes, turn, flight.sent_at);
         }
         let (written_off, stalled) = (self.is_suspect(), self.state == State::Silent);
         let later = |it: Watch| Watch { overdue_at: it.overdue_at + self.detour(), ..it };
         self.flights.push(Flight {
+            turn,
             written_off,
             stalled,
             watch: flight.watch.map(later),
@@ -319,13 +320,14 @@ impl Link {
         self.remote.iter_mut().for_each(|remote| remote.heard(now));
         self.shared += (f32::from(load.others > 0) - self.shared) / 16.0;
         if let Some(opening) = load.opening {
-            let Pace { turn, round_trip } = self.pace;
-            self.queue = Queue::reported(opening, self.lanes, round_trip, now);
+            let round_trip = self.pace.round_trip;
+            let mut queue = Queue::reported(opening, self.lanes, round_trip, now);
             // These crossed the report on their way.
             let is_unseen = |it: &&Flight| !opening.is_batch && now - it.sent_at < round_trip;
-            for _ in self.flights.iter().filter(is_unseen) {
-                self.queue.add_to_lane(self.lanes, turn, now);
+            for flight in self.flights.iter().filter(is_unseen).filter(|it| !self.can_stop(it)) {
+                queue.add_to_lane(self.lanes, flight.turn, now);
             }
+            self.queue = queue;
         }
         if self.state == State::Silent {
             self.state = State::Up;
@@ -398,8 +400,11 @@ impl Link {
 
     /// How many of our jobs a query would have to wait for.
     pub fn own_jobs(&self) -> usize {
-        let yields = |it: &&Flight| self.is_on_cores() && it.priority.yields();
-        self.flights.len() - self.flights.iter().filter(yields).count()
+        self.flights.iter().filter(|it| !self.can_stop(it)).count()
+    }
+
+    fn can_stop(&self, flight: &Flight) -> bool {
+        self.is_on_cores() && flight.priority.yields()
     }
 
     /// Whether its last report, and what we have sent since, leave a lane for a query.
@@ -441,7 +446,9 @@ impl Link {
     /// Even for a job that has been written off, which no alarm watches.
     pub fn owes_a_heartbeat(&self, now: Time) -> bool {
         self.flights.iter().any(|flight| {
-            flight.watch.is_some_and(|it| now >= self.heartbeat_due(flight, it) + it.grace)
+            let since = self.last_heard.max(flight.sent_at + self.pace.round_trip + self.detour());
+            let grace = flight.watch.map_or(Duration::ZERO, |it| it.grace);
+            flight.longest_silence.is_some_and(|it| now >= since + it + it.max(grace))
         })
     }
 
@@ -471,7 +478,13 @@ impl Link {
             self.state = State::Silent;
             self.flights.iter_mut().for_each(|flight| flight.stalled = true);
         } else {
-            let mut overdue = self.alarms().filter(|&(_, overdue_at)| now >= overdue_at).count();
+            // A job that yields may be late for having done so.
+            let is_lapse = |it: &&Flight| {
+                !it.written_off
+                    && !self.can_stop(it)
+                    && it.watch.is_some_and(|it| now >= it.overdue_at)
+            };
+            let mut overdue = self.flights.iter().filter(is_lapse).count();
             // The jobs of one batch have the same luck.
             if self.runs_batches() {
                 overdue = overdue.min(usize::from(self.flights.iter().all(|it| !it.written_off)));
@@ -552,7 +565,14 @@ impl Link {
 
     /// How long a job would queue if it went ahead of more patient ones, where it may.
     pub fn wait_if_passing(&self, safe_wait: Duration) -> Option<Duration> {
-        let passing = self.load.passing.filter(|_| self.state == State::Up)?;
+        // Our own patient jobs are in no report until the server next speaks.
+        let unreported = || {
+            let last =
+                self.flights.last().filter(|it| it.sent_at >= self.last_heard && !it.extra)?;
+            let below = Passing::allowed_by((last.expires - last.sent_at) / 2)?;
+            Some(Passing { below, wait: self.pace.turn.min(safe_wait) })
+        };
+        let passing = self.load.passing.or_else(unreported).filter(|_| self.state == State::Up)?;
         (2 * safe_wait < passing.below).then_some(passing.wait)
     }
 

@@ -95,6 +95,8 @@ pub struct Route {
     pub wait_if_first: Duration,
     /// Whether that is for the next batch, and so no sign that the server is full.
     pub is_batch: bool,
+    /// Whether it goes ahead of patient jobs, which may be all that keeps the server busy.
+    pub passes: bool,
     pub is_suspect: bool,
     /// Whether it would stop a job that has run for many times as long as itself.
     pub is_wasteful: bool,
@@ -142,8 +144,9 @@ pub fn route(
         let toll = if blind { Duration::ZERO } else { link.toll(fullness, turn, now) };
         let is_ready = blind || needs.lane.is_some();
         let wait = if is_ready { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
-        let is_too_long = wait > Some(needs.safe_wait);
-        let wait = is_too_long.then(|| link.wait_if_passing(needs.safe_wait)).flatten().or(wait);
+        let may_be_too_long = wait.is_none_or(|it| it > needs.safe_wait);
+        let passing = may_be_too_long.then(|| link.wait_if_passing(needs.safe_wait)).flatten();
+        let wait = passing.or(wait);
         let handicap = if blind { 0.0 } else { link.handicap(turn, now) };
         let lag = if blind { Duration::ZERO } else { link.lag_for(turn) };
         let too_full = wait.unwrap_or_default() + lag > needs.safe_wait + allowance(link);
@@ -167,6 +170,7 @@ pub fn route(
                 place: link.place(),
                 wait: wait.unwrap_or_default(),
                 wait_if_first: wait.unwrap_or_default().min(turn / link.lanes.into()),
+                passes: passing.is_some(),
                 is_suspect: link.is_suspect(),
                 is_wasteful: link.would_stop().is_some() && toll > WASTEFUL_TURNS * turn,
                 lag,

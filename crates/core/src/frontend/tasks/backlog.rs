@@ -78,9 +78,9 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// On the last lane, a query that makes way yields however little time it has left. Otherwise a few
     /// that come together would shut the other model out.
-    pub(super) fn priority_of_job(&self, id: JobId) -> Priority {
+    pub(super) fn priority_of_job(&self, id: JobId, link: LinkId) -> Priority {
         let Task { code, makes_way, priority, .. } = &self.table[&id];
-        let yields = *makes_way && self.cx.servers.have_one_lane_left(code.digest());
+        let yields = *makes_way && self.cx.servers.may_be_the_last_lane(link, code.digest());
         if yields { Priority::PATIENT } else { *priority }
     }
 

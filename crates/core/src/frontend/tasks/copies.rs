@@ -1,4 +1,4 @@
-//! Queries of one input share its three jobs, until it has had an answer.
+//! Queries of one input share its three jobs, until it has had an answer. On backends they always do.
 //!
 //! Reports come too late for copies that leave together, or while a job hangs. So jobs that are under
 //! way count like reports, and further copies wait for one to end. They cover each other in return: the
@@ -44,8 +44,10 @@ impl<C: Code, T> Tasks<C, T> {
         let request = if spans_requests { None } else { Some(task.batch?) };
         let (tenant, input) = (task.owner, task.fingerprint());
         self.copies.forget_old_answers(now);
-        let is_trusted =
-            self.copies.was_answered(tenant, input) && self.limit_of(id, now) < Limit::OneServer;
+        // No worker contains a crash in a backend, and an input may crash one only now and then.
+        let is_trusted = (task.isolation.is_none() || task.code.is_random(Role::Model))
+            && self.copies.was_answered(tenant, input)
+            && self.limit_of(id, now) < Limit::OneServer;
         (!is_trusted).then_some(CopyKey { tenant, input, request })
     }
 

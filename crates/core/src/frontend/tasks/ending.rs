@@ -9,8 +9,9 @@ use super::task::{Setback, Task, Why};
 use super::timers::Timer;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
 use crate::frontend::checks::Unchecked;
+use crate::frontend::context::CHECK_TIME;
 use crate::frontend::groups::Group;
-use crate::frontend::plan::Schedule;
+use crate::frontend::plan::{Plan, Schedule};
 use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::Flight;
 use crate::frontend::versions::Version;
@@ -285,6 +286,29 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
+    /// A backend was lost under this query, which has ended before another could clear its tenant. If
+    /// it had a server left, its input gets that job now.
+    fn clear_later(&mut self, id: JobId, task: &Task<C, T>, now: Time) {
+        if task.waiting.is_none()
+            || task.servers_left == 0
+            || !self.isolation.is_blamed_for(task.owner, id)
+        {
+            return;
+        }
+        let timing =
+            self.cx.versions.get_or_add(&task.code).latency.timing(Role::Model, CHECK_TIME);
+        let schedule = Schedule::new(timing, now, now + CHECK_TIME + timing.overdue);
+        let (code, input) = (task.code.clone(), task.code.detach(&task.input));
+        let heir = self.add(Task {
+            owner: task.owner,
+            isolation: task.isolation.clone(),
+            tried: task.tried.clone(),
+            ..Task::new(code, Role::Model, input, schedule, Plan::NONE)
+        });
+        self.isolation.hand_over(task.owner, id, heir);
+        self.timers.set(now, Timer::Spare(heir));
+    }
+
     /// Ends a task, and responds to its client.
     fn finish(&mut self, id: JobId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
         self.cancel(id);
@@ -293,6 +317,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.check_later(id, &outcome, now);
         let has_jobs = self.flights_of(id).next().is_some();
         let mut task = self.table.remove(&id).expect("only a task that we have can end");
+        self.clear_later(id, &task, now);
         let version = self.cx.versions.get_or_add(&task.code);
         match (&outcome, task.role) {
             (Ok(answer), Role::Model) => {
@@ -310,14 +335,18 @@ impl<C: Code, T> Tasks<C, T> {
                     };
                     version.tenants.stream(task.owner).rebuilt.answered(silent);
                 }
+                if task.makes_way {
+                    version.had_a_lane_at = now;
+                }
                 self.stats.rebuilt_for_room += u64::from(for_want_of_room);
             }
             (Err(Miss { cause: Cause::NoRoom | Cause::ServerQueue, .. }), Role::Model)
                 if task.priority != Priority::BACKGROUND =>
             {
                 version.budget.crowded_out();
-                version.is_owed_a_turn =
-                    task.makes_way && !self.cx.servers.hold_a_lane_for(task.code.digest());
+                version.is_owed_a_turn = task.makes_way
+                    && version.had_a_lane_at < task.schedule.began
+                    && !self.cx.servers.hold_a_lane_for(task.code.digest());
             }
             _ => {}
         }

@@ -124,7 +124,7 @@ impl<C: Code, T> Tasks<C, T> {
         let is_prompt = usual.is_none_or(|it| sample.service() <= it.overdue + it.grace / 2);
         self.cx.servers.finished_job(link, is_prompt);
         // A spot check runs only when its server has time to spare, so its time is not a query's.
-        if flight.extra && flight.priority == Priority::BACKGROUND {
+        if flight.extra && flight.priority.yields() {
             return;
         }
         if flight.role == Role::Model {
@@ -139,7 +139,9 @@ impl<C: Code, T> Tasks<C, T> {
         if let Some(usual) = usual.filter(|_| flight.role == Role::Model) {
             self.cx.servers.time_answer(link, flight, sample.service(), usual.median, now);
         }
-        if !flight.stalled && self.cx.servers.is_typical(link, flight) {
+        // Nothing watches a spot check, so a stall under it would pass for the model's own time.
+        let may_have_stalled = flight.stalled || self.checks.spot.awaits(flight.job);
+        if !may_have_stalled && self.cx.servers.is_typical(link, flight) {
             version.latency.record(flight.role, sample);
         }
     }

@@ -161,7 +161,9 @@ impl<C: Code, T> Tasks<C, T> {
         // A short burst is worth a gamble on the deadline. In lasting overload that would only swap
         // prompt refusals for late ones.
         let longest_wait = match &version.budget {
-            budget if task.had_trouble() || !budget.is_saturated() => schedule.risky_wait(now),
+            budget if task.had_trouble() || route.passes || !budget.is_saturated() => {
+                schedule.risky_wait(now)
+            }
             budget if budget.stays_saturated() => schedule.safe_wait(),
             _ => schedule.slack,
         };
@@ -247,7 +249,7 @@ impl<C: Code, T> Tasks<C, T> {
         let patience = if takes_any_queue { start_by - now } else { patience };
 
         let is_alone = self.counted_on(id) == 0;
-        let priority = self.priority_of_job(id);
+        let priority = self.priority_of_job(id, route.place.link);
         let task = self.table.get_mut(&id).expect("it was just there");
         task.tried.push(route.place.link);
         task.servers_left -= 1;
@@ -271,6 +273,8 @@ impl<C: Code, T> Tasks<C, T> {
         let Schedule { timing, expires, .. } = schedule;
         let overdue = (overdue_at - now).saturating_sub(timing.round_trip + timing.grace);
         let quiet = overdue.min(SLOWEST_HEARTBEAT) * task.plan.is_one_heartbeat_enough.into();
+        // One that is long overdue must show before it expires whether its server or its model is slow.
+        let slowest = timing.overdue.max((expires - now) / 4).min(SLOWEST_HEARTBEAT);
         let job = Job {
             id,
             bundle: task.code.digest(),
@@ -285,7 +289,7 @@ impl<C: Code, T> Tasks<C, T> {
                 && !self.quarantine.is_empty()
                 && task.fingerprints(role).iter().any(|&it| self.quarantine.needs_a_control(it)),
             priority,
-            heartbeat: Some(heartbeat.unwrap_or(Duration::MAX).min(SLOWEST_HEARTBEAT)),
+            heartbeat: Some(heartbeat.map_or(slowest, |it| it.min(slowest))),
             quiet,
             keep: task.keep(role),
         };
