@@ -85,6 +85,26 @@ def test_a_bare_model_keeps_all_its_outputs(nodes, images, kind, outputs, reques
         assert_same(result.as_numpy(name), expected)
 
 
+SCALAR = [variants.node("ReduceMax", ["raw"], ["most"], keepdims=0)]
+
+
+def test_so_does_one_whose_output_is_a_scalar(nodes, mlserver, images):
+    nodes.run("deploy", model := ending_in(nodes.folder / "fashion.onnx", SCALAR, ["most"]))
+    mlserver.put("fashion", "1", model)
+    mlserver.start()
+    nodes.server(f"--backend={mlserver.url}", *THEIR_NAMES).ready()
+    [output] = request(nodes.frontend(), INFER, json_request(images[:1]))[1]["outputs"]
+    assert np.allclose(output["data"], variants.run(model, images[:1])["most"], 0, 1e-4)
+
+
+def test_a_version_that_triton_refuses_fails_with_its_reason(nodes, triton):
+    nodes.run("deploy", ending_in(nodes.folder / "fashion.onnx", SCALAR, ["most"]))
+    triton.start()
+    log = nodes.server(f"--backend={triton.url}", "--backend-upload").log.read_text
+    wait_until(lambda: "it answered 400" in log(), "a refusal")
+    assert "cannot load" in log() and "waiting for the backend" not in log()
+
+
 def test_a_server_is_only_as_ready_as_its_backend(nodes, mlserver):
     mlserver.put("fashion", "1", DEMO_BUNDLE / "model.onnx")
     mlserver.put("fashion-parity", "1", DEMO_BUNDLE / "parity.onnx")

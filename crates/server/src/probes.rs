@@ -21,7 +21,7 @@ pub struct Probe {
     pub role: Role,
     pub input: Vec<u8>,
     /// `None` if the model draws random numbers.
-    expected: Option<Output>,
+    pub expected: Option<Output>,
     /// Then a backend is held to this. Without it, any sound output will do.
     middle: Option<Middle>,
 }

@@ -100,8 +100,7 @@ fn split(name: &str) -> (&str, Option<&str>) {
 pub struct Extensions {
     pub binary: bool,
     pub statistics: bool,
-    /// It batches only requests of one shape.
-    pub keeps_shapes_apart: bool,
+    pub is_triton: bool,
 }
 
 pub struct Client {
@@ -147,7 +146,7 @@ impl Client {
         Ok(Extensions {
             binary: has("binary_tensor_data"),
             statistics: has("statistics"),
-            keeps_shapes_apart: metadata["name"] == "triton",
+            is_triton: metadata["name"] == "triton",
         })
     }
 
@@ -267,9 +266,11 @@ impl Client {
     }
 
     /// MLServer listens before it has loaded its models. The protocol's word for "not ready" is 400.
+    /// Triton listens only once it has started, and says that from its first failed load on.
     pub fn is_starting(&self) -> bool {
         let health = self.read(self.agent.get(format!("{}/v2/health/ready", self.url)).call());
-        health.is_err_and(|error| is_down(&error) || status_of(&error) == Some(400))
+        let is_triton = || self.extensions().is_ok_and(|it| it.is_triton);
+        health.is_err_and(|error| is_down(&error) || status_of(&error) == Some(400) && !is_triton())
     }
 
     /// Loads a model from these very bytes, by Triton's model repository extension.

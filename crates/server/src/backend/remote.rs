@@ -208,11 +208,12 @@ impl Remote {
     }
 
     fn send(&self, turn: &mut Turn, may_open: bool, role: Role, input: &[u8]) -> Result<Output> {
-        let Extensions { binary: is_binary, keeps_shapes_apart, .. } =
-            *self.extensions.lock().unwrap();
-        let may_mix = !keeps_shapes_apart && !self.backend.settings.backend.backend_never_batches;
+        let Extensions { binary: is_binary, is_triton, .. } = *self.extensions.lock().unwrap();
+        // Triton batches only requests of one shape.
+        let may_mix = !is_triton && !self.backend.settings.backend.backend_never_batches;
         let inside = (may_mix && role.is_parity()).then(|| turn.model.pass.shapes().enter(role));
-        let job = Job { bundle: &self.bundle, role, input, is_binary };
+        let example = self.probes.first().and_then(|it| it.expected.as_ref());
+        let job = Job { bundle: &self.bundle, role, input, is_binary, example };
         let before = turn.model.loads.begin();
         let output = self.backend.client.infer(&mut turn.lane, may_open, &turn.model.name, &job);
         drop(inside);

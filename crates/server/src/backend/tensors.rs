@@ -13,6 +13,8 @@ pub struct Job<'a> {
     pub input: &'a [u8],
     /// Whether to use Triton's binary tensor extension.
     pub is_binary: bool,
+    /// One of the model's own outputs, for the ranks that it does not declare.
+    pub example: Option<&'a Output>,
 }
 
 #[derive(Deserialize)]
@@ -69,16 +71,23 @@ impl Job<'_> {
         };
         let scores = self.scores().map(|name| find(name, Element::Fp32)).transpose()?;
         let scores = scores.iter().flat_map(|tensor| floats(&tensor.data)).collect();
-        let other = |spec: &TensorSpec| Ok(as_declared(spec, find(&spec.name, spec.datatype)?));
-        let others = self.bundle.other_outputs(self.role).iter().map(other);
+        let rank = |place: usize, spec: &TensorSpec| match spec.shape.len() {
+            0 => Some(self.bundle.others(self.example?)?.get(place)?.shape.len()),
+            declared => Some(declared),
+        };
+        let other = |(place, spec): (_, &TensorSpec)| {
+            Ok(with_rank(rank(place, spec), find(&spec.name, spec.datatype)?))
+        };
+        let others = self.bundle.other_outputs(self.role).iter().enumerate().map(other);
         self.bundle.output(self.role, scores, &others.collect::<Result<Vec<_>>>()?)
     }
 }
 
-/// MLServer gives a list of numbers a second dimension, which the model's own output does not have.
-fn as_declared<'a>(spec: &TensorSpec, tensor: &'a Tensor<Vec<u8>>) -> Tensor<&'a [u8]> {
-    let has_one_more = tensor.shape.len() == spec.shape.len() + 1 && !spec.shape.is_empty();
-    let shape = tensor.shape.strip_suffix(&[1]).filter(|_| has_one_more).unwrap_or(&tensor.shape);
+/// MLServer gives a number or a list more dimensions than the model's own output has.
+fn with_rank(rank: Option<usize>, tensor: &Tensor<Vec<u8>>) -> Tensor<&[u8]> {
+    let split = rank.and_then(|it| tensor.shape.split_at_checked(it));
+    let own = split.filter(|(_, added)| added.iter().all(|&it| it == 1));
+    let shape = own.map_or(&tensor.shape[..], |it| it.0);
     Tensor { shape: shape.to_vec(), data: &tensor.data }
 }
 
