@@ -9,6 +9,7 @@ from backends import Triton
 from backends.stand_in import StandIn, Status
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
+from open_bugs import final_check, open_bug
 from test_backends import answered_by
 from test_self_checks import is_in, start_behind, status
 from wrong_servers import wait_for_links
@@ -108,3 +109,19 @@ def test_a_server_whose_backend_was_wrong_stays_out_when_that_goes_down(nodes, i
     backend.error = None
     wait_until(lambda: backend.failures > 200, "some checks")
     assert answered_by(fleet, images[:1]) is None and ON_CPU not in status(nodes)[1]
+
+
+@open_bug("it may harm only four backends, and until then looks like one that harms them all")
+def test_a_good_input_that_meets_three_errors_by_chance_is_not_quarantined(nodes, images):
+    class Unlucky(StandIn):
+        def scores(self, name, inputs):
+            if is_in(inputs, images[0]) and next(tries) < 3:
+                raise Status(500)
+            return super().scores(name, inputs)
+
+    tries = count()
+    nodes.run("deploy", DEMO_BUNDLE)
+    start_behind(nodes, [Unlucky(DEMO_BUNDLE)])
+    fleet, query = nodes.frontend(), json_request(images[:1])
+    reasons = [request(fleet, INFER, query)[1].get("reason") for _ in range(4)]
+    final_check("quarantined" not in reasons, reasons)

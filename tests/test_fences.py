@@ -15,6 +15,7 @@ from clients import INFER, json_request, request
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
 from handmade import export
+from open_bugs import final_check, open_bug
 from relays import OTHER_OUTPUTS, RECHECK, RUN, Meddler, Misreader, WrongOnLabels, from_its_tag
 from test_known_answers import MISSES, on, scores, server_on
 from variants import constant, ending_in, node
@@ -356,6 +357,22 @@ def test_so_it_is_if_it_is_only_slightly_wrong(nodes, deployed):
         lambda: checks(frontend, "agreed") > 20 or checks(frontend, "differed"), "checks", frontend
     )
     assert checks(frontend, "differed") > 0
+
+
+@open_bug("at a step, rounding can do as much as a nudge of the input")
+def test_so_it_is_if_its_model_has_a_step(nodes, images):
+    steps = [node("Floor", ["raw"], ["whole"]), node("Max", ["raw", "whole"], ["scores"])]
+    nodes.run("deploy", ending_in(nodes.folder / "fashion.onnx", steps, ["scores"]))
+    start(nodes, "rare", Meddler(by=0.001), "--inference-threads=2")
+    start_sound(nodes, 1)
+    wait_for_links(frontend := nodes.frontend(), 2)
+
+    def has_checked() -> bool:
+        scores(frontend, images[:100])
+        return checks(frontend, "agreed") > 20 or checks(frontend, "differed")
+
+    wait_until(has_checked, "checks")
+    final_check(checks(frontend, "differed") > 0, checks(frontend, "agreed"))
 
 
 def test_a_fleet_that_moves_to_other_processors_loses_no_server(nodes, deployed):
