@@ -50,7 +50,6 @@ def test_so_does_one_that_proxies_fill(nodes):
     final_check(missed < 0.9, missed)
 
 
-@open_bug("responses cannot be kept for ever")
 def test_a_client_that_stops_reading_for_long_loses_no_response(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.server().ready()

@@ -100,7 +100,8 @@ impl Proxy {
     async fn peek_http(&self, head: &Parts, body: &Bytes, due: &Due) -> Option<Peeked> {
         let encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING)).ok()?;
         let timeout_in = |it: &Bytes| http::peek_timeout(head, it);
-        let body = self.enough_of(body, encoding, due, timeout_in).await;
+        let is_enough = |start: &Bytes| http::has_all_json(head, start);
+        let body = self.enough_of(body, encoding, due, timeout_in, is_enough).await;
         let timeout = match http::json_in_doubt(head, &body) {
             Some(it) => {
                 let found = LARGE.run(self.patience(), move || json::timeout(&it)).await;
@@ -128,7 +129,7 @@ impl Proxy {
             let Peeked { model, timeout, .. } = grpc::peek(start);
             timeout.filter(|_| !model.is_empty())
         };
-        let message = self.enough_of(&message, encoding, due, timeout_in).await;
+        let message = self.enough_of(&message, encoding, due, timeout_in, |_| false).await;
         // Each of these methods' messages begins with its model's name.
         let has_model = head.uri.path().contains("/Model");
         let peeked = if has_model { grpc::peek(&message) } else { Peeked::default() };
@@ -143,9 +144,13 @@ impl Proxy {
         encoding: Encoding,
         due: &Due,
         timeout_in: impl Fn(&Bytes) -> Option<Duration>,
+        is_enough: impl Fn(&Bytes) -> bool,
     ) -> Bytes {
+        if let Some(whole) = encoding.decode_if_light(body) {
+            return whole;
+        }
         let start = encoding.start_of(body);
-        if encoding == Encoding::Identity || timeout_in(&start).is_some() {
+        if is_enough(&start) || timeout_in(&start).is_some() {
             return start;
         }
         let plain = Box::pin(self.plain(body, encoding)).await;

@@ -21,6 +21,9 @@ use crate::{Limits, MAX_TIMEOUT, Origin};
 
 /// Room for a message's model, id and parameters.
 const START_BYTES: usize = 2 << 10;
+/// A body of at most the first size, which holds at most the second, is decompressed in less time than
+/// it takes to hand it to another thread.
+const LIGHT_BYTES: (usize, usize) = (4 << 10, 16 << 10);
 /// What a request holds at least while it is under way, apart from its body.
 const REQUEST_BYTES: usize = 16 << 10;
 /// What is set aside for the piece of a body that is being read.
@@ -162,12 +165,23 @@ impl Encoding {
 
     /// As much of the start as can be had in microseconds, and so on the runtime's thread.
     pub fn start_of(self, body: &Bytes) -> Bytes {
-        if self == Self::Identity {
-            return body.clone();
+        if let Some(whole) = self.decode_if_light(body) {
+            return whole;
         }
         let (packed, mut plain) = (&body[..body.len().min(START_BYTES)], Vec::new());
         _ = self.decoder(packed).take(START_BYTES as u64).read_to_end(&mut plain);
         plain.into()
+    }
+
+    /// All of it, if that too takes only microseconds and it is sound.
+    pub fn decode_if_light(self, body: &Bytes) -> Option<Bytes> {
+        if self == Self::Identity {
+            return Some(body.clone());
+        }
+        let (most, mut plain) = (LIGHT_BYTES.1, Vec::new());
+        let decoder = (body.len() <= LIGHT_BYTES.0).then(|| self.decoder(body))?;
+        let length = decoder.take(most as u64 + 1).read_to_end(&mut plain).ok()?;
+        (length <= most).then(|| plain.into())
     }
 
     fn decoder(self, body: &[u8]) -> Box<dyn Read + '_> {

@@ -17,6 +17,7 @@ use crate::gate::Gate;
 use crate::memory::account::charge;
 use crate::memory::budget::{Charge, NO_TOKEN};
 use crate::memory::{Lease, Memory};
+use crate::shortage;
 use crate::socket::reads::ReadState;
 
 /// The calls that a connection may have open before it has shown a token.
@@ -139,6 +140,7 @@ impl Pools {
         let pool = if state.is_authorized { &self.calls } else { &self.unproven_calls };
         let _of_token = state.holder.as_ref().map(|it| it.calls.clone());
         let held = _of_token.as_ref().map_or(0, Arc::strong_count);
+        shortage::note(SPARE_CALLS - self.calls.available_permits(), SPARE_CALLS);
         let has_room = !is_kept_for_others(pool, SPARE_CALLS, held);
         let _permit = has_room.then(|| pool.clone().try_acquire_owned().ok())??;
         Some(SpareCall { _permit, _of_token })

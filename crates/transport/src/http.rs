@@ -124,6 +124,11 @@ pub fn json_in_doubt(head: &Parts, body: &Bytes) -> Option<Bytes> {
     (is_infer(head.uri.path()) && quick_timeout(json).is_none()).then(|| body.slice_ref(json))
 }
 
+/// Whether only raw tensors follow this `start` of a body, so that it can hide no `timeout`.
+pub fn has_all_json(head: &Parts, start: &[u8]) -> bool {
+    json_length(head).is_some_and(|length| length <= start.len())
+}
+
 fn json_in<'a>(head: &Parts, body: &'a [u8]) -> &'a [u8] {
     json_length(head).and_then(|length| body.get(..length)).unwrap_or(body)
 }

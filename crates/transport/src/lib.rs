@@ -35,6 +35,7 @@ mod origin;
 pub mod relay;
 pub mod runtime;
 mod service;
+mod shortage;
 mod socket;
 mod stream;
 mod supervisor;

@@ -1,5 +1,5 @@
-//! Closes connections: in a drain, or when they stand still, leave responses unread or lose their token.
-//! Each has a task of its own for that, so that its requests pay for no timer.
+//! Closes connections: in a drain, or when they stand still, lose their token, or leave responses
+//! unread in room that is needed. Each has a task of its own for that, so that its requests pay for no timer.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use hyper::HeaderMap;
 use tokio::sync::{Semaphore, watch};
 
 use crate::connection::{Activity, Connection, State};
+use crate::shortage::Shortages;
 use crate::timeout::oversleep;
 use crate::{MAX_TIMEOUT, Protocol};
 
@@ -58,7 +59,7 @@ impl Supervisor {
             _ = connection.closing.set(Instant::now());
             connection.charge.task.wake();
         };
-        let mut next_check = FIRST_CHECK.min(patience / 4);
+        let (mut next_check, mut shortages) = (FIRST_CHECK.min(patience / 4), Shortages::from_now());
         loop {
             let is_open = !connection.closing.initialized();
             let paused = tokio::select! {
@@ -81,7 +82,12 @@ impl Supervisor {
             let is_shared = protocol == Protocol::Grpc || state.is_upgraded;
             let to_read = if is_shared { patience + SHARED_PATIENCE } else { patience };
 
-            state.is_cut_off = is_sending && since_sent >= to_read + paused;
+            let is_in_the_way = shortages.take()
+                || self.is_crowded()
+                || !is_open
+                || !state.is_authorized
+                || has_lost_its_token;
+            state.is_cut_off = is_in_the_way && is_sending && since_sent >= to_read + paused;
             if let Some(closing) = connection.closing.get().map(Instant::elapsed) {
                 let is_done =
                     !is_sending && idle.min(since_sent).min(closing) >= 4 * LINGER + paused;
@@ -96,8 +102,12 @@ impl Supervisor {
         }
     }
 
+    fn is_crowded(&self) -> bool {
+        self.slots.available_permits() <= self.few_slots
+    }
+
     fn should_close(&self, state: &State, idle: Duration, has_lost_its_token: bool) -> bool {
-        let is_crowded = self.slots.available_permits() <= self.few_slots;
+        let is_crowded = self.is_crowded();
         let has_calls = state.is_upgraded || state.count(Activity::Call) > 0;
         has_lost_its_token && (is_crowded || has_calls)
             || is_crowded && idle >= self.read_timeout

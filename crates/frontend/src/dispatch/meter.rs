@@ -114,6 +114,13 @@ impl Entry {
         Arc::new(Self { meter: meter.clone(), arrived, open })
     }
 
+    /// For a request that fails before it is parsed, though it `declared` its rows.
+    pub fn has_rows(&self, declared: Option<i64>, most: u32) {
+        if let (Some((rows, _)), Some(declared)) = (&mut *self.open.lock().unwrap(), declared) {
+            *rows = declared.clamp(1, most.into()) as usize;
+        }
+    }
+
     pub fn is_for(
         &self,
         bundle: &Arc<Bundle>,

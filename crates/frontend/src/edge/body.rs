@@ -55,6 +55,12 @@ impl Edge {
             return Ok(body);
         }
         let unpack = async move {
+            let (body, encoding) = match encoding.decode_if_light(&body) {
+                Some(plain) if encoding != Encoding::Identity => {
+                    (self.memory_of(caller.tenant).hold(plain)?, Encoding::Identity)
+                }
+                _ => (body, encoding),
+            };
             let allowed = match peek(&encoding.start_of(&body)) {
                 Allowed::Usually(timeout) if encoding == Encoding::Identity => {
                     Allowed::Known(timeout)

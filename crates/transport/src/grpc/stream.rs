@@ -1,8 +1,11 @@
 //! `ModelStreamInfer`: many requests in one call, each with its own deadline and its own outcome.
 
+use std::collections::VecDeque;
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{Fuse, FusedFuture};
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt, stream};
 use hyper::body::Frame;
@@ -16,6 +19,7 @@ pub use super::reader::{Reader, Received};
 use super::{PREFIX_BYTES, RequestBody, Response, ending, framed, respond};
 use crate::connection::SpareCall;
 use crate::error::{Error, Reason};
+use crate::shortage::Shortages;
 use crate::timeout::within;
 use crate::{Connection, Due, charged};
 
@@ -102,12 +106,27 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
     let (mut named, mut nameless) = (FuturesUnordered::new(), FuturesOrdered::new());
     // Each request counts as an open call. If there is no room for one, the next waits for it to end.
     let mut at_once = AT_ONCE;
+    // While its client does not read, neither does the stream, but the requests under way go on.
+    let (mut finished, mut sending) = (VecDeque::new(), pin!(Fuse::terminated()));
 
-    while ending.is_none() || named.len() + nameless.len() > 0 {
-        let is_reading = ending.is_none() && named.len() + nameless.len() < at_once;
+    loop {
+        if sending.is_terminated()
+            && let Some(response) = finished.pop_front()
+        {
+            sending.set(send(&client, response, patience).fuse());
+        }
+        let (under_way, is_sending) = (named.len() + nameless.len(), !sending.is_terminated());
+        if ending.is_some() && under_way == 0 && !is_sending {
+            break;
+        }
+        let is_reading = ending.is_none() && under_way < at_once && !is_sending;
         let response = tokio::select! {
             biased;
             () = client.closed() => break,
+            sent = &mut sending, if is_sending => {
+                sent?;
+                continue;
+            }
             Some(response) = nameless.next() => response,
             Some(response) = named.next() => response,
             error = &mut forbidden, if ending.is_none() => {
@@ -131,12 +150,25 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
                 continue;
             }
         };
-        if within(patience, client.send(response)).await.is_none() {
+        finished.push_back(response);
+    }
+    ending.unwrap_or(Ok(()))
+}
+
+/// Waits for the client to read, until it has been `patience` about that in a [shortage](crate::shortage).
+async fn send(
+    client: &mpsc::Sender<Finished>,
+    response: Finished,
+    patience: Duration,
+) -> Result<(), Error> {
+    let (mut sending, mut shortages) = (pin!(client.send(response)), Shortages::from_now());
+    while within(patience, &mut sending).await.is_none() {
+        if shortages.take() {
             let advice = "the stream's responses were left unread; read them as they come";
             return Err(Error::new(Reason::Stalled, advice));
         }
     }
-    ending.unwrap_or(Ok(()))
+    Ok(())
 }
 
 fn spare_call(connection: &Connection) -> Option<SpareCall> {

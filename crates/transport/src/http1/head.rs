@@ -12,7 +12,7 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, Request, StatusCode, Uri, Version};
 
 use crate::body::Encoding;
-use crate::http::{is_infer, json_length, peek_timeout};
+use crate::http::{has_all_json, is_infer, json_length, peek_timeout};
 use crate::json::quick_timeout;
 
 pub const MOST_HEADERS: usize = 100;
@@ -84,7 +84,11 @@ impl Head {
             Encoding::Identity => {
                 quick_timeout(body.get(..json_length(&self.parts).unwrap_or(length))?)
             }
-            packed => peek_timeout(&self.parts, &packed.start_of(&body)).map(Some),
+            packed => {
+                let start = packed.start_of(&body);
+                let timeout = peek_timeout(&self.parts, &start);
+                (timeout.is_some() || has_all_json(&self.parts, &start)).then_some(timeout)
+            }
         }
     }
 
@@ -144,7 +148,7 @@ mod tests {
 
     #[test]
     fn a_compressed_request_shows_a_timeout_at_its_start_and_may_hide_one_further_in() {
-        for (padding, expected) in [(0, SHOWN), (10_000, None)] {
+        for (padding, expected) in [(0, SHOWN), (10_000, SHOWN), (20_000, None)] {
             let (plain, mut packed) = (" ".repeat(padding) + BODY, Vec::new());
             let mut packer = flate2::read::GzEncoder::new(plain.as_bytes(), Default::default());
             packer.read_to_end(&mut packed).unwrap();

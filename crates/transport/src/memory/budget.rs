@@ -15,10 +15,10 @@ use std::time::{Duration, Instant};
 
 use futures::task::AtomicWaker;
 
-use crate::Protocol;
 use crate::error::Error;
 use crate::memory::Memory;
 use crate::memory::account::{Account, charge};
+use crate::{Protocol, shortage};
 
 /// An idle connection holds about this much: by HTTP/1, and by HTTP/2.
 const HTTP_BYTES: usize = 4 << 10;
@@ -151,6 +151,9 @@ impl Budget {
 
     fn has_room(&self, level: Level, holder: &Arc<AtomicUsize>) -> bool {
         let is_below = |level| self.held.load(Relaxed) < level as usize * self.part;
+        if !is_below(Level::Window) {
+            shortage::note_refusal();
+        }
         let holds_less_than = |parts| holder.load(Relaxed) < parts * self.part;
         if holder.load(Relaxed) < FEW_CONNECTIONS_BYTES && is_below(Level::FewConnections) {
             true
@@ -226,7 +229,11 @@ impl Charge {
         let budget = &self.budget;
         let has_room = budget.has_room(Level::Window, &self.state.lock().unwrap().holder);
         let most = if has_room { PARTS / 2 * budget.part } else { 0 };
-        most.saturating_sub(budget.windows.load(Relaxed))
+        let room = most.saturating_sub(budget.windows.load(Relaxed));
+        if room == 0 {
+            shortage::note_refusal();
+        }
+        room
     }
 
     pub fn set_window(&self, window: WindowBytes) {

@@ -9,9 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
-use crate::Limits;
 use crate::error::{Error, Reason};
 use crate::memory::account::Account;
+use crate::{Limits, shortage};
 
 /// Bodies above this may not use the last quarter of the memory, so that a flood of large
 /// uploads cannot shut out ordinary queries.
@@ -122,6 +122,7 @@ impl Memory {
         } else {
             self.for_large().min(self.held().saturating_add(self.left_in_process()))
         };
+        shortage::note(self.held() + bytes, self.limit);
         let grown = |held| Some(held + bytes).filter(|&held| held <= limit);
         if self.held.fetch_update(Relaxed, Relaxed, grown).is_err() {
             let (whose, flag) = match self.whole {

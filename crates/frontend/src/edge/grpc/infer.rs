@@ -1,5 +1,7 @@
 //! Converts `ModelInfer`'s messages to a request and from a reply.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::future::Either;
 use tailcut_bundle::Datatype;
@@ -36,7 +38,7 @@ pub(super) async fn answer(
 ) -> Result<Bytes, Error> {
     let size = if message.len() <= SMALL_BYTES { Work::Tensor } else { Work::LargeTensor };
     let work = (message.len() > LIGHT_BYTES).then_some(size);
-    let (catalog, whole) = (edge.catalog.clone(), message.clone());
+    let (catalog, whole, entry) = (edge.catalog.clone(), message.clone(), Arc::downgrade(&caller.entry));
     let (earlier, max_batch) = (caller.earlier_bundle(0), edge.settings.max_batch);
     let sooner = || {
         let Peeked { model, timeout: own, .. } = peek(&message);
@@ -48,8 +50,10 @@ pub(super) async fn answer(
         if asked.model_name.contains(',') {
             return Ok(Either::Right(asked));
         }
-        let model = catalog.model(&asked.model_name)?;
-        let target = Target::new(&model, given(&asked.model_version), earlier)?;
+        let target =
+            || Target::new(&*catalog.model(&asked.model_name)?, given(&asked.model_version), earlier);
+        let rows = asked.inputs.first().and_then(|it| it.shape.first().copied());
+        let target = target().inspect_err(|_| _ = entry.upgrade().map(|it| it.has_rows(rows, max_batch)))?;
         request("", target, &asked, max_batch).map(Either::Left)
     };
     match edge.parse(work, caller, sooner, parse).await? {

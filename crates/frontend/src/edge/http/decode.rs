@@ -104,6 +104,13 @@ fn wrong_json_length() -> Error {
     )
 }
 
+/// The first number of the first `shape`, for a request that is not to be parsed.
+pub fn declared_rows(json: &[u8]) -> Option<i64> {
+    let (_, rest) = json.split_at(memchr::memmem::find(json, br#""shape""#)?);
+    let first = rest[..rest.len().min(256)].split(|it| b"[,]".contains(it)).nth(1)?;
+    serde_json::from_slice(first).ok()
+}
+
 pub fn request(
     target: Target,
     body: &Bytes,

@@ -28,7 +28,7 @@ use tailcut_transport::body::Encoding;
 use tailcut_transport::digest::ContentDigest;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::http::{
-    JSON_LENGTH, Response, describe, longest_timeout, peek_timeout, to_json,
+    JSON_LENGTH, Response, describe, has_all_json, longest_timeout, peek_timeout, to_json,
 };
 use tailcut_transport::{Origin, Service};
 
@@ -160,16 +160,20 @@ async fn answer(
     let (mut encoding, mut target) = (Encoding::Identity, None);
     if route.infers() {
         check_headers(&head.headers)?;
+        encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
         if let (Action::Infer, Some(model)) = (route.action, route.model) {
             head.uri.query().map_or(Ok(()), check_query)?;
-            target = Some(edge.target(model, route.version, caller.earlier_bundle(0))?);
+            let found = edge.target(model, route.version, caller.earlier_bundle(0));
+            target = Some(found.inspect_err(|_| {
+                let rows = decode::declared_rows(&encoding.start_of(&body));
+                caller.entry.has_rows(rows, edge.settings.max_batch);
+            })?);
         }
-        encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
     }
     let peek =
         |start: &Bytes| match (peek_timeout(head, start), edge.usual_timeout_at(head, route.model))
         {
-            (None, usual) if route.action == Action::Infer && encoding != Encoding::Identity => {
+            (None, usual) if route.action == Action::Infer && !has_all_json(head, start) => {
                 Allowed::Usually(usual)
             }
             (timeout, usual) => Allowed::Known(timeout.unwrap_or(usual)),
