@@ -250,6 +250,9 @@ impl State {
             (Refusal::Deadline, _) => {
                 "no frontend answered in time; retry, or allow a longer `timeout`".into()
             }
+            (Refusal::Overloaded, _) => {
+                "more is sent to the frontends than reaches them in time; retry later, or send less".into()
+            }
             (_, Some((address, why))) => format!("no frontend is in reach; {address}: {why}"),
             (_, None) => {
                 "no frontend is in reach; check that their names have addresses".to_owned()

@@ -86,6 +86,13 @@ impl<S: Service> Acceptor<S> {
             tokio::spawn(vital(async move { this.gate.run(|| this.service.catch_up()).await }));
         tokio::select! {
             _ = join_all(ports.iter().map(|port| acceptor.accept(port))) => {}
+            () = async {
+                let mut swamped = acceptor.gate.swamped.subscribe();
+                while swamped.changed().await.is_ok() {
+                    let is_shut = *swamped.borrow_and_update() && crate::x("shut").is_some();
+                    ports.iter().filter(|it| it.protocol == Protocol::Http).for_each(|it| it.listener.set_shut(is_shut));
+                }
+            } => {}
             () = shutdown => {}
         }
         // Connections that wait in a backlog may hold requests, so they are served.

@@ -102,9 +102,18 @@ impl Due {
 
     pub(crate) fn check_before_write(&self) -> Result<(), Error> {
         let outcome = self.check();
-        let callbacks = std::mem::take(&mut self.state().callbacks);
-        callbacks.into_iter().for_each(|callback| callback(outcome.as_ref().err()));
+        self.has_left(outcome.as_ref().err());
         outcome
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Instant> {
+        self.state().deadline
+    }
+
+    /// Its answer has, or else this `refusal`.
+    pub(crate) fn has_left(&self, refusal: Option<&Error>) {
+        let callbacks = std::mem::take(&mut self.state().callbacks);
+        callbacks.into_iter().for_each(|callback| callback(refusal));
     }
 
     /// Whether the request may have had time left, for all that we know.

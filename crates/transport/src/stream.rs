@@ -148,11 +148,25 @@ impl<S: ClientIo> Stream<S> {
         self.0.lock().unwrap().skipped.take()
     }
 
-    /// Writes a response. Tokio's budget must not put that off, since the clock has been looked at.
-    pub async fn respond(mut self: &Self, head: &[u8], body: &[u8]) -> io::Result<()> {
-        let sent_early = std::mem::take(&mut self.0.lock().unwrap().sent_early);
+    /// Writes a response, or nothing if it is too late to begin by the `deadline`: that is `TimedOut`.
+    /// Tokio's budget must not put the write off, since the clock has been looked at.
+    pub async fn respond(
+        mut self: &Self,
+        head: &[u8],
+        body: &[u8],
+        deadline: Option<Instant>,
+    ) -> io::Result<()> {
+        let head = &head[self.0.lock().unwrap().sent_early..];
+        let begin = |cx: &mut Context| {
+            let state = &mut *self.0.lock().unwrap();
+            let written = state.socket.poll_write_by(cx, &[head, body].map(io::IoSlice::new), deadline)?;
+            state.sent_early = 0;
+            Poll::Ready(io::Result::Ok(if let Poll::Ready(bytes) = written { bytes } else { 0 }))
+        };
+        let mut rest = Buf::chain(head, body);
+        rest.advance(tokio::task::unconstrained(poll_fn(begin)).await?);
         let write = async {
-            self.write_all_buf(&mut Buf::chain(&head[sent_early..], body)).await?;
+            self.write_all_buf(&mut rest).await?;
             self.flush().await
         };
         tokio::task::unconstrained(write).await

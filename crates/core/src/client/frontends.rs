@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use rustc_hash::FxSeededState;
 
+use super::in_transit::InTransit;
 use super::round_trip::RoundTrip;
 use super::{Action, FromClient, Payload};
 use crate::backoff::retry_after;
@@ -71,6 +72,7 @@ pub struct Frontend {
     /// When the ping left that it has not answered.
     pub pinged_at: Option<Time>,
     pub round_trip: RoundTrip,
+    pub in_transit: InTransit,
     pub point: Point,
     pub is_remote: bool,
     lags: bool,
@@ -99,6 +101,7 @@ impl Frontend {
             last_heard: now,
             pinged_at: None,
             round_trip: RoundTrip::default(),
+            in_transit: InTransit::default(),
             point: Point::default(),
             is_remote: false,
             lags: false,
@@ -152,6 +155,7 @@ impl Frontend {
         let is_first = !std::mem::replace(&mut self.has_spoken, true);
         self.failures = 0;
         let took = now - self.pinged_at.take()?;
+        if super::x("alive").is_some() { self.in_transit.forget_until(now - took); }
         if was == State::Silent {
             self.recovers_until = now + took.min(LONGEST_REST);
             self.rests_until = self.rests_until.max(self.recovers_until);
@@ -212,6 +216,12 @@ impl Frontends {
 
     pub fn healths(&self, now: Time) -> impl Iterator<Item = Health> {
         self.connected.iter().map(move |frontend| frontend.health(now))
+    }
+
+    /// The calls that are on the network, for all we know. Those for a frozen frontend are not.
+    pub fn calls_in_transit(&self, now: Time) -> usize {
+        let heard = self.connected.iter().filter(|it| it.state != State::Silent || now - it.last_heard < Duration::from_millis(super::x("quiet").unwrap_or(100.) as u64));
+        heard.map(|it| it.in_transit.len()).sum()
     }
 
     /// Among the healthiest that are no worse than `worst`, in our zone if possible, the less busy of two. That spreads the
@@ -293,6 +303,7 @@ impl Frontends {
         frontend.state = State::Down { retry_at: now + wait };
         frontend.failures = frontend.failures.saturating_add(1);
         (frontend.link, frontend.open_calls, frontend.pinged_at) = (fresh, 0, None);
+        frontend.in_transit = InTransit::default();
         if was_well {
             out.extend(frontend.connect(now));
         }

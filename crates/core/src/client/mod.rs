@@ -10,6 +10,7 @@ mod api;
 mod budget;
 mod calls;
 mod frontends;
+mod in_transit;
 mod round_trip;
 
 use std::collections::VecDeque;
@@ -23,6 +24,7 @@ use round_trip::RoundTrip;
 
 use crate::Time;
 use crate::frontend::Refusal;
+use crate::frontend::congestion::Congestion;
 use crate::protocol::LinkId;
 
 /// Any less, and the scheduler's hiccups would pass for stalls.
@@ -62,6 +64,7 @@ pub struct Client<C: Payload> {
     frontends: Frontends,
     calls: Calls<C>,
     budget: Budget,
+    congestion: Congestion,
     stats: Stats,
     actions: VecDeque<Action<C>>,
 }
@@ -106,6 +109,7 @@ impl<C: Payload> Client<C> {
             frontends: Frontends::new(config.seed),
             calls: Calls::new(),
             budget: Budget::new(),
+            congestion: Congestion::default(),
             stats: Stats::default(),
             actions: VecDeque::new(),
         }
@@ -115,8 +119,14 @@ impl<C: Payload> Client<C> {
     pub fn handle(&mut self, event: Event<C>, now: Time) {
         match event {
             Event::Call { id, caller, request, arrived, timeout } => {
-                self.calls.add(id, Call::new(caller, request, arrived, timeout));
                 self.stats.calls += 1;
+                let allowed = timeout.unwrap_or(self.usual_timeout).mul_f32(x("A").unwrap_or(0.25));
+                let count = || (self.frontends.calls_in_transit(now) as f32 * x("M").unwrap_or(1.) + self.calls.len() as f32 * x("O").unwrap_or(0.)) as usize;
+                if self.congestion.sheds(allowed, count, now) {
+                    let outcome = Err(Refusal::Overloaded);
+                    return self.actions.push_back(Action::Respond { caller, outcome });
+                }
+                self.calls.add(id, Call::new(caller, request, arrived, timeout));
                 self.budget.earn(self.calls.len());
                 self.move_on(id, now);
                 if self.frontends.upkeep_is_due(now) {
@@ -162,6 +172,18 @@ impl<C: Payload> Client<C> {
         let Some(frontend) = self.frontends.get_mut(link) else { return };
         frontend.last_heard = now;
         self.budget.heard();
+        let word = match message {
+            FromFrontend::Alive { .. } => None,
+            FromFrontend::Receipt { id, held, .. } => Some((id, held)),
+            FromFrontend::Response { id, .. } | FromFrontend::Unknown { id, .. } => Some((id, Duration::ZERO)),
+        };
+        if let Some((id, held)) = word
+            && let Some((sent_at, timeout)) = frontend.in_transit.arrive(id)
+        {
+            let trip = (now - sent_at).saturating_sub(held);
+            let times = [timeout.mul_f32(x("A").unwrap_or(0.25)), timeout.mul_f32(x("S").unwrap_or(0.25)), trip];
+            self.congestion.record(LinkId(id.0), times, now);
+        }
         // Any slower, and it was a stall.
         let is_usual = |took: &Duration| *took <= self.usual_timeout / 4;
         match message {
@@ -315,6 +337,7 @@ impl<C: Payload> Client<C> {
             {
                 expires
             }
+            None if x("P").is_some() && self.congestion.is_full() && now < frontend.last_heard + schedule.timeout / 2 => now + patience,
             None if self.budget.spend_ping(self.usual_timeout, now) => {
                 self.stats.pings += 1;
                 self.actions.push_back(frontend.ping(now));
@@ -377,6 +400,7 @@ impl<C: Payload> Client<C> {
         }
         self.stats.cross_zone += u64::from(frontend.is_remote);
         frontend.open_calls += 1;
+        frontend.in_transit.add(id, schedule.timeout, now);
         call.tried.push(frontend.link);
         call.open.push(frontend.link);
         (call.acknowledged, call.sent_at) = (false, now);
@@ -426,4 +450,12 @@ impl<C: Payload> Client<C> {
         let outcome = outcome.or_else(|ours| call.refusal.ok_or(ours));
         self.actions.push_back(Action::Respond { caller: call.caller, outcome });
     }
+}
+
+pub fn x(name: &str) -> Option<f32> {
+    static X: std::sync::LazyLock<Vec<(String, f32)>> = std::sync::LazyLock::new(|| {
+        let all = std::env::var("XX").unwrap_or_default();
+        all.split(',').map(|it| it.split_once('=').unwrap_or((it, "1"))).map(|(a, b)| (a.into(), b.parse().unwrap())).collect()
+    });
+    X.iter().find(|it| it.0 == name).map(|it| it.1)
 }

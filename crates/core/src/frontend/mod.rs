@@ -20,7 +20,7 @@ mod admission;
 mod api;
 mod checks;
 mod config;
-mod congestion;
+pub(crate) mod congestion;
 mod context;
 mod groups;
 mod isolation;

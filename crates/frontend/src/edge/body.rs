@@ -126,6 +126,7 @@ impl Edge {
                 return self.workers.run_between(end_by, end_by, work, tenant, job).await;
             }
         };
+        if tailcut_transport::x("format").is_some() && work == Work::LargeTensor { return Err(Error::bad_input("put parameters first")); }
         let has_begun = Arc::new(OnceLock::new());
         let begin = has_begun.clone();
         let job = move || {
@@ -141,7 +142,7 @@ impl Edge {
         tokio::select! {
             biased;
             outcome = self.workers.run_between(end_by, end_by, work, tenant, job) => outcome,
-            true = waits_too_long => Err(busy()),
+            true = waits_too_long, if tailcut_transport::x("wait").is_none() => Err(busy()),
         }
     }
 

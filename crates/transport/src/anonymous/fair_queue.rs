@@ -33,7 +33,7 @@ struct State {
 }
 
 /// Dropping it calls the next.
-pub(crate) struct Ticket<'a>(&'a FairQueue, (Peer, i64));
+pub(crate) struct Ticket<'a>(&'a FairQueue, pub (Peer, i64));
 
 impl FairQueue {
     pub fn join(&self, peer: Peer, first: First) -> Ticket<'_> {

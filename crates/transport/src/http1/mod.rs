@@ -5,6 +5,7 @@ mod body;
 mod head;
 
 use std::future::poll_fn;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -109,7 +110,10 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
         let (mut lease, mut progress) = (None, Progress::default());
         let mut head = match self.read_head(&mut lease).await {
             Ok(head) => head,
-            Err(refusal) => return self.write(refusal, Version::HTTP_11, true, After::Close).await,
+            Err(refusal) => {
+                _ = Box::pin(self.write(refusal, Version::HTTP_11, true, After::Close, None)).await;
+                return After::Close;
+            }
         };
         self.service.note_token(self.connection, &head.parts.headers);
         let is_followed = head.body_bytes.is_some_and(|it| it < self.stream.buffer().len() as u64);
@@ -118,32 +122,51 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
         origin.turn = turn;
 
         let body = Body::new(self.stream, &head, &mut progress);
-        let mut response = match self.early_refusal(&head, &origin) {
+        let response = match self.early_refusal(&head, &origin) {
             Some(refusal) => Box::pin(self.refuse(body, refusal)).await,
             None => {
                 let gone = self.stream.gone();
-                Box::pin(self.service.http(&mut head.parts, body, &mut origin, gone)).await
+                let (mut rest, mut skip, mut soonest) = (self.stream.buffer(), head.body_bytes, MAX_TIMEOUT);
+                let own = if crate::x("hold").is_some() { head.timeout(&rest).flatten().unwrap_or(MAX_TIMEOUT) } else { Duration::ZERO };
+                while let Some(length) = skip.filter(|&it| !own.is_zero() && it < rest.len() as u64) {
+                    rest = rest.slice(length as usize..);
+                    let Ok(Some(next)) = Head::parse(&rest) else { break };
+                    rest = rest.slice(next.bytes..);
+                    (soonest, skip) = (soonest.min(next.timeout(&rest).flatten().unwrap_or(MAX_TIMEOUT)), next.body_bytes);
+                }
+                drop(rest);
+                let by = origin.arrived + soonest - Duration::from_millis(3);
+                let work = Box::pin(self.service.http(&mut head.parts, body, &mut origin, gone));
+                if soonest < own { Box::pin(tokio::time::timeout_at(by.into(), work)).await.unwrap_or_else(|_| describe(&Error::overloaded("a request behind it is due"))) } else { work.await }
             }
         };
         let mut after = After::Upgrade;
         if response.status != StatusCode::SWITCHING_PROTOCOLS {
             let (stays, doubt) = self.look_behind(progress.is_done(), arrival, assumed).await;
+            let is_followed = !self.stream.buffer().is_empty();
+            let stays = stays && !(crate::x("pclose").is_some() && is_followed);
+            let stays = stays && !(response.status == StatusCode::TOO_MANY_REQUESTS && !is_followed && crate::x("close").is_some_and(|it| self.connection.gate.is_behind_by(it)));
             after = if stays && head.keeps_alive { After::NextRequest } else { After::Close };
             origin.due.add_doubt(doubt);
-            if response.status.is_success()
-                && let Err(late) = origin.due.check_before_write()
-            {
-                response = describe(&late);
-            }
         }
         let (version, has_body) = (head.parts.version, head.parts.method != Method::HEAD);
-        let mut writing = Box::pin(self.write(response, version, has_body, after));
-        if let Poll::Ready(after) = futures::poll!(&mut writing) {
-            return after;
+        let write = |response, by| Box::pin(self.write(response, version, has_body, after, by));
+        let is_answer = response.status.is_success();
+        let mut writing = write(response, origin.due.deadline().filter(|_| is_answer));
+        let (mut written, mut refusal) = (futures::poll!(&mut writing), None);
+        if matches!(&written, Poll::Ready(Err(error)) if error.kind() == ErrorKind::TimedOut)
+            && let Err(late) = origin.due.check()
+        {
+            writing = write(describe(refusal.insert(late)), None);
+            written = futures::poll!(&mut writing);
+        }
+        if is_answer {
+            origin.due.has_left(refusal.as_ref());
         }
         // A client that is slow to read must not keep the request's memory.
         drop((head, origin));
-        writing.await
+        let written = if let Poll::Ready(written) = written { written } else { writing.await };
+        written.map_or(After::Close, |()| after)
     }
 
     async fn refuse(&self, mut body: Body<'_, T>, refusal: Error) -> Response {
@@ -260,15 +283,15 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
         version: Version,
         has_body: bool,
         after: After,
-    ) -> After {
+        deadline: Option<Instant>,
+    ) -> io::Result<()> {
         let (head, body) = match (after, version) {
             (After::Close, _) => response.header("connection", "close"),
             (_, Version::HTTP_10) => response.header("connection", "keep-alive"),
             _ => response,
         }
         .encode(version);
-        let written = self.stream.respond(&head, if has_body { &body } else { &[] }).await;
-        written.map_or(After::Close, |()| after)
+        self.stream.respond(&head, if has_body { &body } else { &[] }, deadline).await
     }
 }
 

@@ -81,6 +81,29 @@ impl Socket {
         }
     }
 
+    /// A pause between the look at the clock and the system call makes an answer late, so nothing is there.
+    fn poll_send(&mut self, cx: &mut Context, bufs: &[IoSlice], deadline: Option<Instant>) -> Poll<io::Result<usize>> {
+        loop {
+            let Poll::Ready(mut ready) = self.fd.poll_write_ready(cx)? else {
+                if self.writing == Writing::Free {
+                    self.writing = Writing::Blocked;
+                }
+                return Poll::Pending;
+            };
+            if let Ok(written) = ready.try_io(|fd| {
+                if let (Some(by), Some(_)) = (deadline, crate::x("rseq")) { return sys::send_by(fd.as_fd(), bufs, by); }
+                check(deadline)?;
+                Ok(sendmsg(fd, bufs, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
+            }) {
+                self.has_encrypted = bufs.iter().any(|it| it.first() == Some(&ENCRYPTED));
+                if std::mem::replace(&mut self.writing, Writing::Free) == Writing::Stuck {
+                    cx.waker().wake_by_ref();
+                }
+                return Poll::Ready(written);
+            }
+        }
+    }
+
     pub async fn first_byte(&self) -> io::Result<u8> {
         let mut byte = [0];
         let peek = |fd: &OwnedFd| Ok(rustix::net::recv(fd, &mut byte[..], RecvFlags::PEEK)?);
@@ -112,6 +135,26 @@ pub(crate) trait ClientIo: Io {
     fn plain(&mut self) -> Option<&mut Socket> {
         None
     }
+
+    /// Fails with `TimedOut` if the `deadline` has passed.
+    fn poll_write_by(
+        &mut self,
+        cx: &mut Context,
+        bufs: &[IoSlice],
+        deadline: Option<Instant>,
+    ) -> Poll<io::Result<usize>> {
+        if let Some(socket) = self.plain() {
+            return socket.poll_send(cx, bufs, deadline);
+        }
+        // What has been encrypted cannot be taken back.
+        check(deadline)?;
+        Pin::new(self).poll_write_vectored(cx, bufs)
+    }
+}
+
+fn check(deadline: Option<Instant>) -> io::Result<()> {
+    let is_late = deadline.is_some_and(|it| it <= Instant::now());
+    if is_late { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
 }
 
 impl ClientIo for TlsStream<Socket> {}
@@ -140,7 +183,7 @@ impl AsyncRead for Socket {
                     return Poll::Pending;
                 }
             }
-            let (before, room) = (Instant::now(), buf.remaining().min(this.arrivals.of_one_age()));
+            let (before, room) = (Instant::now(), buf.remaining().min(this.arrivals.of_one_age()).min(this.reads.left_in_turn().filter(|_| crate::x("first").is_some()).unwrap_or(usize::MAX)));
             let (start, is_limited) = (buf.filled().len(), room < buf.remaining());
             let Ok(received) = ready.try_io(|fd| receive(fd.as_fd(), this.is_tcp, buf, room, 0))
             else {
@@ -182,24 +225,7 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let this = self.get_mut();
-        loop {
-            let Poll::Ready(mut ready) = this.fd.poll_write_ready(cx)? else {
-                if this.writing == Writing::Free {
-                    this.writing = Writing::Blocked;
-                }
-                return Poll::Pending;
-            };
-            if let Ok(written) = ready.try_io(|fd| {
-                Ok(sendmsg(fd, bufs, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
-            }) {
-                this.has_encrypted = bufs.iter().any(|it| it.first() == Some(&ENCRYPTED));
-                if std::mem::replace(&mut this.writing, Writing::Free) == Writing::Stuck {
-                    cx.waker().wake_by_ref();
-                }
-                return Poll::Ready(written);
-            }
-        }
+        self.get_mut().poll_send(cx, bufs, None)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -23,6 +23,7 @@ impl Peer {
 
 pub(crate) struct ReadState {
     pub peer: Peer,
+    pub fd: i32,
     reads: Mutex<Reads>,
     /// For HTTP/1 in TLS, the only kind whose stamps we believe and whose bytes we do not all see.
     records: Mutex<Option<Box<Records>>>,
@@ -51,9 +52,11 @@ struct ReadTurn {
 }
 
 impl ReadState {
-    pub fn new(peer: Peer) -> Self {
+    #[allow(unsafe_code)]
+    pub fn unread(&self) -> i64 { (rustix::io::ioctl_fionread(unsafe { std::os::fd::BorrowedFd::borrow_raw(self.fd) }).unwrap_or(0) > 2048).into() }
+    pub fn new(fd: i32, peer: Peer) -> Self {
         let reads = Mutex::new(Reads { last: Arrival::at(Instant::now()), turn: None });
-        Self { peer, reads, records: None.into(), stamps: Stamps::Untried(FastTicks::new()).into() }
+        Self { fd, peer, reads, records: None.into(), stamps: Stamps::Untried(FastTicks::new()).into() }
     }
 
     /// When the bytes of the last read came, or those of the last turn.
