@@ -66,6 +66,8 @@ class Pipeline:
                 response = await line.response(is_last=len(self.owed) == 1)
                 exchange, waiting = self.owed.pop(0)
                 exchange.stamps, exchange.left = line.stamps(), line.left
+                if line.left and line.came:
+                    exchange.pipelined = [*line.waits, (line.left, line.came)]
                 if not waiting.done():
                     waiting.set_result(response)
         except (OSError, wire.Unasked) as error:

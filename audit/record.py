@@ -39,6 +39,8 @@ class Exchange:
     left: float | None = None
     # If it went through the tap: all the time for which its door kept it, handshakes included.
     tapped: list[Stretch] | None = None
+    # In a pipeline: the same by the kernel's clock, until the read that brought its response.
+    pipelined: list[Stretch] | None = None
     # An answer has these,
     echoed_id: str | None = None
     version: str | None = None

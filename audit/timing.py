@@ -83,7 +83,7 @@ class Deadlines:
         if exchange.marks is not None and not is_untold:
             yield from self._stale(exchange, life, spans, allowed_s)
         # The tap's clock starts sooner than the kernel's, before any handshake.
-        if exchange.tapped or not is_close:
+        if exchange.tapped or exchange.pipelined or not is_close:
             yield from self._loosely(exchange, spans, allowed_s)
 
     def _stale(self, exchange: Exchange, life: Life, spans: list[Span], allowed_s: float):
@@ -108,8 +108,9 @@ class Deadlines:
                 yield "nothing stale", f"was answered {late_s * 1000:.1f} ms late, after a freeze"
 
     def _loosely(self, exchange: Exchange, spans: list[Span], allowed_s: float):
-        clock = "tap" if exchange.tapped else "kernel" if exchange.stamps else "client"
-        times = exchange.tapped or [exchange.stamps or _by_the_client(exchange, spans)]
+        stamped = exchange.pipelined or (exchange.stamps and [exchange.stamps])
+        clock = "tap" if exchange.tapped else "kernel" if stamped else "client"
+        times = exchange.tapped or stamped or [_by_the_client(exchange, spans)]
         self.counts["requests timed loosely: by the client alone"] += clock == "client"
         late_s = sum(_length(_awake(*stretch, spans)) for stretch in times) - allowed_s
         if late_s > self.plan.grace_s:

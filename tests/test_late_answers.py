@@ -1,6 +1,7 @@
 """No answer leaves after its deadline, and each request gets one response, whatever brought it."""
 
 import contextlib
+import ctypes
 import hmac
 import itertools
 import json
@@ -21,6 +22,7 @@ from bare_grpc import INFERENCE, UNKNOWN_FRAME, BareGrpc, infer_message, pour
 from clients import connect, is_out_of_time, json_request, post_head, read_response
 from fleets import PATIENCE_S, frozen, wait_until
 from monitoring import metric
+from open_bugs import final_check, open_bug
 from proxies import running_proxy
 from secured import Secured
 from test_gone_clients import door_to, post, start  # noqa: F401
@@ -393,3 +395,37 @@ def test_a_call_whose_age_is_unknown_is_not_told_that_its_deadline_has_passed(fl
             sent = time.monotonic()
         reason = client.ending(call).get("reason")
     assert reason != "deadline" or time.monotonic() - sent > 3
+
+
+@open_bug("Linux has no write that fails after a given time")
+def test_a_pause_as_the_write_begins_makes_no_answer_late(start_fleet, images):
+    fleet, libc = start_fleet(policy="plain"), ctypes.CDLL(None)
+    [pid] = fleet.pids("frontends")
+    seize, interrupt, to_next_call, detach = 0x4206, 0x4207, 24, 17
+
+    def is_writing_an_answer() -> bool:
+        """Follows the second argument as that of `sendmsg`."""
+        with contextlib.suppress(OSError, OverflowError), open(f"/proc/{pid}/mem", "rb") as memory:
+            place = int(Path(f"/proc/{pid}/syscall").read_text().split()[2], 16) + 16
+            for _ in range(2):
+                place = int.from_bytes(os.pread(memory.fileno(), 8, place), "little")
+            return os.pread(memory.fileno(), 12, place) == b"HTTP/1.1 200"
+        return False
+
+    if libc.ptrace(seize, pid, None, None) or libc.ptrace(interrupt, pid, None, None):
+        pytest.skip("threads cannot be traced here")
+    with connect(fleet.http) as connection:
+        connection.sendall(query := post(json_request(images[:1], {"timeout": 3_000_000})))
+        give_up = time.monotonic() + PATIENCE_S
+        try:
+            while os.waitpid(pid, 0) and not is_writing_an_answer():
+                assert time.monotonic() < give_up
+                if select.select([connection], [], [], 0)[0]:
+                    assert read_response(connection)[0] != 200
+                    connection.sendall(query)
+                libc.ptrace(to_next_call, pid, None, None)
+            time.sleep(3)
+        finally:
+            libc.ptrace(detach, pid, None, None)
+        status, _ = read_response(connection)
+    final_check(status != 200, status)

@@ -21,6 +21,7 @@ from test_gone_clients import door_to, post  # noqa: F401
 from test_withdrawals import held_up, name_of
 
 TIMEOUT_S, GRACE_S = 0.005, 0.005
+GZIP = {"content-encoding": "gzip"}
 
 
 def holding_up(node, fifo):
@@ -184,6 +185,25 @@ def test_a_compressed_body_waits_no_longer_than_its_timeout(start_fleet, is_show
                 connection.sendall(post_head(len(bomb), "Content-Encoding: gzip") + bomb)
         reasons = [read_response(connection)[1]["reason"] for connection in crowd]
     assert {"deadline", "overloaded"} & set(reasons)
+
+
+def test_a_small_compressed_body_needs_no_other_thread(start_fleet, images):
+    fleet = start_fleet(policy="plain")
+    body = gzip.compress(json.dumps(json_request(images[:2], {"timeout": 30_000_000})).encode())
+    with held_up(*fleet.pids("frontends"), "starter"):
+        assert request(fleet, INFER, body, GZIP)[0] == 200
+
+
+def test_a_lone_compressed_body_is_not_refused_unread_while_its_thread_waits(start_fleet, images):
+    fleet = start_fleet(policy="plain", deadline_ms=50, read_timeout_ms=PATIENCE_S * 1000)
+    text = json.dumps(json_request(images[:1], {"timeout": 50_000_000}))
+    body = gzip.compress(text.rjust(2 << 20).encode(), 0)
+    with connect(fleet.http) as connection:
+        assert request(fleet, INFER, gzip.compress(bytes(50_000)), GZIP)[0] == 400
+        with held_up(*fleet.pids("frontends"), "starter"):
+            connection.sendall(post_head(len(body), "Content-Encoding: gzip") + body)
+            time.sleep(0.5)
+        assert read_response(connection)[0] == 200
 
 
 def test_a_first_request_in_tls_does_not_wait_for_the_thread_of_handshakes(tmp_path, images):

@@ -1,19 +1,45 @@
-"""Open bugs in when a response comes."""
+"""When a response comes: for several models, on a full network, and to a client that is slow."""
 
+import io
 import json
 import socket
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from urllib.request import urlopen
 
+from PIL import Image
+from tritonclient.grpc.service_pb2 import ModelInferRequest
+
+from bare_grpc import INFERENCE, BareGrpc, infer_message
 from clients import connect, request
-from fleets import DEMO_BUNDLE, ROOT, copy_of, wait_until
+from fleets import DEMO_BUNDLE, ROOT, copy_of, frozen, wait_until
+from monitoring import metric
+from odd_models import Hanging
 from open_bugs import final_check, open_bug
 from test_true_refusals import PHOTO
 
 
-@open_bug("one response cannot keep two deadlines")
+def test_a_quick_models_answer_does_not_wait_past_its_deadline_for_a_slow_one(nodes, tmp_path):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", Hanging().write(tmp_path / "linear"))
+    nodes.run("configure", "fashion", "--deadline-ms=8000")
+    nodes.server("--inference-timeout-ms=600000", lanes=4).ready()
+    fleet = nodes.frontend()
+
+    def results(colour: str) -> dict:
+        Image.new("RGB", (9, 9), colour).save(file := io.BytesIO(), "PNG")
+        _, body = request(fleet, "/classify?models=linear,fashion", file.getvalue())
+        return body.get("results", {})
+
+    wait_until(lambda: ["kind" in it for it in results("black").values()] == [True] * 2, "both")
+    found = wait_until(lambda: results("white"), "an answer")
+    assert found["fashion"]["kind"] == "exact"
+    assert "`fashion` had to leave" in found["linear"]["error"]
+
+
+@open_bug("no answer is given up to send another model's refusal in time")
 def test_a_hasty_models_outcome_does_not_wait_for_a_patient_ones(nodes, tmp_path):
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.run("deploy", copy_of(DEMO_BUNDLE, tmp_path / "hasty", model="hasty"))
@@ -30,13 +56,12 @@ def test_a_hasty_models_outcome_does_not_wait_for_a_patient_ones(nodes, tmp_path
     final_check(took < 0.05, took)
 
 
-def missed_on_a_full_network(nodes, client: str) -> float:
+def missed_on_a_full_network(nodes, client: str, packet_us=900) -> float:
     changes = ["duration_s=6", "warmup_s=2", "fleet.frontends=8", "fleet.servers=30"]
-    changes += ["traffic.qps=[[0,4800]]", "network.packet_us=900"]
+    changes += ["traffic.qps=[[0,4800]]", f"network.packet_us={packet_us}"]
     workload = ROOT / "workloads/kestrel-shared.toml"
     flags = [f"--client={client}", *(f"--set={it}" for it in changes)]
-    # With proxies, calls still come as the run ends, and the simulator fails if any is open then.
-    run = nodes.run("sim", workload, "--json", *flags, check=client == "stock")
+    run = nodes.run("sim", workload, "--json", *flags)
     return json.loads(run.stdout)["missed"]
 
 
@@ -44,10 +69,14 @@ def test_a_network_that_is_over_full_still_carries_some_queries(nodes):
     assert missed_on_a_full_network(nodes, "stock") < 0.75
 
 
-@open_bug("a proxy sheds nothing for a full network")
 def test_so_does_one_that_proxies_fill(nodes):
-    missed = missed_on_a_full_network(nodes, "tailcut")
-    final_check(missed < 0.9, missed)
+    assert missed_on_a_full_network(nodes, "tailcut") < 0.9
+
+
+@open_bug("links are given up before any window begins")
+def test_so_does_one_that_is_sent_five_times_what_it_carries(nodes):
+    missed = missed_on_a_full_network(nodes, "stock", packet_us=3000)
+    final_check(missed < 0.99, missed)
 
 
 def test_a_client_that_stops_reading_for_long_loses_no_response(nodes):
@@ -74,5 +103,29 @@ def test_a_client_that_stops_reading_for_long_loses_no_response(nodes):
         with suppress(ConnectionError):
             while piece := connection.recv(1 << 20):
                 received += piece
-    assert (got := received.count(b"HTTP/1.1 200"))
-    final_check(got == count, got)
+    assert received.count(b"HTTP/1.1 200") == count
+
+
+def test_nor_does_a_stream(start_fleet):
+    fleet = start_fleet(policy="plain", read_timeout_ms=1000)
+    message = ModelInferRequest(model_name="none", id="x" * 900).SerializeToString()
+    with BareGrpc(fleet.grpc) as client:
+        call = client.call(f"{INFERENCE}/ModelStreamInfer", message, is_last=False)
+        count = 1 + client.fill(call, b"\0" + len(message).to_bytes(4) + message)
+        # Its connection used to have ten seconds more than the stream.
+        time.sleep(13)
+        client.h2.end_stream(call)
+        client.widen()
+        assert (len(client.messages(call)), client.ending(call)["grpc-status"]) == (count, "0")
+
+
+def test_a_streams_requests_go_on_while_its_client_does_not_read(start_fleet, images):
+    fleet = start_fleet(policy="plain", read_timeout_ms=600_000)
+    message = infer_message(images[:1], "x" * 900, timeout=3_000_000)
+    with BareGrpc(fleet.grpc) as client, frozen(*fleet.pids("servers")):
+        call = client.call(f"{INFERENCE}/ModelStreamInfer", message, is_last=False)
+        wait_until(
+            lambda: client.fill(call, b"\0" + len(message).to_bytes(4) + message) > 99, "room"
+        )
+        refused = partial(metric, fleet.http, "tailcut_queries_total", kind="refused")
+        wait_until(lambda: refused() > 600, "more refusals than can wait to be sent")

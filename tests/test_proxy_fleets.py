@@ -13,7 +13,7 @@ from urllib.request import Request, urlopen
 import pytest
 from tritonclient.utils import InferenceServerException
 
-from clients import TRANSPORTS, Triton, request
+from clients import INFER, TRANSPORTS, Triton, json_request, request
 from etcd import own_host
 from fleets import DEMO_BUNDLE, SECOND, TAILCUT, copy_of, frozen, wait_until
 from proxies import counter, running_proxy
@@ -178,3 +178,27 @@ def test_a_proxy_shakes_hands_with_frontends_on_another_thread(tmp_path):
         # A large request gets a link of its own.
         request(proxy, "/classify?timeout=1000000", bytes(2 << 20), shown)
         wait_until(lambda: time_used() not in (None, before), "its handshake")
+
+
+def test_a_model_is_not_called_unknown_if_only_background_work_has_heard_of_it(
+    start_fleet, tmp_path, images
+):
+    (tokens := tmp_path / "tokens").write_text(f"ann {'a' * 16}\n")
+    shown = {"authorization": f"Bearer {'a' * 16}"}
+    current = start_fleet(policy="plain", tokens=tokens)
+    behind = start_fleet(bundle=copy_of(DEMO_BUNDLE, tmp_path / "old", model="old"), tokens=tokens)
+    query = json_request(images[:1], {"priority": "background"})
+    with running_proxy([current.http, behind.http]) as proxy:
+
+        def status() -> int:
+            return request(proxy, "/v2/models/fashion", None, shown, "GET")[0]
+
+        with frozen(*current.pids("frontends")):
+            wait_until(lambda: status() == 404, "the frontend that is behind")
+            ready = "tailcut_proxy_frontends_ready"
+            wait_until(lambda: status() and counter(proxy.http, ready) == 1, "the silence")
+            # Its link is given up, and the next has shown no token.
+            time.sleep(4)
+        wait_until(lambda: request(proxy, INFER, query, shown)[0] == 200, "an answer")
+        os.kill(*current.pids("frontends"), signal.SIGKILL)
+        assert 404 not in [status() for _ in range(20)]

@@ -15,6 +15,7 @@ from bare_grpc import INFERENCE, UNKNOWN_FRAME, WATCH, BareGrpc, infer_message, 
 from clients import INFER, connect, json_request, post_head, read_response, request
 from crowds import PREFACE, calls, head
 from fleets import PATIENCE_S, frozen, wait_until
+from open_bugs import final_check, open_bug
 from proxies import Relay, counted, counter, relay_frame, running_proxy, varint
 from test_gone_clients import door_to  # noqa: F401
 from test_overload import memory_kb
@@ -266,31 +267,24 @@ def test_a_proxy_takes_a_burst_of_calls_with_a_token_that_it_has_not_seen(
             assert {client.ending(it)["grpc-status"] for it in burst} == {"0"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a stranger")
-def test_probes_do_not_wait_for_a_flood_of_strangers(start_fleet, tokens):
+@open_bug("it cannot be told from a stranger")
+def test_probes_do_not_wait_for_a_flood_that_looks_like_them(start_fleet, tokens):
     fleet = start_fleet(tokens=tokens)
-    for _ in range(8):
-        assert wait_of_probes_in_a_flood(fleet) < 0.06
+    with BareGrpc(fleet.grpc) as client:
+        client.flush = lambda: None
+        client.call(f"{INFERENCE}/ServerLive")
+        sent = PREFACE + client.h2.data_to_send()
+    shares = waits_of_probes(fleet, sent, "127.0.0.1")
+    final_check(shares[4] < 0.25, shares)
 
 
-def wait_of_probes_in_a_flood(fleet) -> float:
-    sent, probes = calls(head(), 1000), []
-    with contextlib.ExitStack() as stack:
-        with frozen(*fleet.pids("frontends")):
-            # They are all through it, so that no order of arrival favours them.
-            for _ in range(30):
-                for _ in range(30):
-                    stack.enter_context(connect(fleet.grpc)).sendall(sent)
-                probe = stack.enter_context(BareGrpc(fleet.grpc))
-                probes.append((probe, probe.call(f"{INFERENCE}/ServerLive")))
-            woke = time.monotonic()
-        for probe, call in probes:
-            probe.ending(call)
-        return time.monotonic() - woke
+@pytest.mark.parametrize("source", ["127.0.0.2", "127.0.0.1"])
+def test_a_probe_does_not_wait_for_a_flood_that_it_can_be_told_from(start_fleet, tokens, source):
+    assert waits_of_probes(start_fleet(tokens=tokens), calls(head(), 1000), source)[3] < 0.5
 
 
-def test_a_probe_from_another_address_does_not_wait_for_a_flood(start_fleet, tokens):
-    fleet, sent = start_fleet(tokens=tokens), calls(head(), 1000)
+def waits_of_probes(fleet, sent: bytes, source: str) -> list[float]:
+    """In five floods, as shares of their time, the least first."""
     host, port = fleet.grpc.rsplit(":", 1)
 
     def share_of_the_floods_time() -> float:
@@ -301,7 +295,7 @@ def test_a_probe_from_another_address_does_not_wait_for_a_flood(start_fleet, tok
                     if number % 90 == 45:
                         probe = stack.enter_context(BareGrpc(fleet.grpc))
                         probes.append((probe, probe.call(f"{INFERENCE}/ServerLive")))
-                    stranger = socket.create_connection((host, port), PATIENCE_S, ("127.0.0.2", 0))
+                    stranger = socket.create_connection((host, port), PATIENCE_S, (source, 0))
                     flood.append(stack.enter_context(stranger))
                     stranger.sendall(sent)
                 woke = time.monotonic()
@@ -313,8 +307,7 @@ def test_a_probe_from_another_address_does_not_wait_for_a_flood(start_fleet, tok
                     stranger.recv(1)
             return waited / (time.monotonic() - woke)
 
-    shares = sorted(share_of_the_floods_time() for _ in range(5))
-    assert shares[3] < 0.5
+    return sorted(share_of_the_floods_time() for _ in range(5))
 
 
 def test_the_body_of_an_upgrade_is_not_taken_for_a_proxys_frames(fleet):

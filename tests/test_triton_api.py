@@ -7,7 +7,7 @@ import queue
 import signal
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import grpc
 import numpy as np
@@ -223,7 +223,7 @@ def test_a_frontend_that_stops_answers_a_stream_and_then_ends_it(start_fleet, im
 
 
 def test_a_stream_that_stalls_or_sends_too_much_is_ended(start_fleet):
-    fleet = start_fleet(policy="plain", read_timeout_ms=500, max_body_mb=1)
+    fleet = start_fleet(policy="plain", read_timeout_ms=500, max_body_mb=1, max_buffered_mb=3)
     with grpc.insecure_channel(fleet.grpc, [("grpc.http2.bdp_probe", 0)]) as channel:
         call = channel.stream_stream(f"/{SERVICE}/ModelStreamInfer")
         with pytest.raises(grpc.RpcError, match="too_large"):
@@ -231,7 +231,14 @@ def test_a_stream_that_stalls_or_sends_too_much_is_ended(start_fleet):
 
         message = service_pb2.ModelInferRequest(model_name="none", id="x" * 900)
         unread = call(iter([message.SerializeToString()] * 20_000))
-        wait_until(lambda: errors(fleet, "stalled"), "it to give up on us")
+
+        def has_given_up() -> bool:
+            # It does only if its memory is needed.
+            with suppress(OSError):
+                request(fleet, INFER, bytes(1_000_000))
+            return bool(errors(fleet, "stalled"))
+
+        wait_until(has_given_up, "it to give up on us")
         with pytest.raises(grpc.RpcError, match="left unread"):
             list(unread)
 

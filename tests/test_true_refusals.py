@@ -8,11 +8,14 @@ from urllib.request import urlopen
 import grpc
 import pytest
 from tritonclient.grpc import service_pb2
+from tritonclient.utils import InferenceServerException
 
 from bare_grpc import INFERENCE
-from clients import INFER, json_request, request
+from clients import INFER, TRANSPORTS, Triton, json_request, request
 from fleets import DEMO_BUNDLE, PATIENCE_S, ROOT, frozen, wait_until
+from monitoring import metric
 from proxies import running_proxy
+from variants import constant, ending_in, node
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
 
@@ -84,3 +87,29 @@ def test_a_full_disk_leaves_no_part_of_a_line_in_the_audit_log(nodes, tmp_path, 
     with frozen(servers[0].process.pid):
         wait_until(has_withheld, "a write that fails")
     wait_until(lambda: log.read_text() == earlier, "the part to be taken back")
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_every_row_for_a_version_that_is_not_there_is_counted(start_fleet, images, transport):
+    fleet = start_fleet(policy="plain")
+    before = metric(fleet.http, "tailcut_queries_total", kind="refused")
+    with Triton(fleet, transport) as triton, pytest.raises(InferenceServerException):
+        triton.client.infer("fashion", [triton.tensor(images[:7])], model_version="9")
+    assert metric(fleet.http, "tailcut_queries_total", kind="refused") == before + 7
+
+
+def test_a_list_is_not_taken_for_a_batchs_rows_if_each_image_adds_one_to_it(
+    nodes, tmp_path, images
+):
+    best = [
+        constant("classes", [1]),
+        node("ReduceMax", ["raw", "classes"], ["most"]),
+        node("Equal", ["raw", "most"], ["is_best"]),
+        node("NonZero", ["is_best"], ["places"]),
+        node("Transpose", ["places"], ["found"]),
+    ]
+    nodes.run("deploy", ending_in(tmp_path / "fashion.onnx", best, ["found"]))
+    nodes.server(lanes=2).ready()
+    fleet = nodes.frontend()
+    assert request(fleet, INFER, json_request(images[:1]))[0] == 200
+    assert "send one image" in request(fleet, INFER, json_request(images[:3]))[1].get("error", "")

@@ -192,6 +192,12 @@ impl Port {
         self
     }
 
+    /// What its first side is called, if it has a name.
+    pub fn first_side(&self) -> Option<&str> {
+        let side = self.kind.as_ref()?.tensor.as_ref()?.shape.as_ref()?.sides.first()?;
+        (!side.name.is_empty()).then_some(&side.name)
+    }
+
     /// `None` if it declares no shape. A side that is left open is 0.
     pub fn shape(&self) -> Option<Vec<i64>> {
         let shape = self.kind.as_ref()?.tensor.as_ref()?.shape.as_ref()?;

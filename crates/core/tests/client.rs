@@ -565,3 +565,42 @@ fn a_dead_connection_is_replaced_however_patient_its_calls_are() {
     scene.wait_ms(200);
     assert_eq!((&scene.outcomes[..], scene.links.len()), (&[Ok("answer")][..], 1));
 }
+
+#[test]
+fn a_call_stays_while_its_long_response_comes_and_one_that_cannot_wait_for_that_moves() {
+    let mut scene = Scene::new(1);
+    let link = scene.call(Some(Duration::from_secs(10)));
+    scene.call(None);
+    scene.frozen.push(link);
+    scene.list(0..2);
+    let ends_at = scene.now + Duration::from_millis(9500);
+    while scene.now < ends_at {
+        scene.handle(Event::Receiving { link, id: CallId(1), ends_at });
+        scene.wait_ms(1);
+    }
+    scene.respond(0, "answer", None);
+    assert_eq!(Vec::from_iter(scene.sent.iter().map(|it| it.id.0)), [1, 2, 2]);
+    assert_eq!(scene.outcomes.last(), Some(&Ok("answer")));
+}
+
+#[test]
+fn a_queue_on_the_way_gets_calls_shed_and_neither_a_long_way_nor_a_freeze_does() {
+    // A call comes each millisecond, and its response is back at the given one.
+    let are_shed = |back_at: fn(u64) -> u64| {
+        let (mut scene, mut next) = (Scene::new(1), 0);
+        // A ping would wait in the queue too.
+        scene.frozen.push(scene.links[0].0);
+        for ms in 0..1000 {
+            scene.call(None);
+            while scene.sent.get(next).is_some_and(|it| back_at(it.id.0) <= ms) {
+                scene.respond(next, "answer", None);
+                next += 1;
+            }
+            scene.wait_ms(1);
+        }
+        scene.outcomes.contains(&Err(Refusal::Overloaded))
+    };
+    assert!(are_shed(|sent| 2 * sent));
+    assert!(!are_shed(|sent| sent + 40));
+    assert!(!are_shed(|sent| if sent < 100 { sent } else { sent.max(600) }));
+}

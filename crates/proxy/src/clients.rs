@@ -13,9 +13,9 @@ use tailcut_transport::MAX_TIMEOUT;
 use crate::driver::Driver;
 use crate::names::Found;
 
-/// A request or a response is medium above the first, and large above the second, which takes a
-/// millisecond at 10 Gbit/s.
-const SIZES: [usize; 2] = [64 << 10, 1 << 20];
+/// The bounds between classes of requests and responses. Above the first, none waits behind another
+/// that is over four times as long.
+const SIZES: [usize; 4] = [64 << 10, 256 << 10, 1 << 20, 4 << 20];
 const PATIENT: Duration = Duration::from_secs(2);
 
 const MOST_KINDS: usize = 1024;
@@ -32,8 +32,8 @@ impl Kind {
 
 pub struct Clients {
     pub live: Arc<Driver>,
-    /// For medium requests, large ones and patient ones. Each connects once it is first wanted.
-    bulk: [(Arc<Driver>, OnceLock<()>); 3],
+    /// For each of the longer classes, and for patient requests. Each connects once it is first wanted.
+    bulk: Vec<(Arc<Driver>, OnceLock<()>)>,
     /// The last answer's length, unless it was small.
     answers: Mutex<HashMap<Kind, usize>>,
     frontends: Mutex<Found>,
@@ -41,7 +41,8 @@ pub struct Clients {
 
 impl Clients {
     pub fn start(driver: impl Fn() -> io::Result<Arc<Driver>>) -> io::Result<Self> {
-        let bulk = [driver()?, driver()?, driver()?].map(|it| (it, OnceLock::new()));
+        let bulk = (0..=SIZES.len()).map(|_| Ok((driver()?, OnceLock::new())));
+        let bulk = bulk.collect::<io::Result<_>>()?;
         Ok(Self { live: driver()?, bulk, answers: Mutex::default(), frontends: Mutex::default() })
     }
 
@@ -53,6 +54,11 @@ impl Clients {
     /// One that knows the models. A frontend tells only the links that have carried a token.
     pub fn informed(&self) -> &Driver {
         self.in_use().find(|it| it.hears_of_models()).unwrap_or(&self.live)
+    }
+
+    /// A frontend that has this model, and this `version` unless that is empty, as it last told any of them.
+    pub fn holder_of(&self, model: &str, version: &str) -> Option<Arc<str>> {
+        self.in_use().find_map(|it| it.holder_of(model, version))
     }
 
     pub fn set_frontends(&self, found: Found) {

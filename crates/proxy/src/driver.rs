@@ -201,7 +201,11 @@ impl Driver {
         let (outbox, outgoing) = mpsc::unbounded_channel();
         let task = tokio::spawn(vital(async move {
             let hear = |head, body| self.hear(link, &address, head, body);
-            let ended = link::run(&self.dialing, &address, host.as_deref(), outgoing, hear).await;
+            let receiving =
+                |id, left| self.tell(Event::Receiving { link, id, ends_at: now() + left });
+            let ended =
+                link::run(&self.dialing, &address, host.as_deref(), outgoing, hear, receiving)
+                    .await;
             let Err(why) = ended.map_err(|error| error.to_string()) else { return };
             let mut state = self.state.lock().unwrap();
             state.links.remove(&link);
@@ -251,7 +255,8 @@ impl State {
                 "no frontend answered in time; retry, or allow a longer `timeout`".into()
             }
             (Refusal::Overloaded, _) => {
-                "more is sent to the frontends than reaches them in time; retry later, or send less".into()
+                "more is sent to the frontends than reaches them in time; retry later, or send less"
+                    .into()
             }
             (_, Some((address, why))) => format!("no frontend is in reach; {address}: {why}"),
             (_, None) => {

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::{HeaderMap, StatusCode};
@@ -59,13 +60,14 @@ impl Dialing {
     }
 }
 
-/// Runs until the connection fails.
+/// Runs until the connection fails. `receiving` is told how much longer a long response should take.
 pub async fn run(
     dialing: &Arc<Dialing>,
     address: &str,
     host: Option<&str>,
     outgoing: UnboundedReceiver<FromClient<Relayed>>,
     hear: impl Fn(ToProxy, Bytes) -> io::Result<()>,
+    receiving: impl Fn(CallId, Duration),
 ) -> io::Result<()> {
     let mut socket = dialing.connect(address, host).await?;
     if dialing.needs_tokens {
@@ -77,7 +79,14 @@ pub async fn run(
     let reading = async {
         let mut reader = Reader::new(reader);
         loop {
-            hear(reader.head().await?, reader.body().await?)?;
+            let (head, began) = (reader.head().await?, Instant::now());
+            let body = reader.body(|read, left| {
+                if let ToProxy::Response { id, .. } = head {
+                    receiving(CallId(id), began.elapsed().mul_f64(left as f64 / read as f64));
+                }
+            });
+            let body = body.await?;
+            hear(head, body)?;
         }
     };
     tokio::select! {

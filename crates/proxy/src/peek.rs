@@ -89,7 +89,7 @@ impl Proxy {
             // If a frontend says that one of a list is unknown, this is the likeliest.
             let listed = models_in(&peeked.model).map(|it| (it.model, it.version.unwrap_or("")));
             let (model, version) = listed.min_by_key(|(model, version)| {
-                let is_held = self.clients.informed().holder_of(model, version).is_some();
+                let is_held = self.clients.holder_of(model, version).is_some();
                 (is_held, self.clients.informed().deadline_of(model).is_some())
             })?;
             (peeked.model, peeked.version) = (model.into(), version.into());

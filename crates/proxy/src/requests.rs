@@ -253,7 +253,7 @@ impl Proxy {
         if let Some((_, version)) =
             unknown.iter().find(|(why, _)| reason.is_some_and(|it| it == why.word()))
             && !model.is_empty()
-            && let Some(holder) = self.clients.informed().holder_of(&model, version)
+            && let Some(holder) = self.clients.holder_of(&model, version)
         {
             let name = if version.is_empty() { model } else { format!("{model}/{version}") };
             let advice = format!("frontend {holder} has `{name}`, but has not answered; retry");

@@ -86,13 +86,6 @@ impl<S: Service> Acceptor<S> {
             tokio::spawn(vital(async move { this.gate.run(|| this.service.catch_up()).await }));
         tokio::select! {
             _ = join_all(ports.iter().map(|port| acceptor.accept(port))) => {}
-            () = async {
-                let mut swamped = acceptor.gate.swamped.subscribe();
-                while swamped.changed().await.is_ok() {
-                    let is_shut = *swamped.borrow_and_update() && crate::x("shut").is_some();
-                    ports.iter().filter(|it| it.protocol == Protocol::Http).for_each(|it| it.listener.set_shut(is_shut));
-                }
-            } => {}
             () = shutdown => {}
         }
         // Connections that wait in a backlog may hold requests, so they are served.
@@ -178,6 +171,7 @@ impl<S: Service> Acceptor<S> {
             connection.reads.note_request(false);
         }
         let task = async move || {
+            let unread = socket.unread();
             let mut serving = pin!(async {
                 match tls {
                     None => self.serve_protocol(socket, connection, protocol).await,
@@ -187,7 +181,8 @@ impl<S: Service> Acceptor<S> {
             let slot = if connection.is_authorized() {
                 Some(slot)
             } else {
-                Box::pin(self.anonymous.watch(serving.as_mut(), connection, protocol, slot)).await
+                Box::pin(self.anonymous.watch(serving.as_mut(), connection, protocol, slot, unread))
+                    .await
             };
             if slot.is_some() {
                 serving.await;

@@ -55,7 +55,6 @@ pub(crate) struct State {
     /// It has had a stream, or several calls at once.
     pub is_shared: bool,
     pub is_upgraded: bool,
-    pub tokenless: u32,
     /// It must close now, whatever it has under way.
     pub is_cut_off: bool,
     /// For HTTP/2: backed-up streams have filled its window, and there is no room for a wider one.
@@ -201,7 +200,6 @@ impl Connection {
         is_authorized: impl Fn(&HeaderMap) -> bool,
     ) {
         let (shown, state) = (headers.get(AUTHORIZATION), &mut *self.state());
-        state.tokenless += 1;
         state.may_be_authorized |= may_be_authorized;
         let is_news = shown.is_some() && shown != state.token.as_ref();
         if (is_news || !state.is_authorized) && is_authorized(headers) {

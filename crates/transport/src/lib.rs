@@ -72,11 +72,3 @@ impl Protocol {
         }
     }
 }
-
-pub fn x(name: &str) -> Option<f32> {
-    static X: std::sync::LazyLock<Vec<(String, f32)>> = std::sync::LazyLock::new(|| {
-        let all = std::env::var("XX").unwrap_or_default();
-        all.split(',').map(|it| it.split_once('=').unwrap_or((it, "1"))).map(|(a, b)| (a.into(), b.parse().unwrap())).collect()
-    });
-    X.iter().find(|it| it.0 == name).map(|it| it.1)
-}

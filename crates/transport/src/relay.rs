@@ -244,14 +244,16 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         Ok(Some(chunk))
     }
 
-    pub async fn body(&mut self) -> io::Result<Bytes> {
+    /// Between its pieces, `progress` is told how many bytes have come and how many are left.
+    pub async fn body(&mut self, progress: impl Fn(usize, usize)) -> io::Result<Bytes> {
         let first = self.chunk().await?.unwrap_or_default();
         if self.unread == 0 {
             return Ok(first);
         }
         let mut whole = Vec::from(first);
-        while let Some(chunk) = self.chunk().await? {
-            whole.extend_from_slice(&chunk);
+        while self.unread > 0 {
+            progress(whole.len(), self.unread);
+            whole.extend_from_slice(&self.chunk().await?.unwrap_or_default());
         }
         Ok(whole.into())
     }
@@ -304,7 +306,7 @@ mod tests {
 
     async fn read(frame: &[u8]) -> io::Result<(u64, Bytes)> {
         let mut reader = Reader::new(frame);
-        Ok((reader.head().await?, reader.body().await?))
+        Ok((reader.head().await?, reader.body(|_, _| {}).await?))
     }
 
     #[tokio::test]

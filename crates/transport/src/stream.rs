@@ -159,7 +159,8 @@ impl<S: ClientIo> Stream<S> {
         let head = &head[self.0.lock().unwrap().sent_early..];
         let begin = |cx: &mut Context| {
             let state = &mut *self.0.lock().unwrap();
-            let written = state.socket.poll_write_by(cx, &[head, body].map(io::IoSlice::new), deadline)?;
+            let written =
+                state.socket.poll_write_by(cx, &[head, body].map(io::IoSlice::new), deadline)?;
             state.sent_early = 0;
             Poll::Ready(io::Result::Ok(if let Poll::Ready(bytes) = written { bytes } else { 0 }))
         };

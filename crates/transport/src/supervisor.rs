@@ -59,7 +59,8 @@ impl Supervisor {
             _ = connection.closing.set(Instant::now());
             connection.charge.task.wake();
         };
-        let (mut next_check, mut shortages) = (FIRST_CHECK.min(patience / 4), Shortages::from_now());
+        let (mut next_check, mut shortages) =
+            (FIRST_CHECK.min(patience / 4), Shortages::from_now());
         loop {
             let is_open = !connection.closing.initialized();
             let paused = tokio::select! {

@@ -36,6 +36,8 @@ const MANY_CONVOLUTIONS: usize = 8;
 pub struct Graph {
     /// Why a row of a batch might not get the output that it gets alone. `None` if it always does.
     pub mixes_rows: Option<String>,
+    /// The outputs whose first side is not the batch's, even where it happens to be as long.
+    pub lists: Vec<String>,
     /// It draws random numbers, so two right outputs for one input can differ.
     pub is_random: bool,
     /// A dropout draws some of them.
@@ -98,6 +100,7 @@ impl Graph {
             is_continuous: !rounds_coarsely
                 && !nodes.iter().any(is_opaque)
                 && model.graph.as_ref().is_some_and(is_continuous),
+            lists: model.graph.iter().flat_map(rows::lists).collect(),
             mixes_rows: proof.err().filter(|_| !rows::takes_one_row(model)),
         }
     }

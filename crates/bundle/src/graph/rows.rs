@@ -24,6 +24,29 @@ pub fn takes_one_row(model: &Model) -> bool {
     })
 }
 
+/// The outputs whose first side counts what an operator picked from the input, such as boxes.
+pub fn lists(graph: &onnx::Graph) -> Vec<String> {
+    const PICKING: [&str; 4] = ["Compress", "NonMaxSuppression", "NonZero", "Unique"];
+    let is_fed =
+        |it: &&onnx::Port| graph.initializers.iter().all(|weights| weights.name != it.name);
+    let Some(input) = graph.inputs.iter().find(is_fed) else { return Vec::new() };
+    // Each tensor that depends on the input's values, and whether it does through a pick.
+    let mut varying = HashMap::from([(&input.name, false)]);
+    for node in graph.nodes.iter().filter(|it| it.operator != "Shape") {
+        if let Some(&was_picked) = node.inputs.iter().filter_map(|it| varying.get(it)).max() {
+            let is_picked = was_picked || PICKING.contains(&&*node.operator);
+            varying.extend(node.outputs.iter().map(|it| (it, is_picked)));
+        }
+    }
+    let has_rows = |it: &onnx::Port| {
+        matches!(it.shape().as_deref(), Some([1, ..]))
+            || it.first_side().is_some() && it.first_side() == input.first_side()
+    };
+    let lists =
+        graph.outputs.iter().filter(|it| varying.get(&it.name) == Some(&true) && !has_rows(it));
+    lists.map(|it| it.name.clone()).collect()
+}
+
 /// Says where the proof ends, if it does.
 pub fn follow(model: &Model) -> Result<(), String> {
     let graph = model.graph.as_ref().ok_or("it has no graph")?;

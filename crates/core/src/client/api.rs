@@ -36,6 +36,13 @@ pub enum Event<C: Payload> {
         link: LinkId,
         message: FromFrontend<C>,
     },
+    /// More of a long response has come. Whatever its frontend has said since is behind it.
+    Receiving {
+        link: LinkId,
+        id: CallId,
+        /// At its pace so far.
+        ends_at: Time,
+    },
     LinkDown(LinkId),
     /// The addresses of all frontends, at the start and whenever they change.
     Frontends(Vec<Arc<str>>),

@@ -11,7 +11,7 @@ use rustc_hash::FxSeededState;
 
 use super::in_transit::InTransit;
 use super::round_trip::RoundTrip;
-use super::{Action, FromClient, Payload};
+use super::{Action, CallId, FromClient, Payload};
 use crate::backoff::retry_after;
 use crate::point::MOST_CONNECTIONS;
 use crate::protocol::LinkId;
@@ -73,6 +73,10 @@ pub struct Frontend {
     pub pinged_at: Option<Time>,
     pub round_trip: RoundTrip,
     pub in_transit: InTransit,
+    /// The call whose response last came in pieces, and when that was to end.
+    pub receiving: Option<(CallId, Time)>,
+    /// When the last of those pieces came.
+    pub received_at: Time,
     pub point: Point,
     pub is_remote: bool,
     lags: bool,
@@ -102,6 +106,8 @@ impl Frontend {
             pinged_at: None,
             round_trip: RoundTrip::default(),
             in_transit: InTransit::default(),
+            receiving: None,
+            received_at: now,
             point: Point::default(),
             is_remote: false,
             lags: false,
@@ -155,7 +161,7 @@ impl Frontend {
         let is_first = !std::mem::replace(&mut self.has_spoken, true);
         self.failures = 0;
         let took = now - self.pinged_at.take()?;
-        if super::x("alive").is_some() { self.in_transit.forget_until(now - took); }
+        self.in_transit.forget_until(now - took);
         if was == State::Silent {
             self.recovers_until = now + took.min(LONGEST_REST);
             self.rests_until = self.rests_until.max(self.recovers_until);
@@ -220,7 +226,10 @@ impl Frontends {
 
     /// The calls that are on the network, for all we know. Those for a frozen frontend are not.
     pub fn calls_in_transit(&self, now: Time) -> usize {
-        let heard = self.connected.iter().filter(|it| it.state != State::Silent || now - it.last_heard < Duration::from_millis(super::x("quiet").unwrap_or(100.) as u64));
+        let heard = self
+            .connected
+            .iter()
+            .filter(|it| it.state != State::Silent || now - it.last_heard < UPKEEP_EVERY);
         heard.map(|it| it.in_transit.len()).sum()
     }
 
@@ -303,7 +312,7 @@ impl Frontends {
         frontend.state = State::Down { retry_at: now + wait };
         frontend.failures = frontend.failures.saturating_add(1);
         (frontend.link, frontend.open_calls, frontend.pinged_at) = (fresh, 0, None);
-        frontend.in_transit = InTransit::default();
+        (frontend.in_transit, frontend.receiving) = Default::default();
         if was_well {
             out.extend(frontend.connect(now));
         }
@@ -377,7 +386,9 @@ impl Frontends {
                 (State::Up { .. }, None) if is_dark && !frontend.is_remote => {
                     out.push_back(frontend.ping(now))
                 }
-                (_, Some(at)) if now - at >= give_up_after(&frontend.address) => {
+                (_, Some(at))
+                    if now - at.max(frontend.received_at) >= give_up_after(&frontend.address) =>
+                {
                     stuck.push(frontend.link);
                 }
                 _ => {}

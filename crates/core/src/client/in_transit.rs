@@ -6,30 +6,51 @@ use std::time::Duration;
 use super::CallId;
 use crate::Time;
 
+/// Later ones are not followed.
 const MOST: usize = 256;
+/// The quickest trip is kept for one or two of these, or a longer way would pass for a queue for ever.
+const PERIOD: Duration = Duration::from_secs(5);
 
-/// Oldest first, each with when it was sent and its timeout.
 #[derive(Default)]
-pub struct InTransit(VecDeque<(CallId, Time, Duration)>);
+pub struct InTransit {
+    /// Oldest first, each with when it was sent and its timeout.
+    calls: VecDeque<(CallId, Time, Duration)>,
+    /// The quickest trips of the last period and of this one, and when this one ends.
+    quickest: Option<([Duration; 2], Time)>,
+}
 
 impl InTransit {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.calls.len()
     }
 
     pub fn add(&mut self, id: CallId, timeout: Duration, now: Time) {
-        if self.0.len() < MOST {
-            self.0.push_back((id, now, timeout));
+        if self.calls.len() < MOST {
+            self.calls.push_back((id, now, timeout));
         }
     }
 
-    /// The frontend has read this call, and so all before it. If that is news, gives when it was sent and its timeout.
-    pub fn arrive(&mut self, id: CallId) -> Option<(Time, Duration)> {
-        let at = self.0.iter().position(|it| it.0 == id)?;
-        self.0.drain(..=at).next_back().map(|(_, sent_at, timeout)| (sent_at, timeout))
+    /// The frontend has read this call and all before it, and `held` it so long. If that is news, gives
+    /// how long the call queued on its way, and its timeout.
+    pub fn arrive(
+        &mut self,
+        id: CallId,
+        held: Duration,
+        now: Time,
+    ) -> Option<(Duration, Duration)> {
+        let at = self.calls.iter().position(|it| it.0 == id)?;
+        let (_, sent_at, timeout) = self.calls.drain(..=at).next_back()?;
+        let trip = (now - sent_at).saturating_sub(held);
+        let ([last, this], ends_at) = self.quickest.get_or_insert(([trip; 2], now));
+        if now >= *ends_at {
+            (*last, *this, *ends_at) = (*this, trip, now + PERIOD);
+        }
+        *this = trip.min(*this);
+        Some((trip - timeout.min(*last).min(*this), timeout))
     }
 
+    /// It has answered a ping that left at this `time`.
     pub fn forget_until(&mut self, time: Time) {
-        self.0.retain(|it| it.1 > time);
+        self.calls.retain(|it| it.1 > time);
     }
 }

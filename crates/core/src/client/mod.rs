@@ -41,6 +41,10 @@ const LATE_TICK: Duration = Duration::from_millis(2);
 const MARGIN: Duration = Duration::from_millis(1);
 /// A stuck connection is kept while a call on it has this long to go.
 const WORTH_WAITING: Duration = Duration::from_secs(1);
+/// The network is full if calls keep queueing in it for one part in this many of their time.
+const QUEUEING_BORNE: u32 = 8;
+/// A call is in transit for only a part of its life, so it counts as this many jobs in the window.
+const JOBS_PER_CALL: usize = 4;
 /// Stands in for the frontends' usual timeout until one of them has spoken.
 const GUESSED_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -120,9 +124,9 @@ impl<C: Payload> Client<C> {
         match event {
             Event::Call { id, caller, request, arrived, timeout } => {
                 self.stats.calls += 1;
-                let allowed = timeout.unwrap_or(self.usual_timeout).mul_f32(x("A").unwrap_or(0.25));
-                let count = || (self.frontends.calls_in_transit(now) as f32 * x("M").unwrap_or(1.) + self.calls.len() as f32 * x("O").unwrap_or(0.)) as usize;
-                if self.congestion.sheds(allowed, count, now) {
+                let allowed = timeout.unwrap_or(self.usual_timeout) / QUEUEING_BORNE;
+                let load = || JOBS_PER_CALL * self.frontends.calls_in_transit(now);
+                if self.congestion.sheds(allowed, load, now) {
                     let outcome = Err(Refusal::Overloaded);
                     return self.actions.push_back(Action::Respond { caller, outcome });
                 }
@@ -135,6 +139,11 @@ impl<C: Payload> Client<C> {
             }
             Event::HungUp(id) => _ = self.withdraw(id, now),
             Event::Message { link, message } => self.hear(link, message, now),
+            Event::Receiving { link, id, ends_at } => {
+                if let Some(frontend) = self.frontends.get_mut(link) {
+                    (frontend.receiving, frontend.received_at) = (Some((id, ends_at)), now);
+                }
+            }
             Event::LinkDown(link) => self.link_down(link, now),
             Event::Frontends(addresses) => {
                 self.frontends.list(addresses);
@@ -175,14 +184,16 @@ impl<C: Payload> Client<C> {
         let word = match message {
             FromFrontend::Alive { .. } => None,
             FromFrontend::Receipt { id, held, .. } => Some((id, held)),
-            FromFrontend::Response { id, .. } | FromFrontend::Unknown { id, .. } => Some((id, Duration::ZERO)),
+            FromFrontend::Response { id, .. } | FromFrontend::Unknown { id, .. } => {
+                Some((id, Duration::ZERO))
+            }
         };
         if let Some((id, held)) = word
-            && let Some((sent_at, timeout)) = frontend.in_transit.arrive(id)
+            && let Some((queued, timeout)) = frontend.in_transit.arrive(id, held, now)
         {
-            let trip = (now - sent_at).saturating_sub(held);
-            let times = [timeout.mul_f32(x("A").unwrap_or(0.25)), timeout.mul_f32(x("S").unwrap_or(0.25)), trip];
-            self.congestion.record(LinkId(id.0), times, now);
+            // Each counts as if it had a link of its own, since the way to one frontend can be full too.
+            let allowed = timeout / QUEUEING_BORNE;
+            self.congestion.record(LinkId(id.0), [allowed, allowed, queued], now);
         }
         // Any slower, and it was a stall.
         let is_usual = |took: &Duration| *took <= self.usual_timeout / 4;
@@ -265,7 +276,8 @@ impl<C: Payload> Client<C> {
             Refusal::Unavailable => was_sent,
             _ => true,
         };
-        let is_worth_it = call.tried.len() == 1 && is_rare && !is_final;
+        let is_worth_it =
+            call.tried.len() == 1 && is_rare && !is_final && !self.congestion.is_full();
         if !(is_worth_it && self.send(id, Health::Resting, now)) {
             self.finish(id, Err(refusal), now);
         }
@@ -326,6 +338,12 @@ impl<C: Payload> Client<C> {
             return self.finish(id, Err(Refusal::Deadline), now);
         }
         if frontend.health(now) == Health::Silent {
+            // Another frontend would only send the same bytes again, and slow these down.
+            let is_near = |(first, ends_at)| first == id || ends_at < now + (expires - now) / 2;
+            let stalls_at = frontend.received_at + patience;
+            if now < stalls_at && frontend.receiving.is_some_and(is_near) {
+                return self.calls.check_at(id, stalls_at.min(expires));
+            }
             return self.move_on(id, now);
         }
         let news_due = response_due.max(frontend.last_heard + patience);
@@ -337,7 +355,10 @@ impl<C: Payload> Client<C> {
             {
                 expires
             }
-            None if x("P").is_some() && self.congestion.is_full() && now < frontend.last_heard + schedule.timeout / 2 => now + patience,
+            // A full network makes everything overdue, and pings would only fill it further.
+            None if self.congestion.is_full() && now < frontend.last_heard + schedule.timeout => {
+                now + patience
+            }
             None if self.budget.spend_ping(self.usual_timeout, now) => {
                 self.stats.pings += 1;
                 self.actions.push_back(frontend.ping(now));
@@ -450,12 +471,4 @@ impl<C: Payload> Client<C> {
         let outcome = outcome.or_else(|ours| call.refusal.ok_or(ours));
         self.actions.push_back(Action::Respond { caller: call.caller, outcome });
     }
-}
-
-pub fn x(name: &str) -> Option<f32> {
-    static X: std::sync::LazyLock<Vec<(String, f32)>> = std::sync::LazyLock::new(|| {
-        let all = std::env::var("XX").unwrap_or_default();
-        all.split(',').map(|it| it.split_once('=').unwrap_or((it, "1"))).map(|(a, b)| (a.into(), b.parse().unwrap())).collect()
-    });
-    X.iter().find(|it| it.0 == name).map(|it| it.1)
 }

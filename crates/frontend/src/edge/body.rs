@@ -126,7 +126,6 @@ impl Edge {
                 return self.workers.run_between(end_by, end_by, work, tenant, job).await;
             }
         };
-        if tailcut_transport::x("format").is_some() && work == Work::LargeTensor { return Err(Error::bad_input("put parameters first")); }
         let has_begun = Arc::new(OnceLock::new());
         let begin = has_begun.clone();
         let job = move || {
@@ -136,13 +135,13 @@ impl Edge {
         // A refusal for waiting must be in time even if it is not a patient request.
         let waits_too_long = async {
             self.hidden_timeouts_of(tenant).run_out(since, usual, 0.75).await;
-            has_begun.get().is_none()
+            has_begun.get().is_none() && self.workers.has_backlog(tenant, work)
         };
         let end_by = since + usual.max(self.settings.limits.read_timeout());
         tokio::select! {
             biased;
             outcome = self.workers.run_between(end_by, end_by, work, tenant, job) => outcome,
-            true = waits_too_long, if tailcut_transport::x("wait").is_none() => Err(busy()),
+            true = waits_too_long => Err(busy()),
         }
     }
 

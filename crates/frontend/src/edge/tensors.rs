@@ -2,6 +2,7 @@
 
 use tailcut_bundle::others::{self, Element};
 use tailcut_bundle::{Bundle, Output};
+use tailcut_core::Role;
 
 use super::selection::{Source, Wanted};
 use tailcut_transport::error::Error;
@@ -54,13 +55,14 @@ impl Tensor {
         self.shape.clone_from(&parts.iter().flatten().next().expect("a row was answered").shape);
         let values = self.shape.iter().product();
         if rows.len() > 1 {
+            let name = self.source.name(bundle.manifest());
             if self.shape.first() != Some(&1)
+                || bundle.graph(Role::Model).lists.iter().any(|it| it == name)
                 || parts.iter().flatten().any(|it| it.shape != self.shape)
             {
                 return Err(Error::bad_input(format!(
-                    "`{}` does not have one row of the same shape for each image; send one image \
-                     in a request, or name the other outputs that you want",
-                    self.source.name(bundle.manifest())
+                    "`{name}` does not have one row of the same shape for each image; send one image \
+                     in a request, or name the other outputs that you want"
                 )));
             }
             self.shape[0] = rows.len();

@@ -144,6 +144,12 @@ impl Workers {
         })?
     }
 
+    /// Whether a job that has not begun waits for others, and not only for a core.
+    pub fn has_backlog(&self, tenant: Tenant, work: Work) -> bool {
+        let queue = self.queue(tenant, work);
+        queue.waiting.load(SeqCst) + queue.running.load(SeqCst) > queue.states.len().min(cores())
+    }
+
     fn queue(&self, tenant: Tenant, work: Work) -> Arc<Queue> {
         let threads =
             if work == Work::Photo { self.threads_for_small_photos } else { self.threads };

@@ -1,5 +1,4 @@
-//! Peers' addresses take turns. Before a connection has been read, its address is all that tells it
-//! from a flood.
+//! Peers' addresses take turns. Before a connection has been read, little else tells it from a flood.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -33,7 +32,7 @@ struct State {
 }
 
 /// Dropping it calls the next.
-pub(crate) struct Ticket<'a>(&'a FairQueue, pub (Peer, i64));
+pub(crate) struct Ticket<'a>(&'a FairQueue, (Peer, i64));
 
 impl FairQueue {
     pub fn join(&self, peer: Peer, first: First) -> Ticket<'_> {

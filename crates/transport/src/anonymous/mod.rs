@@ -98,6 +98,7 @@ impl Anonymous {
         connection: &Arc<Connection>,
         protocol: Protocol,
         place: OwnedSemaphorePermit,
+        unread: impl Fn() -> u64,
     ) -> Option<OwnedSemaphorePermit> {
         let (_stay, dropped) = oneshot::channel();
         let listed = self.list(Entry {
@@ -140,7 +141,9 @@ impl Anonymous {
                     Step::Ended => return None,
                     Step::Known => return listed.remove().map(|it| it.place),
                     Step::Wait(until) => sleep_until(until.into()).await,
-                    Step::Queue => turn = Some(self.turn(connection.reads.peer, if crate::x("first").is_some() && connection.state().tokenless >= 2 { 20 } else if crate::x("short").is_some() { connection.reads.unread() } else { 0 }).await),
+                    Step::Queue => {
+                        turn = Some(self.turn(connection.reads.peer.with_unread(unread())).await)
+                    }
                 }
             }
         };
@@ -152,9 +155,8 @@ impl Anonymous {
     }
 
     /// A peer's newest goes first, or a flood would keep newcomers out long after it.
-    async fn turn(&self, peer: Peer, class: i64) -> Ticket<'_> {
-        let mut place = self.queue.join(peer, First::Newest);
-        place.1.1 += class << 40;
+    async fn turn(&self, peer: Peer) -> Ticket<'_> {
+        let place = self.queue.join(peer, First::Newest);
         loop {
             place.is_next().await;
             let Some(until) = self.all_time.owed_until() else { return place };

@@ -45,14 +45,13 @@ pub fn is_overloaded() -> bool {
 pub struct Gate {
     queue: Mutex<Queue<oneshot::Sender<Turn>>>,
     has_waiters: Notify,
-    pub(crate) swamped: tokio::sync::watch::Sender<bool>,
 }
 
 impl Gate {
     /// `deadline` is what requests usually have, since their own cannot be seen yet.
     pub fn new(deadline: Duration) -> Self {
         triage::set_usual_timeout(deadline);
-        Self { queue: Mutex::new(Queue::new(deadline)), has_waiters: Notify::new(), swamped: Default::default() }
+        Self { queue: Mutex::new(Queue::new(deadline)), has_waiters: Notify::new() }
     }
 
     pub fn deadline(&self) -> Duration {
@@ -97,8 +96,6 @@ impl Gate {
         turn.await.unwrap_or_default()
     }
 
-    pub(crate) fn is_behind_by(&self, share: f32) -> bool { self.queue.lock().unwrap().is_behind_by(share) }
-
     pub(crate) fn has_queue(&self) -> bool {
         !self.queue.lock().unwrap().waiting.is_empty()
     }
@@ -123,8 +120,6 @@ impl Gate {
                 let took = cpu_time().saturating_sub(before);
                 let queue = &mut *self.queue.lock().unwrap();
                 is_behind = queue.end_round(took);
-                let is = queue.is_behind_by(crate::x("shut").unwrap_or(1.));
-                self.swamped.send_if_modified(|it| std::mem::replace(it, is) != is);
                 IS_OVERLOADED.set(queue.round != Round::InOrder);
             }
         }

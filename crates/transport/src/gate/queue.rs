@@ -91,10 +91,6 @@ impl<W> Queue<W> {
         &mut self.sizes[usize::from(self.round == Round::Stale)]
     }
 
-    pub fn is_behind_by(&self, share: f32) -> bool {
-        self.round != Round::InOrder && self.waiting.len() > crate::x("few").unwrap_or(256.) as usize && self.waiting.keys().next().is_some_and(|it| it.0.elapsed() > self.deadline.mul_f32(share))
-    }
-
     fn is_stale(&self, arrived: Instant, now: Instant) -> bool {
         now - arrived > self.deadline / STALE
     }
@@ -162,7 +158,7 @@ impl<W> Queue<W> {
             .then(|| self.backoff.unwrap_or_else(|| Backoff::begin(backlog, deadline, now)));
         let is_in_vain =
             self.backoff.as_mut().is_some_and(|it| it.is_in_vain(backlog, deadline, now));
-        let share = match is_in_vain && crate::x("refuse").is_none() {
+        let share = match is_in_vain {
             true => STALE_ROUNDS.1,
             // A refusal that is about to be late comes before any answer.
             false if now - oldest > deadline * 2 / 3 => 8,

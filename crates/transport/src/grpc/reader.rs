@@ -17,6 +17,7 @@ use crate::error::Error;
 use crate::memory::{Lease, Memory, SMALL_BYTES};
 use crate::socket::arrival::Arrival;
 use crate::timeout::within;
+use crate::triage::HASTY;
 use crate::{Limits, Origin};
 
 /// The start of a message, which has its `id`, is kept even if the memory is full.
@@ -91,6 +92,10 @@ impl<B: RequestBody> Reader<B> {
         }
     }
 
+    pub(super) fn memory(&self) -> &Memory {
+        &self.memory
+    }
+
     pub(super) fn patience(&self) -> Duration {
         self.limits.read_timeout()
     }
@@ -128,7 +133,12 @@ impl<B: RequestBody> Reader<B> {
                 }
             }
         };
-        origin.take_turn(|| timeout_in(framed.as_ref().ok()?).flatten()).await;
+        let timeout = || timeout_in(framed.as_ref().ok()?).flatten();
+        // A stream waits for one turn at a time, so its backlog would be refused at one message a round.
+        let waited = origin.arrived.elapsed();
+        if waited < HASTY || timeout().is_none_or(|it| waited < it) {
+            origin.take_turn(timeout).await;
+        }
         Ok(Some((Received { id, framed, origin }, self)))
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use futures::{FutureExt, StreamExt, stream};
 use hyper::body::Frame;
 use hyper::header::HeaderValue;
 use prost::Message;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use super::proto::infer_parameter::Choice;
 use super::proto::{InferParameter, ModelInferResponse, ModelStreamInferResponse};
@@ -29,6 +30,8 @@ const AT_ONCE: usize = 1024;
 /// The stream stands still once so many responses wait for its connection's task. On a busy thread
 /// that task's turn is milliseconds away, and refusals would fall behind the messages.
 const FINISHED_AT_ONCE: usize = 256;
+/// While any wait, it also does once they and those to come would take one part in this many of the memory.
+const MEMORY_PARTS: usize = 5;
 
 /// As in Triton, a request's failure is a message, and the stream goes on.
 pub fn response(id: String, outcome: Result<ModelInferResponse, impl ToString>) -> Bytes {
@@ -77,15 +80,17 @@ pub fn serve<F: Future<Output = Frame<Bytes>> + Send>(
     failed: impl FnOnce(&Error) + Send + 'static,
 ) -> Response {
     let (sender, mut responses) = mpsc::channel(FINISHED_AT_ONCE);
+    let taken = Arc::new(Notify::new());
+    let on_taken = taken.clone();
     // On a task of its own, since the body is not polled while its client does not read.
-    let serving = async { run(reader, answer, forbidden, sender).await.inspect_err(failed) };
+    let serving = async { run(reader, answer, forbidden, sender, taken).await.inspect_err(failed) };
     let last = tokio::spawn(charged(serving)).map(|outcome| {
         let advice = "the stream has failed; open another";
         let panicked = |_| Err(Error::unavailable(advice));
         ending(outcome.unwrap_or_else(panicked).as_ref().copied())
     });
     let responses = stream::poll_fn(move |cx| responses.poll_recv(cx)).map(Finished::leave);
-    respond(responses.chain(last.into_stream()))
+    respond(responses.inspect(move |_| on_taken.notify_one()).chain(last.into_stream()))
 }
 
 /// However the stream ends, the requests that were read get their responses first.
@@ -94,8 +99,10 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
     answer: impl Fn(Received) -> F,
     forbidden: impl Future<Output = Error>,
     client: mpsc::Sender<Finished>,
+    taken: Arc<Notify>,
 ) -> Result<(), Error> {
     let (patience, mut forbidden, mut ending) = (reader.patience(), pin!(forbidden), None);
+    let (most_bytes, mut response_bytes) = (reader.memory().limit() / MEMORY_PARTS, 0);
     let mut messages = pin!(stream::try_unfold(reader, Reader::next));
     let answer = move |message: Received, _call| {
         let (id, due) = (message.id.clone(), message.origin.due.clone());
@@ -119,7 +126,9 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
         if ending.is_some() && under_way == 0 && !is_sending {
             break;
         }
-        let is_reading = ending.is_none() && under_way < at_once && !is_sending;
+        let unsent = client.max_capacity() - client.capacity();
+        let holds_enough = unsent > 0 && (unsent + under_way) * response_bytes > most_bytes;
+        let is_reading = ending.is_none() && under_way < at_once && !is_sending && !holds_enough;
         let response = tokio::select! {
             biased;
             () = client.closed() => break,
@@ -129,6 +138,7 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
             }
             Some(response) = nameless.next() => response,
             Some(response) = named.next() => response,
+            () = taken.notified(), if holds_enough => continue,
             error = &mut forbidden, if ending.is_none() => {
                 ending = Some(Err(error));
                 continue;
@@ -150,6 +160,8 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
                 continue;
             }
         };
+        let bytes = response.frame.data_ref().map_or(0, Bytes::len);
+        response_bytes = bytes.max(response_bytes - response_bytes / 64);
         finished.push_back(response);
     }
     ending.unwrap_or(Ok(()))
@@ -188,14 +200,29 @@ mod tests {
     use crate::memory::Memory;
     use crate::{Limits, Origin};
 
+    fn reader_of(messages: usize) -> Reader<Full<Bytes>> {
+        let flags = Limits::augment_args(Command::new("test")).get_matches_from(["test"]);
+        let (limits, memory) = (Limits::from_arg_matches(&flags).unwrap(), Memory::new(1 << 20));
+        let body = Full::new(Bytes::from(vec![0; messages * PREFIX_BYTES]));
+        Reader::new(&HeaderMap::new(), body, Origin::relayed(Instant::now()), limits, memory)
+    }
+
+    #[tokio::test]
+    async fn unread_responses_take_only_a_part_of_the_memory() {
+        let (ends, ended) = mpsc::unbounded_channel();
+        let answer = move |_| {
+            ends.send(()).unwrap();
+            ready(Frame::data(vec![0; 32 << 10].into()))
+        };
+        let _unread = serve(reader_of(1000), answer, pending(), |_| {});
+        stream::iter(0..10_000).for_each(|_| tokio::task::yield_now()).await;
+        assert!((1..10).contains(&ended.len()));
+    }
+
     #[tokio::test]
     async fn a_crowd_of_refusals_needs_only_one_turn_of_their_connection() {
         const MESSAGES: usize = 100;
-        let flags = Limits::augment_args(Command::new("test")).get_matches_from(["test"]);
-        let (limits, memory) = (Limits::from_arg_matches(&flags).unwrap(), Memory::new(1 << 20));
-        let body = Full::new(Bytes::from(vec![0; MESSAGES * PREFIX_BYTES]));
-        let origin = Origin::relayed(Instant::now());
-        let reader = Reader::new(&HeaderMap::new(), body, origin, limits, memory);
+        let reader = reader_of(MESSAGES);
         let refuse = |it: Received| ready(Frame::data(response(it.id, Err("no"))));
         let mut body = serve(reader, refuse, pending(), |_| {}).into_body();
         for _ in 0..10 {

@@ -126,26 +126,12 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
             Some(refusal) => Box::pin(self.refuse(body, refusal)).await,
             None => {
                 let gone = self.stream.gone();
-                let (mut rest, mut skip, mut soonest) = (self.stream.buffer(), head.body_bytes, MAX_TIMEOUT);
-                let own = if crate::x("hold").is_some() { head.timeout(&rest).flatten().unwrap_or(MAX_TIMEOUT) } else { Duration::ZERO };
-                while let Some(length) = skip.filter(|&it| !own.is_zero() && it < rest.len() as u64) {
-                    rest = rest.slice(length as usize..);
-                    let Ok(Some(next)) = Head::parse(&rest) else { break };
-                    rest = rest.slice(next.bytes..);
-                    (soonest, skip) = (soonest.min(next.timeout(&rest).flatten().unwrap_or(MAX_TIMEOUT)), next.body_bytes);
-                }
-                drop(rest);
-                let by = origin.arrived + soonest - Duration::from_millis(3);
-                let work = Box::pin(self.service.http(&mut head.parts, body, &mut origin, gone));
-                if soonest < own { Box::pin(tokio::time::timeout_at(by.into(), work)).await.unwrap_or_else(|_| describe(&Error::overloaded("a request behind it is due"))) } else { work.await }
+                Box::pin(self.service.http(&mut head.parts, body, &mut origin, gone)).await
             }
         };
         let mut after = After::Upgrade;
         if response.status != StatusCode::SWITCHING_PROTOCOLS {
             let (stays, doubt) = self.look_behind(progress.is_done(), arrival, assumed).await;
-            let is_followed = !self.stream.buffer().is_empty();
-            let stays = stays && !(crate::x("pclose").is_some() && is_followed);
-            let stays = stays && !(response.status == StatusCode::TOO_MANY_REQUESTS && !is_followed && crate::x("close").is_some_and(|it| self.connection.gate.is_behind_by(it)));
             after = if stays && head.keeps_alive { After::NextRequest } else { After::Close };
             origin.due.add_doubt(doubt);
         }

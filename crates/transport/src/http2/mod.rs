@@ -52,7 +52,7 @@ pub(crate) async fn serve<S: Service>(
     let mut window = Window::new(&connection.pools.wide_starts, &connection.charge);
     let handshake = Box::pin(
         Builder::new()
-            .max_concurrent_streams(crate::x("streams").map_or(STREAMS, |it| it as u32))
+            .max_concurrent_streams(STREAMS)
             .max_header_list_size(HEAD_BYTES)
             .initial_window_size(WIDE_BYTES as u32)
             .initial_connection_window_size(window.bytes())
@@ -74,17 +74,16 @@ pub(crate) async fn serve<S: Service>(
         while let Poll::Ready(Some(_)) = writers.poll_next_unpin(cx) {}
         grant(&mut window, &mut http2, connection);
         let bytes = if connection.is_authorized() { TURN_BYTES.1 } else { TURN_BYTES.0 };
-        let bytes = match crate::x("first") { Some(it) if !connection.is_authorized() && connection.state().tokenless < 2 => it as usize, _ => bytes };
         let (writers_before, mut refusals) = (writers.len(), 0);
         // `h2` writes only once it has read all that it may, and answers must not wait for that.
         for bytes in may_have_answers.then_some(0).into_iter().chain([bytes]) {
-        connection.reads.begin_turn(bytes);
-        while let Poll::Ready(accepted) = http2.poll_accept(cx) {
-            let Some(Ok((request, client))) = accepted else { return Poll::Ready(()) };
-            let call = Call::start(service, request, connection, &mut window);
-            refusals += usize::from(call.is_err());
-            writers.push(respond(call, client, connection).boxed());
-        }
+            connection.reads.begin_turn(bytes);
+            while let Poll::Ready(accepted) = http2.poll_accept(cx) {
+                let Some(Ok((request, client))) = accepted else { return Poll::Ready(()) };
+                let call = Call::start(service, request, connection, &mut window);
+                refusals += usize::from(call.is_err());
+                writers.push(respond(call, client, connection).boxed());
+            }
         }
         if !has_room(connection, refusals, &mut for_refusals) {
             return Poll::Ready(());

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{SocketFlags, acceptfrom_with};
-use socket2::{SockFilter, SockRef, TcpKeepalive};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::net::TcpSocket;
@@ -64,7 +64,7 @@ impl Reserved {
 
     /// Call it only when about to serve, since a request's time runs while it waits to be accepted.
     pub fn listen(self) -> io::Result<Listener> {
-        let fd = register(self.0.listen(crate::x("backlog").map_or(BACKLOG, |it| it as u32))?.into_std()?.into(), Interest::READABLE)?;
+        let fd = register(self.0.listen(BACKLOG)?.into_std()?.into(), Interest::READABLE)?;
         Ok(Listener { fd, is_private: false, ticker: None, unseen_since: Mutex::default() })
     }
 }
@@ -93,22 +93,6 @@ impl Listener {
         let fd = register(listener.into(), Interest::READABLE)?;
         let (ticker, unseen_since) = (Some(FastTicks::new()), Mutex::new(Some(Instant::now())));
         Ok(Self { fd, is_private: path.starts_with('@'), ticker, unseen_since })
-    }
-
-    /// While it is shut, the kernel ignores the first packet of a TCP handshake, which its client sends
-    /// again later. Handshakes that have begun are finished, so no request is lost.
-    pub(crate) fn set_shut(&self, is_shut: bool) {
-        const FLAGS_AT: u32 = 13;
-        const SYN: u32 = 2;
-        let step = |code: u32, skip_if_not, operand| SockFilter::new(code as u16, 0, skip_if_not, operand);
-        let drop_syn = [
-            step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, FLAGS_AT),
-            step(libc::BPF_JMP | libc::BPF_JSET, 1, SYN),
-            step(libc::BPF_RET, 0, 0),
-            step(libc::BPF_RET, 0, u32::MAX),
-        ];
-        let (socket, is_tcp) = (SockRef::from(self.fd.get_ref()), self.ticker.is_none());
-        _ = if is_shut && is_tcp { socket.attach_filter(&drop_syn) } else { socket.detach_filter() };
     }
 
     pub(crate) async fn accept(&self) -> io::Result<Socket> {
@@ -140,10 +124,9 @@ impl Listener {
             Some(_) => *self.unseen_since.lock().unwrap().get_or_insert(Ticker::shared().last()),
             None => now.checked_sub(age_of_new(fd.as_fd())).unwrap_or(now),
         };
-        let raw = std::os::fd::AsRawFd::as_raw_fd(&fd);
         Ok(Socket {
-            fd,
-            reads: Arc::new(ReadState::new(raw, from.map(|it| Peer::at(it.ip())).unwrap_or_default())),
+            fd: fd.into(),
+            reads: Arc::new(ReadState::new(from.map(|it| Peer::at(it.ip())).unwrap_or_default())),
             arrivals: ArrivalLog::new(opened),
             is_tcp: self.ticker.is_none(),
             writing: Writing::Free,

@@ -26,7 +26,7 @@ use self::records::ENCRYPTED;
 use self::sys::{Received, receive};
 
 pub struct Socket {
-    fd: AsyncFd<OwnedFd>,
+    fd: Arc<AsyncFd<OwnedFd>>,
     pub(crate) reads: Arc<ReadState>,
     arrivals: ArrivalLog,
     is_tcp: bool,
@@ -58,6 +58,12 @@ impl Socket {
         self.has_encrypted
     }
 
+    /// Tells how many bytes wait to be read, wherever this socket has gone by then.
+    pub(crate) fn unread(&self) -> impl Fn() -> u64 + use<> {
+        let fd = Arc::downgrade(&self.fd);
+        move || fd.upgrade().and_then(|fd| rustix::io::ioctl_fionread(&fd).ok()).unwrap_or(0)
+    }
+
     /// The start of what has come, which is left unread.
     pub(crate) fn peek<'a>(&self, buffer: &'a mut [MaybeUninit<u8>]) -> &'a [u8] {
         rustix::net::recv(&self.fd, buffer, RecvFlags::PEEK).map_or(&[], |((bytes, _), _)| bytes)
@@ -82,7 +88,12 @@ impl Socket {
     }
 
     /// A pause between the look at the clock and the system call makes an answer late, so nothing is there.
-    fn poll_send(&mut self, cx: &mut Context, bufs: &[IoSlice], deadline: Option<Instant>) -> Poll<io::Result<usize>> {
+    fn poll_send(
+        &mut self,
+        cx: &mut Context,
+        bufs: &[IoSlice],
+        deadline: Option<Instant>,
+    ) -> Poll<io::Result<usize>> {
         loop {
             let Poll::Ready(mut ready) = self.fd.poll_write_ready(cx)? else {
                 if self.writing == Writing::Free {
@@ -91,7 +102,6 @@ impl Socket {
                 return Poll::Pending;
             };
             if let Ok(written) = ready.try_io(|fd| {
-                if let (Some(by), Some(_)) = (deadline, crate::x("rseq")) { return sys::send_by(fd.as_fd(), bufs, by); }
                 check(deadline)?;
                 Ok(sendmsg(fd, bufs, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
             }) {
@@ -183,7 +193,7 @@ impl AsyncRead for Socket {
                     return Poll::Pending;
                 }
             }
-            let (before, room) = (Instant::now(), buf.remaining().min(this.arrivals.of_one_age()).min(this.reads.left_in_turn().filter(|_| crate::x("first").is_some()).unwrap_or(usize::MAX)));
+            let (before, room) = (Instant::now(), buf.remaining().min(this.arrivals.of_one_age()));
             let (start, is_limited) = (buf.filled().len(), room < buf.remaining());
             let Ok(received) = ready.try_io(|fd| receive(fd.as_fd(), this.is_tcp, buf, room, 0))
             else {

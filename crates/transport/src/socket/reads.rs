@@ -10,20 +10,28 @@ use crate::ticker::FastTicks;
 
 /// An address, or an IPv6 network, since one machine can have all of that. Unix sockets share one.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Peer(Option<IpAddr>);
+pub(crate) struct Peer(Option<IpAddr>, u8);
 
 impl Peer {
     pub fn at(address: IpAddr) -> Self {
-        Self(Some(match address.to_canonical() {
-            IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() >> 64 << 64).into(),
-            address => address,
-        }))
+        Self(
+            Some(match address.to_canonical() {
+                IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() >> 64 << 64).into(),
+                address => address,
+            }),
+            0,
+        )
+    }
+
+    /// Behind a load balancer all have one address. Those that have sent more or less than a flood's
+    /// connections have, by a factor of four, still count as another peer.
+    pub fn with_unread(self, bytes: u64) -> Self {
+        Self(self.0, bytes.checked_ilog(4).unwrap_or(0) as u8)
     }
 }
 
 pub(crate) struct ReadState {
     pub peer: Peer,
-    pub fd: i32,
     reads: Mutex<Reads>,
     /// For HTTP/1 in TLS, the only kind whose stamps we believe and whose bytes we do not all see.
     records: Mutex<Option<Box<Records>>>,
@@ -52,11 +60,9 @@ struct ReadTurn {
 }
 
 impl ReadState {
-    #[allow(unsafe_code)]
-    pub fn unread(&self) -> i64 { (rustix::io::ioctl_fionread(unsafe { std::os::fd::BorrowedFd::borrow_raw(self.fd) }).unwrap_or(0) > 2048).into() }
-    pub fn new(fd: i32, peer: Peer) -> Self {
+    pub fn new(peer: Peer) -> Self {
         let reads = Mutex::new(Reads { last: Arrival::at(Instant::now()), turn: None });
-        Self { fd, peer, reads, records: None.into(), stamps: Stamps::Untried(FastTicks::new()).into() }
+        Self { peer, reads, records: None.into(), stamps: Stamps::Untried(FastTicks::new()).into() }
     }
 
     /// When the bytes of the last read came, or those of the last turn.

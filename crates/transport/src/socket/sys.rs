@@ -80,33 +80,3 @@ pub fn age_of_new(socket: BorrowedFd) -> Duration {
     };
     Duration::from_millis(info.tcpi_last_data_sent.into())
 }
-
-pub fn send_by(socket: BorrowedFd, bufs: &[io::IoSlice], by: Instant) -> io::Result<usize> {
-    unsafe extern "C" { static __rseq_offset: isize; }
-    #[repr(C, align(32))]
-    struct Section([u64; 4]);
-    static mut SECTION: Section = Section([0; 4]);
-    unsafe {
-        let mut header: libc::msghdr = std::mem::zeroed();
-        (header.msg_iov, header.msg_iovlen) = (bufs.as_ptr().cast_mut().cast(), bufs.len());
-        let mut armed = 0_u64;
-        loop {
-            let sent: i64;
-            std::arch::asm!(
-                "2:", "test {armed}, {armed}", "jz 4f", "cmp qword ptr fs:[{area} + 8], {section}", "jne 4f", "syscall", "3:", "jmp 5f",
-                ".long 0x53053053",
-                "4:", "lea rax, [rip + 2b]", "mov [{section} + 8], rax", "lea rcx, [rip + 3b]", "sub rcx, rax", "mov [{section} + 16], rcx",
-                "lea rax, [rip + 4b]", "mov [{section} + 24], rax", "mov qword ptr fs:[{area} + 8], {section}", "mov rax, -4", "5:",
-                area = in(reg) __rseq_offset, section = in(reg) &raw mut SECTION, armed = in(reg) armed,
-                inout("rax") libc::SYS_sendmsg => sent, in("rdi") socket.as_raw_fd(), in("rsi") &raw const header, in("rdx") libc::MSG_NOSIGNAL,
-                out("rcx") _, out("r11") _,
-            );
-            match sent {
-                -4 if by <= Instant::now() => return Err(io::ErrorKind::TimedOut.into()),
-                -4 => armed = 1,
-                ..0 => return Err(io::Error::from_raw_os_error(-sent as i32)),
-                _ => return Ok(sent as usize),
-            }
-        }
-    }
-}

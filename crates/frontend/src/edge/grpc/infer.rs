@@ -38,7 +38,8 @@ pub(super) async fn answer(
 ) -> Result<Bytes, Error> {
     let size = if message.len() <= SMALL_BYTES { Work::Tensor } else { Work::LargeTensor };
     let work = (message.len() > LIGHT_BYTES).then_some(size);
-    let (catalog, whole, entry) = (edge.catalog.clone(), message.clone(), Arc::downgrade(&caller.entry));
+    let (catalog, whole, entry) =
+        (edge.catalog.clone(), message.clone(), Arc::downgrade(&caller.entry));
     let (earlier, max_batch) = (caller.earlier_bundle(0), edge.settings.max_batch);
     let sooner = || {
         let Peeked { model, timeout: own, .. } = peek(&message);
@@ -50,10 +51,12 @@ pub(super) async fn answer(
         if asked.model_name.contains(',') {
             return Ok(Either::Right(asked));
         }
-        let target =
-            || Target::new(&*catalog.model(&asked.model_name)?, given(&asked.model_version), earlier);
+        let target = || {
+            Target::new(&*catalog.model(&asked.model_name)?, given(&asked.model_version), earlier)
+        };
         let rows = asked.inputs.first().and_then(|it| it.shape.first().copied());
-        let target = target().inspect_err(|_| _ = entry.upgrade().map(|it| it.has_rows(rows, max_batch)))?;
+        let target =
+            target().inspect_err(|_| _ = entry.upgrade().map(|it| it.has_rows(rows, max_batch)))?;
         request("", target, &asked, max_batch).map(Either::Left)
     };
     match edge.parse(work, caller, sooner, parse).await? {
