@@ -6,7 +6,7 @@
 
 **Cause.** The signature shows that the order was given. Whether it was lost or undone was told from etcd's log, and after a restore with the same cluster token, any user can lengthen that log until the two look alike.
 
-**Fix.** In a secured fleet, a node that knows of an order only from a report serves only what the store would serve too, and refuses the rest. Commands take neither settings nor a first version from a report. A node that saw the restore ignores the report altogether. Nodes that read the order themselves keep to it, as before.
+**Fix.** In a secured fleet, a node that knows of an order only from a report serves only what the store would serve too, and refuses the rest. `deploy` takes no first version from a report. A rollback still writes its signed settings back, since it must neither fail nor drop them. A node that saw the restore ignores the report altogether. Nodes that read the order themselves keep to it, as before.
 
 **Test.** `test_a_nodes_key_makes_no_version_serve_by_replaying_an_order`, which failed before.
 

@@ -12,4 +12,4 @@
 
 **Cost.** Three more numbers in each order. Every reading parses each model's order once more.
 
-**What cannot be mended.** Restoring one backup twice, with one cluster token, gives the same data folder as keeping a copy from just after the first restore. If etcd then holds a second election, nodes take it for an old disk, which loses nothing, and `status` says what to run. A backup that is older still is taken likewise. So is any restore whose term has caught up with the backup's last order, if etcd hides its index.
+**What cannot be mended.** Restoring one backup twice, with one cluster token, gives the same data folder as keeping a copy from just after the first restore. If etcd then holds a second election, nodes take it for an old disk, which loses nothing, and `status` says what to run. Any other backup that has no order from after the first restore is taken likewise. If some nodes saw that restore and others did not, they then differ until the operator acts. So is any restore whose term has caught up with the backup's last order, if etcd hides its index.

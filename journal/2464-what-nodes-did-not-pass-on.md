@@ -4,12 +4,14 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| New nodes followed the store if it had lost a rollout's steps, or an order of release 0.4 | Nobody had signed those | Where signing takes no token, a node signs what it had read. That holds until the store agrees, or an order settles it |
-| A lost `rollout start --manual` gave new nodes no canary, and could not be given again | A report always ended its rollout | A canary that was held stays held, and its order makes up for the lost one |
+| New nodes followed the store if it had lost a rollout's steps, or an order of release 0.4 | Nobody had signed those | Where signing takes no token, a node signs what it had read, and new nodes refuse the model until the store agrees, or an order settles it |
+| A lost `rollout start --manual` gave new nodes no canary | A report always ended its rollout | A canary that was held stays held |
 | After a loss was settled, `rollback` had nothing to go back to | Settling dropped the last rollout's outcome | It keeps that, or records the one that was lost |
 | Reports stayed in the store for good | Nothing removed them | Nodes remove those that the store has made up for |
 
 **Tests.** Five cases in `tests/test_restores.py`, from `test_a_lost_order_of_the_previous_release_holds_for_later_nodes`, which was an expected failure. All failed before.
+
+An independent test of the first fix showed a stale node's report moving all others to an undeployed version. A node now heeds none that is older than its own reading: `test_a_stale_nodes_report_moves_no_other`. A new node cannot tell, which is why it refuses. We also let a lost canary's order be given again, and undid that, since it hung if settings were lost too.
 
 **Cost.** None on a query's path. A node keeps a second copy of each model's live versions.
 

@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| After `rollback --detach`, `start 3 --manual` left the bad version 90% of the traffic | A start dropped a way back that was still loading, and `--replace` abandoned it | A start first sees the way back through. Only one with no canary may take its place, and the version stays withdrawn meanwhile |
+| After `rollback --detach`, `start 3 --manual` left the bad version 90% of the traffic | A start dropped a way back that was still loading, and `--replace` abandoned it | A start first sees the way back through. We first let one with no canary take its place, and an independent test showed the next rollback returning to the bad version |
 | With all servers cut off from etcd, the version still answered 40 s after a rollback, and the order was dropped after 300 s | The way back waited for one server to load the other version | If no server has heard of it after 5 s, it goes on, and they are told on their own ports |
 | `undeploy --force` of the serving version gave all traffic to a mirror that agreed on 0 of 155 queries | The other end of a rollout always took over | One that is held with no traffic is abandoned, and the version that served before takes over |
 

@@ -6,8 +6,8 @@
 
 **Cause.** Since [2063](2063-a-frontend-served-what-it-knew-was-withdrawn.md), what one server says binds all links, and servers did not say which store they spoke of.
 
-**Fix.** They do now, and one of another store binds only its own link. Servers of release 0.4 do not say, and are heeded.
+**Fix.** They name every store that they have read, and one that has none in common with the frontend binds only its own link. At first they named only the last, and an independent test showed a frontend ignoring an `undeploy` from its own servers after a wipe. Servers of release 0.4 do not say, and are heeded.
 
 **Test.** `another_fleets_server_binds_no_other_link`.
 
-**Cost.** About 70 bytes in each announcement. After a wipe, a frontend that is cut off stops only once most of its servers have heard an order.
+**Cost.** About 70 bytes in each announcement.

@@ -289,16 +289,36 @@ def test_a_lost_order_of_the_previous_release_holds_for_later_nodes(nodes, previ
     wait_until_noticed(nodes)
     wait_until(lambda: reports_of_losses(nodes), "the reports")
     (server := nodes.server()).ready()
-    server.wait_for_log("loaded version")
-    assert "loaded version 2" not in server.log.read_text()
+    wait_until_noticed(nodes, count=3)
+    assert "loaded version" not in server.log.read_text()
 
 
 def reports_of_losses(nodes) -> int:
     return nodes.etcd.control("get", "--prefix", "--keys-only", "/tailcut/").stdout.count("[lost]")
 
 
+def test_a_stale_nodes_report_moves_no_other(nodes, images, previous):  # noqa: F811
+    server, fleet = on_etcd(nodes)
+    nodes.run("deploy", copy_of(SECOND, nodes.folder / "3", version="3"))
+    (stale := nodes.server()).ready()
+    keep_disk(nodes)
+    nodes.run("rollout", "start", "2", "--hold-s=0", program=previous)
+    wait_for_nodes_to_follow(nodes, 3)
+    with ExitStack() as others:
+        with frozen(stale.process.pid):
+            wait_until(lambda: "servers 1," in nodes.run("status").stdout, "its lease to end")
+            nodes.run("rollout", "start", "3", "--hold-s=0", program=previous)
+            wait_for_nodes_to_follow(nodes, 2)
+            others.enter_context(frozen(server.process.pid, *fleet.pids("frontends")))
+            put_disk_back(nodes)
+        wait_until(lambda: reports_of_losses(nodes), "its report")
+    wait_until_noticed(nodes, count=3)
+    stale.wait_for_log("loaded version 3")
+    wait_until(lambda: answer(fleet, images[:1]) == "3", "an answer")
+
+
 def test_so_do_the_lost_steps_of_a_rollout(nodes, images):
-    server, _ = on_etcd(nodes)
+    server, old = on_etcd(nodes)
     with frozen(server.process.pid):
         nodes.run("rollout", "start", "2", "--hold-s=0", "--detach")
         keep_disk(nodes)
@@ -306,7 +326,11 @@ def test_so_do_the_lost_steps_of_a_rollout(nodes, images):
     wait_for_nodes_to_follow(nodes, 2)
     put_disk_back(nodes)
     wait_until(lambda: reports_of_losses(nodes), "the reports")
-    assert answer(nodes.frontend(), images[:1]) == "2"
+    nodes.server().ready()
+    assert answer(new := nodes.frontend(), images[:1]) == "unavailable"
+    assert answer(old, images[:1]) == "2"
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    wait_until(lambda: answer(new, images[:1]) == "2", "the order")
 
 
 @pytest.mark.parametrize("order", [["rollout", "promote"], ["rollout", "rollback"]])
@@ -321,15 +345,12 @@ def test_once_a_loss_is_settled_its_reports_go_and_a_rollback_works(nodes, image
     wait_until(lambda: not reports_of_losses(nodes), "the reports to go")
 
 
-def test_a_lost_canary_that_was_held_is_passed_on_and_can_be_given_again(nodes, images):
+def test_a_lost_canary_that_was_held_is_passed_on(nodes, images):
     order = ["rollout", "start", "1", "--manual", "--canary=1"]
     lose_an_order(nodes, order)
     wait_until_noticed(nodes)
     wait_until(lambda: reports_of_losses(nodes), "the reports")
-    assert answer(new := nodes.frontend(), images[:1]) == "1"
-    assert "canary at 100%" in nodes.run(*order).stdout
-    wait_until_noticed(nodes, count=0)
-    assert answer(new, images[:1]) == "1"
+    assert answer(nodes.frontend(), images[:1]) == "1"
 
 
 def restart(etcd):
@@ -367,6 +388,18 @@ def test_a_second_restore_does_not_pass_for_one(nodes, images):
         nodes.etcd.lose_data()
         restart(nodes.etcd)
     wait_until(lambda: answer(fleet, images[:1]) == "2", "the backup's model")
+
+
+@open_bug("etcd's data is the same as that of an old disk from just after the first restore")
+def test_nor_does_a_second_restore_of_the_same_backup(nodes):
+    server, fleet = restored_once(nodes)
+    wait_for_nodes_to_follow(nodes, 2)
+    with frozen(server.process.pid, *fleet.pids("frontends")):
+        nodes.etcd.lose_data()
+        restart(nodes.etcd)
+    nodes.run("deploy", copy_of(SECOND, nodes.folder / "shoes", model="shoes"))
+    server.wait_for_log("of shoes")
+    final_check("has lost orders" not in server.log.read_text(), server.log.read_text())
 
 
 def test_a_lost_removal_holds_for_them_too_until_the_model_is_deployed_again(nodes, images):

@@ -164,6 +164,11 @@ def test_a_nodes_key_makes_no_version_serve_by_replaying_an_order(tmp_path, imag
         wait_until(lambda: version_of_answer(fleet, images[:1]) == "1", "the store's version")
 
 
+def wait_for_a_report(fleet):
+    keys = ["get", "--prefix", "--keys-only", "/tailcut/reports/server-[lost]"]
+    wait_until(lambda: fleet.etcdctl("root", *keys).stdout, "the report of a lost order")
+
+
 def test_a_new_token_voids_no_report_of_a_lost_order(tmp_path):
     def heeding() -> set:
         return {it["name"] for it in fleet.status()["nodes"] if "foreign" in it}
@@ -174,13 +179,25 @@ def test_a_new_token_voids_no_report_of_a_lost_order(tmp_path):
             fleet.shell("cp -R default.etcd backup")
         fleet.admin("undeploy", "fashion", "--force")
         put_the_backup_back(fleet)
-        keys = ["get", "--prefix", "--keys-only", "/tailcut/reports/server-[lost]"]
-        wait_until(lambda: fleet.etcdctl("root", *keys).stdout, "the report")
+        wait_for_a_report(fleet)
         replace_the_token(fleet)
         fleet.admin_token = (tmp_path / "admin-token").read_text().strip()
         fleet.admin("deploy", SECOND)
         fleet.start_server("--name=new")
         wait_until(lambda: "new" in heeding(), "the new server to heed it")
+
+
+def test_a_lost_deploy_holds_up_no_rollback(tmp_path):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        fleet.admin("deploy", SECOND)
+        fleet.admin("rollout", "start", "2", "--hold-s=0")
+        with frozen(fleet.etcd.pid):
+            fleet.shell("cp -R default.etcd backup")
+        fleet.admin("deploy", SECOND)
+        put_the_backup_back(fleet)
+        wait_for_a_report(fleet)
+        assert "rolled back 2 -> 1" in fleet.admin("rollout", "rollback")
 
 
 def test_a_command_that_never_reached_the_store_leaves_no_process(tmp_path):

@@ -87,6 +87,14 @@ def test_a_canary_begins_only_once_a_rollback_has_ended(nodes, flags):
     assert (model["current"], model["rollout"]["to"]) == ("1", "3")
 
 
+def test_so_does_a_rollout_with_no_canary_whose_own_rollback_then_skips_that_version(nodes):
+    deploy(nodes, "123")
+    nodes.server().ready()
+    for order in ["start 2 --hold-s=0", "rollback --detach", "start 3 --hold-s=0", "rollback"]:
+        nodes.run("rollout", *order.split())
+    assert models(nodes)[0]["current"] == "1"
+
+
 def test_the_operator_chooses_among_untried_versions_even_with_no_servers(nodes):
     deploy(nodes, "123")
     assert_stays(nodes, "1")

@@ -269,25 +269,6 @@ pub enum ToServer<I> {
     Summons(Digest),
     /// The newest signed list of live bundles that the sender has. Only the fleet's code reads it.
     Epochs(Arc<[u8]>),
-    /// The store has ended this bundle's version, and the server seems not to have heard. It lets go
-    /// of it until it has read the store itself.
-    Recall(Recall),
-}
-
-/// A bundle whose version has ended, and proof of it that a server can check without the store.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Recall {
-    pub bundle: Digest,
-    /// The number of the store's latest order, of which a server that has heard a later one knows better.
-    pub order: u64,
-    pub signature: [u8; 64],
-}
-
-impl Recall {
-    /// For a store to which only older releases have written, and which so has no key to sign with.
-    pub fn unsigned(bundle: Digest) -> Self {
-        Self { bundle, order: 0, signature: [0; 64] }
-    }
 }
 
 /// Servers of one numeric class do the same arithmetic, so their outputs can be compared. A server

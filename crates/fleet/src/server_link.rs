@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tailcut_core::protocol::{Recall, ToFrontend, ToServer, Update};
-use tailcut_core::{Digest, Output};
+use tailcut_core::Output;
+use tailcut_core::protocol::{ToFrontend, ToServer, Update};
 use tailcut_secure::{Dialer, Stream};
 use tailcut_wire::{Link, LinkError, prepare_socket};
 use tokio::io::Interest;
@@ -53,7 +53,7 @@ struct ServerLink {
     socket: TcpStream,
     link: Link<Stream>,
     announcement: Option<Announcement>,
-    offered: Option<Vec<Digest>>,
+    has_offered: bool,
 }
 
 impl ServerLink {
@@ -64,8 +64,8 @@ impl ServerLink {
             prepare_socket(stream.socket())?;
             let socket = TcpStream::from_std(stream.socket().try_clone()?)?;
             let link = Link::dialled(stream);
-            let mut new = Self { socket, link, announcement: None, offered: None };
-            while new.offered.is_none() {
+            let mut new = Self { socket, link, announcement: None, has_offered: false };
+            while !new.has_offered {
                 new.hear().await?;
             }
             anyhow::Ok(new)
@@ -82,7 +82,7 @@ impl ServerLink {
         self.socket.readable().await?;
         let note = |message: ToFrontend<Output>| match message.update {
             Update::Epochs(bytes) => self.announcement = Announcement::decode(&bytes),
-            Update::Serving { bundles, .. } => self.offered = Some(bundles),
+            Update::Serving { .. } => self.has_offered = true,
             _ => {}
         };
         let receive = || match self.link.receive(&mut [0; 1 << 14], note) {
@@ -160,21 +160,13 @@ pub async fn push(store: &dyn Store, dialer: &Dialer, servers: &[&Member]) -> Re
 struct Push {
     epoch: Epoch,
     signed: Arc<[u8]>,
-    /// For servers of the previous release, one for each bundle that has ended.
-    recalls: Vec<Recall>,
 }
 
 impl Push {
     fn new(contents: &Contents, admin_token: Option<&str>) -> Result<Self> {
         let epoch = contents.epoch();
         let signer = contents.key.clone().unwrap_or_default().signer(admin_token)?;
-        let mut recalls = Vec::new();
-        for model in epoch.models.keys() {
-            let ended = contents.versions(model).filter(|(_, it)| epoch.has_ended(model, it));
-            let ended = ended.filter_map(|(_, it)| hex::FromHex::from_hex(it).ok());
-            recalls.extend(ended.map(|digest| signer.recall(Digest(digest))));
-        }
-        Ok(Self { signed: signer.sign(&epoch)?, recalls, epoch })
+        Ok(Self { signed: signer.sign(&epoch)?, epoch })
     }
 
     async fn send_to(&self, dialer: &Dialer, server: &Member) -> Reply {
@@ -187,27 +179,14 @@ impl Push {
     }
 
     async fn repeat_on(&self, mut server: ServerLink) -> Result<()> {
-        let (began, live) = (Instant::now(), self.epoch.bundles());
-        let is_live = |bundle: &Digest| live.values().any(|it| it.contains(&bundle.to_string()));
-        let mut due = began;
+        let mut due = Instant::now();
         loop {
-            let is_done = match &server.announcement {
-                Some(announcement) => announcement.epoch.acknowledges(&self.epoch),
-                // The previous release acknowledges nothing, but has acted on a recall by then.
-                None => {
-                    began.elapsed() > TIME_TO_CONTRADICT + PUSH_AGAIN_AFTER
-                        && server.offered.iter().flatten().all(is_live)
-                }
-            };
-            if is_done {
+            if server.announcement.as_ref().is_some_and(|it| it.epoch.acknowledges(&self.epoch)) {
                 return Ok(());
             }
             if due <= Instant::now() {
                 due = Instant::now() + PUSH_AGAIN_AFTER;
                 server.link.send(&ToServer::<&[u8]>::Epochs(self.signed.clone()))?;
-                for &recall in self.recalls.iter().filter(|_| server.announcement.is_none()) {
-                    server.link.send(&ToServer::<&[u8]>::Recall(recall))?;
-                }
             }
             timeout_at(due, server.hear()).await.unwrap_or(Ok(()))?;
         }

@@ -230,10 +230,6 @@ impl Driver {
                     self.lift_fence(id);
                     continue;
                 }
-                Heard::Message(_, ToServer::Recall(recall)) => {
-                    self.pushes.pass_on_recall(recall);
-                    continue;
-                }
                 Heard::Message(peer, ToServer::Epochs(bytes)) => {
                     match Notice::decode(&bytes) {
                         Some(Notice::Lease(lease)) => {
@@ -373,7 +369,6 @@ impl Driver {
             ToServer::Fence(bundle, id) => ToServer::Fence(bundle, id),
             ToServer::Lift(id) => ToServer::Lift(id),
             ToServer::Epochs(list) => ToServer::Epochs(list),
-            ToServer::Recall(recall) => ToServer::Recall(recall),
             ToServer::Disputed(dispute) => ToServer::Disputed(dispute),
             ToServer::Forget(bundle, input) => ToServer::Forget(bundle, input),
             ToServer::Remember(bundle, input) => ToServer::Remember(bundle, input),

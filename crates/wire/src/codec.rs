@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    Class, Cores, Dispute, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, Recall,
-    Recheck, RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
+    Class, Cores, Dispute, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, Recheck,
+    RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
 
@@ -51,7 +51,6 @@ const FORGET: u8 = 33;
 const SUMMONS: u8 = 34;
 const APPEALS: u8 = 35;
 const REMEMBER: u8 = 36;
-const RECALL: u8 = 40;
 const CLASS: u8 = 50;
 const RECHECK: u8 = 51;
 const RECHECKING: u8 = 52;
@@ -158,12 +157,6 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u8(SUMMONS);
                 out.put_slice(&bundle.0);
             }
-            Self::Recall(Recall { bundle, order, signature }) => {
-                out.put_u8(RECALL);
-                out.put_slice(&bundle.0);
-                out.put_u64_le(*order);
-                out.put_slice(signature);
-            }
             Self::Disputed(Dispute { bundle, by }) => {
                 out.put_u8(DISPUTED);
                 out.put_slice(&bundle.0);
@@ -229,12 +222,6 @@ impl Decode for ToServer<Bytes> {
             FORGET => Self::Forget(get_digest(rest)?, get_fingerprint(rest)?),
             REMEMBER => Self::Remember(get_digest(rest)?, std::mem::take(rest).into()),
             SUMMONS => Self::Summons(get_digest(rest)?),
-            RECALL => {
-                let mut recall = Recall::unsigned(get_digest(rest)?);
-                recall.order = rest.try_get_u64_le()?;
-                rest.try_copy_to_slice(&mut recall.signature)?;
-                Self::Recall(recall)
-            }
             DISPUTED => match (get_digest(rest)?, rest.try_get_f32_le()?, rest.try_get_u8()?) {
                 (bundle, by, UNUSED) => Self::Disputed(Dispute { bundle, by }),
                 _ => return Err(LinkError::Malformed),

@@ -5,8 +5,8 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use tailcut_core::protocol::{
-    Class, Dispute, DropReason, JobId, Recall, Recheck, RecheckId, Tag, ToFrontend, ToServer,
-    Update, Version,
+    Class, Dispute, DropReason, JobId, Recheck, RecheckId, Tag, ToFrontend, ToServer, Update,
+    Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -139,7 +139,6 @@ fn output() -> Output {
 #[test]
 fn the_other_messages_keep_their_version_5_bytes() {
     let (name, tag) = (Fingerprint::from_bits(7), Tag(7u128.to_le_bytes()));
-    let recall = Recall { bundle: BUNDLE, order: 2, signature: [0xab; 64] };
     pin(
         Version::V5,
         &[
@@ -147,7 +146,6 @@ fn the_other_messages_keep_their_version_5_bytes() {
             ("1e DIGEST 0000803f 00", Request::Disputed(Dispute { bundle: BUNDLE, by: 1.0 })),
             ("21 DIGEST SEVEN", Request::Forget(BUNDLE, name)),
             ("22 DIGEST", Request::Summons(BUNDLE)),
-            ("28 DIGEST 0200000000000000 DIGEST DIGEST", Request::Recall(recall)),
         ],
     );
     let (queued, ran) = Default::default();

@@ -236,8 +236,7 @@ impl<I, O: Clone> Server<I, O> {
                     | ToServer::Summons(_)
                     | ToServer::Fence(..)
                     | ToServer::Lift(_)
-                    | ToServer::Epochs(_)
-                    | ToServer::Recall(_),
+                    | ToServer::Epochs(_),
                 ..
             } => {}
             Event::Serving(bundles) => {

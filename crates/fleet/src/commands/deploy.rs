@@ -201,8 +201,11 @@ pub async fn deploy_to(
         if bundle_store.is_some() || as_read.is_some_and(|it| it.stored_in == entry.stored_in) {
             *entry = Version { answers, ..version.clone() };
         }
-        // To the nodes this is the model's first version, so it is the one that serves.
-        if transaction.trusted_lost().is_some_and(|it| it.model.is_none()) {
+        // To the nodes this is the model's first version, so it is the one that serves. That takes
+        // their word, which must change no version in a secured fleet.
+        if store.admin_token().is_none()
+            && transaction.lost.as_ref().is_some_and(|it| it.model.is_none())
+        {
             transaction.settle();
             model = model.settled(version_name, None);
         }

@@ -64,13 +64,6 @@ pub async fn rejoin(
     let Some(warning) = warnings::foreign(model, fleet) else { return Ok(()) };
     let (name, digest) = (&model.name, &model.version(version)?.digest);
     let lost = Transaction::of(store, name).await?.lost.and_then(|it| it.model);
-    if lost.as_ref().is_some_and(|it| {
-        it.current == model.current && it.other_live(&it.current) == Some(version)
-    }) && plan.has_trial()
-    {
-        // It is their canary, and the order that is given again makes up for the lost one.
-        return Ok(());
-    }
     ensure!(is_theirs(fleet, name, digest) || !plan.has_trial(), warning);
     let settle = |transaction: &mut Transaction| {
         let model = transaction.existing_model()?;
@@ -93,8 +86,7 @@ pub async fn roll_back_again(store: &dyn Store, fleet: &[Report], model: &Model)
     let (Some(warning), name) = (warnings::foreign(model, fleet), &model.name) else {
         return Ok(());
     };
-    let read = Transaction::of(store, name).await?;
-    if let Some(lost) = read.trusted_lost().filter(|it| it.model.is_some()) {
+    if let Some(lost) = Transaction::of(store, name).await?.lost.filter(|it| it.model.is_some()) {
         let restore = |it: &mut Settings| {
             *it =
                 Settings { epoch: it.epoch, retired: it.retired.clone(), ..lost.settings.clone() };

@@ -255,10 +255,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     }
     let mut known = Interfaces::default();
     if let Order::Start(start @ Start { version, new_tensors, replace, .. }) = order {
-        if before.withdrawn() == Some(&before.current)
-            && !before.is_live(version)
-            && before.clone().start(version, start.plan(), servers).is_err()
-        {
+        if before.withdrawn() == Some(&before.current) && !before.is_live(version) {
             before = finish_withdrawal(store, &target.store, before, version, &fleet).await?;
         }
         if !new_tensors && !start.goes_back(&before) {

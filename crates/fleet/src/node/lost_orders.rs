@@ -15,12 +15,15 @@ pub struct LostOrders {
     followed: BTreeMap<String, SignedOrder>,
     /// The outcomes of those that it has lost.
     lost: BTreeMap<String, Order>,
-    /// Those that we know of only from nodes that have no right to change a version.
+    /// Those that we know of only by another node's reading, which may be stale, or from nodes that
+    /// have no right to change a version.
     hearsay: BTreeSet<String>,
     /// Those that no node has reported yet.
     unreported: BTreeMap<String, LostOrder>,
     /// The id of the latest order that we saw a restore undo.
     undone: BTreeMap<String, u64>,
+    /// The id of the latest reading that the store has gone back from. Another node's may be older.
+    furthest: BTreeMap<String, u64>,
     /// The last that we followed.
     readings: BTreeMap<String, Reading>,
     /// As in [`Contents`].
@@ -67,6 +70,12 @@ impl LostOrders {
         self.followed.clone_from(&fresh.orders);
         self.settled.clone_from(&fresh.settled);
         self.undone.clone_from(&before.undone);
+        self.furthest.clone_from(&before.furthest);
+        for (name, ours) in &before.readings {
+            if Reading::of(name, fresh).is_some_and(|now| now.epochs() < ours.epochs()) {
+                self.furthest.insert(name.clone(), ours.state.history.latest());
+            }
+        }
         let all = fresh.lost.values().map(|it| (it.clone(), true)).chain(own.map(|it| (it, false)));
         for (lost, is_reported) in all {
             let Some(order) = lost.outcome().filter(|it| fresh.lacks(it)) else { continue };
@@ -74,6 +83,7 @@ impl LostOrders {
             if !fresh.has_lost(&order) {
                 self.undone.insert(name, id);
             } else if self.undone.get(&name) < Some(&id)
+                && !(order.is_by_node && self.furthest.get(&name) > Some(&id))
                 && self.lost.get(&name).is_none_or(|it| it.history.latest() < id)
             {
                 self.followed.insert(name.clone(), lost.signed.clone());
@@ -103,10 +113,14 @@ impl LostOrders {
             let known = before.followed.get(&order.name).and_then(SignedOrder::read);
             known.is_none_or(|it| it.history.latest() != order.history.latest())
         };
-        let hearsay = self.lost.values().filter(|it| {
-            before.hearsay.contains(&it.name)
-                || is_news(it) && fresh.key.as_ref().is_some_and(StoreKey::needs_token)
-        });
+        let is_hearsay = |order: &Order| {
+            order.is_by_node && !self.furthest.contains_key(&order.name)
+                || fresh.key.as_ref().is_some_and(StoreKey::needs_token)
+        };
+        let hearsay = self
+            .lost
+            .values()
+            .filter(|it| before.hearsay.contains(&it.name) || is_news(it) && is_hearsay(it));
         self.hearsay = hearsay.map(|it| it.name.clone()).collect();
         // No driver will take a withdrawal's next step.
         let is_due = |order: &&Order| {

@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use tailcut_core::protocol::Recall;
 use tokio::sync::{broadcast, watch};
 
-pub const RECALLS_WAITING: usize = 4096;
 const ENDS_WAITING: usize = 256;
 
 /// Takes what was pushed from the serving loop to the node, which judges it.
@@ -13,28 +11,18 @@ const ENDS_WAITING: usize = 256;
 pub struct Pushes {
     /// Senders repeat theirs, so the last is enough.
     pub(super) epochs: watch::Sender<Arc<[u8]>>,
-    pub(super) recalls: broadcast::Sender<Recall>,
     pub(super) ends: broadcast::Sender<String>,
 }
 
 impl Default for Pushes {
     fn default() -> Self {
-        Self {
-            epochs: watch::Sender::default(),
-            recalls: broadcast::Sender::new(RECALLS_WAITING),
-            ends: broadcast::Sender::new(ENDS_WAITING),
-        }
+        Self { epochs: watch::Sender::default(), ends: broadcast::Sender::new(ENDS_WAITING) }
     }
 }
 
 impl Pushes {
     pub fn pass_on_epoch(&self, signed: Arc<[u8]>) {
         self.epochs.send_replace(signed);
-    }
-
-    /// From a command of the previous release.
-    pub fn pass_on_recall(&self, recall: Recall) {
-        let _ = self.recalls.send(recall);
     }
 
     /// A link that [closes with](crate::Notice::ClosesWith) this process has closed cleanly.

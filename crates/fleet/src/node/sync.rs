@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::context::{Context, publish};
-use super::pushes::{Pushes, RECALLS_WAITING};
+use super::pushes::Pushes;
 use super::view::Pushed;
 use crate::records::{Announcement, Bundles, Contents, Epoch, GRACE, Kind, LeaseEnd};
 use crate::server_link::TIME_TO_CONTRADICT;
@@ -96,12 +96,8 @@ pub async fn follow_servers(context: Arc<Context>, partners: Partners) {
 /// first prompts a reading, and holds only if that does not come in time.
 pub async fn follow_pushes(context: Arc<Context>, pushes: Pushes) {
     let Context { session, view, .. } = &*context;
-    let (mut epochs, mut recalls) = (pushes.epochs.subscribe(), pushes.recalls.subscribe());
-    loop {
-        let first = tokio::select! {
-            _ = epochs.changed() => None,
-            recall = recalls.recv() => recall.ok(),
-        };
+    let mut epochs = pushes.epochs.subscribe();
+    while epochs.changed().await.is_ok() {
         let mut pushed = view.borrow().pushed.clone();
         let mut take_in = |pushed: &mut Pushed| {
             let known = view.borrow();
@@ -110,9 +106,6 @@ pub async fn follow_pushes(context: Arc<Context>, pushes: Pushes) {
             let number = pushed.epoch.as_ref().map_or(known.number, |it| it.number);
             let later = key.verify(&signed).filter(|it| it.number > number);
             pushed.epoch = later.or(pushed.epoch.take());
-            let recalls = first.into_iter().chain(std::iter::from_fn(|| recalls.try_recv().ok()));
-            let recalls = recalls.take(RECALLS_WAITING).filter(|it| key.verify_recall(it));
-            pushed.recalled.extend(recalls.map(|it| it.bundle.to_string()));
         };
         take_in(&mut pushed);
         if pushed == view.borrow().pushed {
@@ -150,7 +143,7 @@ pub async fn announce(context: Arc<Context>, mut announced: Announcement) {
         let mut next =
             Announcement { has_lease: until.is_some(), round, partners, ..announced.clone() };
         next.coming = latest.number.order;
-        next.store = view.borrow().key.as_ref().map(|key| key.id());
+        next.stores.extend(view.borrow().key.as_ref().map(|key| key.id()));
         let needs_votes = quorums.iter().any(|it| !it.is_trivial());
         next.vouched = Some(vouched.borrow_and_update().clone()).filter(|_| needs_votes);
         next = next.corrected().unwrap_or(next);

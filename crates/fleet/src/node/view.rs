@@ -57,14 +57,12 @@ pub struct View {
 #[derive(Clone, Default, PartialEq)]
 pub struct Pushed {
     pub epoch: Option<Epoch>,
-    pub recalled: BTreeSet<String>,
     pub heard_at: Option<Instant>,
 }
 
 impl Pushed {
     pub fn has_ended(&self, model: &str, digest: &str) -> bool {
-        self.recalled.contains(digest)
-            || self.epoch.as_ref().is_some_and(|it| it.has_ended(model, digest))
+        self.epoch.as_ref().is_some_and(|it| it.has_ended(model, digest))
     }
 }
 

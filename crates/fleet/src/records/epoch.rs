@@ -131,9 +131,9 @@ pub struct Announcement {
     /// A server's address and machine, as its member record has them or soon will.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<(ServerId, String)>,
-    /// The one that it last read. Release 0.4 does not say.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) store: Option<StoreId>,
+    /// All that it has read, since a wipe makes another. Release 0.4 does not say.
+    #[serde(default)]
+    pub(crate) stores: BTreeSet<StoreId>,
     pub(crate) epoch: Epoch,
     /// The latest order that a server has heard of. It binds only once its epoch has it, after the [`GRACE`].
     #[serde(default)]
@@ -293,10 +293,15 @@ mod tests {
 
     #[test]
     fn another_fleets_server_binds_no_other_link() {
-        for (store, is_allowed) in [(Some([1; 16]), false), (None, false), (Some([2; 16]), true)] {
-            let ours = Announcement { store: Some([1; 16]), ..at(5, Some(1), 0.0) };
+        let stores = |ids: &[u8]| ids.iter().map(|it| [*it; 16]).collect();
+        for (ids, is_allowed) in [(&[1][..], false), (&[], false), (&[1, 2], false), (&[2], true)] {
+            let ours = Announcement { stores: stores(&[1]), ..at(5, Some(1), 0.0) };
             let mut heard = HeardTerms::default();
-            heard.note(&ours, &Announcement { store, ..at(6, None, 0.0) }, Instant::now());
+            heard.note(
+                &ours,
+                &Announcement { stores: stores(ids), ..at(6, None, 0.0) },
+                Instant::now(),
+            );
             assert_eq!(heard.allow(&ours, BUNDLE), is_allowed);
         }
     }

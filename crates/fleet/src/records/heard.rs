@@ -15,7 +15,10 @@ impl HeardTerms {
     /// Says whether any of the `server`'s terms are later than `ours` and than all that we had heard.
     pub fn note(&mut self, ours: &Announcement, server: &Announcement, now: Instant) -> bool {
         // Another fleet's server may have come to the address of one of ours.
-        if ours.store.zip(server.store).is_some_and(|(ours, theirs)| ours != theirs) {
+        if !ours.stores.is_empty()
+            && !server.stores.is_empty()
+            && ours.stores.is_disjoint(&server.stores)
+        {
             return false;
         }
         let mut is_news = false;

@@ -12,8 +12,6 @@ use anyhow::Result;
 use aws_lc_rs::pbkdf2;
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
-use tailcut_core::Digest;
-use tailcut_core::protocol::Recall;
 
 use super::checksum::Checksum;
 use super::epoch::Epoch;
@@ -64,16 +62,12 @@ impl StoreKey {
         if keys.public_key().as_ref() != self.public {
             keys = pair(&self.salt, None)?;
         }
-        Ok(Signer { keys, order: self.order })
+        Ok(Signer { keys })
     }
 
     pub(crate) fn verify(&self, signed: &[u8]) -> Option<Epoch> {
         let (signature, json) = signed.split_at_checked(SIGNATURE_BYTES)?;
         self.has_signed(json, signature).then(|| serde_json::from_slice(json).ok())?
-    }
-
-    pub fn verify_recall(&self, Recall { bundle, order, signature }: &Recall) -> bool {
-        *order >= self.order && self.has_signed(&text(*bundle, *order), signature)
     }
 
     pub(super) fn has_signed(&self, text: &[u8], signature: &[u8]) -> bool {
@@ -83,7 +77,6 @@ impl StoreKey {
 
 pub struct Signer {
     keys: Ed25519KeyPair,
-    order: u64,
 }
 
 impl Signer {
@@ -95,13 +88,6 @@ impl Signer {
         let json = serde_json::to_vec(epoch)?;
         Ok([self.keys.sign(&json).as_ref(), &json].concat().into())
     }
-
-    /// How the previous release is told that one bundle has ended.
-    pub fn recall(&self, bundle: Digest) -> Recall {
-        let mut signature = [0; SIGNATURE_BYTES];
-        signature.copy_from_slice(self.keys.sign(&text(bundle, self.order)).as_ref());
-        Recall { bundle, order: self.order, signature }
-    }
 }
 
 fn pair(salt: &[u8], admin_token: Option<&str>) -> Result<Ed25519KeyPair> {
@@ -111,38 +97,17 @@ fn pair(salt: &[u8], admin_token: Option<&str>) -> Result<Ed25519KeyPair> {
     Ok(Ed25519KeyPair::from_seed_unchecked(&seed)?)
 }
 
-fn text(bundle: Digest, order: u64) -> Vec<u8> {
-    [&bundle.0[..], &order.to_le_bytes()].concat()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     const ADMIN: Option<&str> = Some("an admin token that is long enough");
 
-    fn recall(key: &StoreKey, token: Option<&str>) -> Recall {
-        key.signer(token).unwrap().recall(Digest([1; 32]))
-    }
-
     #[test]
     fn a_member_that_has_read_the_store_cannot_recall_without_the_admin_token() {
         let key = StoreKey::for_next_order(None, ADMIN).unwrap();
-        assert!(key.verify_recall(&recall(&key, ADMIN)));
-        assert!(!key.verify_recall(&recall(&key, None)));
-        assert!(!key.verify_recall(&recall(&key, Some("a guess that is just as long as that"))));
         let epoch = |token| key.signer(token).unwrap().sign(&Epoch::default()).unwrap();
         assert!(key.verify(&epoch(ADMIN)).is_some() && key.verify(&epoch(None)).is_none());
-    }
-
-    #[test]
-    fn a_recall_is_good_for_no_other_bundle_and_after_no_later_order() {
-        let key = StoreKey::for_next_order(None, None).unwrap();
-        let later = StoreKey::for_next_order(Some(key.clone()), None).unwrap();
-        let heard = recall(&key, None);
-        assert!(key.verify_recall(&heard) && key.verify_recall(&recall(&later, None)));
-        assert!(!key.verify_recall(&Recall { bundle: Digest([2; 32]), ..heard }));
-        assert!(!later.verify_recall(&heard));
-        assert!(!later.verify_recall(&Recall { order: later.order, ..heard }));
+        assert!(key.verify(&epoch(Some("a guess that is just as long as that"))).is_none());
     }
 }

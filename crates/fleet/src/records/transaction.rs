@@ -77,11 +77,6 @@ impl<'a> Transaction<'a> {
         })
     }
 
-    /// The lost order, unless the nodes that report it have no right to change a model.
-    pub fn trusted_lost(&self) -> Option<&Order> {
-        self.lost.as_ref().filter(|_| self.store.admin_token().is_none())
-    }
-
     /// Has the nodes follow what this writes, though they keep to an order that the store has lost.
     pub fn settle(&mut self) {
         self.settles = true;

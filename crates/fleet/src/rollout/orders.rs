@@ -41,12 +41,8 @@ impl Model {
             !(self.is_being_left() && self.current == to && plan.hold_s.is_none()),
             self.too_late_to_hold()
         );
-        // A way back that has moved no traffic yet gives way to another way out, and to no canary,
-        // beside which the version that it withdrew would go on serving.
-        let may_replace = self.current == to || !plan.has_trial();
-        let way_back = self
-            .rollout
-            .take_if(|it| it.reverts && it.phase == Phase::Loading && it.to != to && may_replace);
+        // A way back that has moved no traffic yet has nothing to undo.
+        self.rollout.take_if(|it| it.reverts && it.phase == Phase::Loading && self.current == to);
         // To ask for the version that served before the rollout is to abandon that.
         if self.current == to {
             return Ok(self.abandon());
@@ -62,7 +58,6 @@ impl Model {
             ),
             None => self.begin(to.to_owned(), plan, servers, false),
         }
-        self.rollout.iter_mut().for_each(|rollout| rollout.vacates |= way_back.is_some());
         Ok(self)
     }
 

@@ -172,15 +172,14 @@ fn going_back_waits_for_half_of_the_frontends() {
 }
 
 #[test]
-fn going_back_can_be_tried_again_or_go_elsewhere() {
+fn going_back_can_be_tried_again_and_gives_way_to_no_third_version() {
     let model = going_back();
     let failed = run_to_end(stored(advance(&model, &with_broken(&model, 10), NOW).unwrap()));
     assert_eq!(failed.current, "2");
     assert_eq!(run_to_end(stored(failed.roll_back(10).unwrap())).current, "1");
-    assert!(model.clone().start("3", Plan::DEFAULT, 10).is_err(), "2 would serve beside it");
-    let elsewhere = model.start("3", Plan { hold_s: Some(0), ..Plan::DEFAULT }, 10).unwrap();
-    assert_eq!(elsewhere.withdrawn(), Some("2"));
-    assert_eq!(run_to_end(stored(elsewhere)).current, "3");
+    for hold_s in [Some(0), Some(10), None] {
+        assert!(model.clone().start("3", Plan { hold_s, ..Plan::DEFAULT }, 10).is_err());
+    }
 }
 
 #[test]
