@@ -24,8 +24,8 @@ from clients import json_request, request
 from fleets import TAILCUT, wait_until
 from tailcut.train import Unusable, train
 from tailcut.train.cost import Stopwatch
+from tailcut.train.derived import Derived, quantising
 from tailcut.train.derived import network as networks
-from tailcut.train.derived import quantising
 from tailcut.train.derived import served as serving
 from tailcut.train.derived.fidelity import Agreement, interval
 from tailcut.train.derived.interpreter import Interpreter
@@ -226,23 +226,35 @@ def test_a_stem_learns_to_stand_in_for_the_first_layers(tmp_path):
     assert networks.run(learned, held_out.pixels[..., :50, :50]).shape == (20, 3)
 
 
-CLIPPED = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="ranges are set on one size of tile, and clip others: see journal/196",
-)
-
-
-@pytest.mark.parametrize("side", [SIDE, pytest.param(50, marks=CLIPPED)])
+@pytest.mark.parametrize("side", [SIDE, 50])
 def test_a_stem_in_int8_reads_the_pixels_own_bytes(tmp_path, photos, monkeypatch, side):
     monkeypatch.setattr(quantising, "NARROW", 0)
     model = Model(export(tmp_path, Uneven()), form="logits", **SCALING)
     pixels, _ = Images(photos, model.image_shape).read(np.arange(40))
     stem = with_stem(networks.from_model(model), pixels)
-    quantised = in_int8(stem.network, pixels)
+    quantised = in_int8(stem.network, [*pixels, *pixels[..., :50, :50]])
     assert "Cast" not in {node.op_type for node in quantised.graph.node}
     found, wanted = (networks.run(x, pixels[..., :side, :side]) for x in (quantised, stem.network))
     assert np.allclose(found, wanted, 0, 0.03 * np.ptp(wanted))
+
+
+def test_a_network_that_has_learned_is_quantised_on_every_size_that_it_offers(
+    tmp_path, photos, monkeypatch
+):
+    def quantised(network, operators, tiles, each, quantised=quantising.quantised):
+        shown.append({tile.shape[-1] for tile in tiles})
+        return quantised(network, operators, tiles, each)
+
+    def learned(self, seconds, learned=Derived.learned):
+        candidates.append(learned(self, seconds))
+        return candidates[-1]
+
+    shown, candidates = [], []
+    monkeypatch.setattr(quantising, "quantised", quantised)
+    monkeypatch.setattr(Derived, "learned", learned)
+    build(export(tmp_path, Mobile()), photos, serve="int8", steps=2)
+    offered = {size.geometry["tile"][1] for size in candidates[0].sizes if not size.is_last_resort}
+    assert len(offered) > 1 and offered == shown[-1]
 
 
 @pytest.mark.parametrize("network", [Mobile(), Mobile(lambda scores: scores.softmax(1))])

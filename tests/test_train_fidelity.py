@@ -9,6 +9,7 @@ import numpy as np
 import onnx
 import pytest
 import torch
+from PIL import Image
 
 from fleets import TAILCUT
 from open_bugs import final_check, open_bug
@@ -24,6 +25,7 @@ from test_train_derived import (  # noqa: F401
     Mobile,
     Uneven,
     build,
+    evaluate,
     export,
     photos,
     steady_clock,
@@ -62,20 +64,82 @@ def test_common_classes_do_not_make_up_for_a_rare_one_that_is_erased():
     assert classes.uncommon_kept(np.eye(9)[given % 8], is_random) < 0.3
 
 
-UNMEASURED = open_bug("nothing shows what becomes of a class with no photo")
+@pytest.mark.parametrize(("classes", "rare"), [(3, 1), (3, 0), (1000, 1), (30, 0), (1000, 0)])
+def test_nor_for_one_that_has_too_few_photos_to_be_judged_alone(classes, rare):
+    given = np.repeat(np.arange(3), [120, 120, rare])
+    scores, is_random = 12 * np.eye(classes), np.ones(len(given), bool)
+    sure, unsure = (Classes(Form("logits"), scores[given] / it) for it in (1, 20))
+    if rare:
+        assert sure.uncommon_kept(scores[given], is_random, is_copy=True) > 0.9
+        assert unsure.uncommon_kept(scores[given % 2], is_random, is_copy=True) > 0.75
+    assert sure.uncommon_kept(scores[given % 2], is_random, is_copy=bool(rare)) < 0.3
+
+
+class Flagging(Mobile):
+    """Its last class is for a white mark in a corner."""
+
+    def __init__(self, classes: int):
+        super().__init__()
+        self.unused = classes - 4
+
+    def forward(self, x):
+        flag = 1000 * x[..., :2, :2].mean((1, 2, 3))[:, None] - 700
+        return torch.cat([super().forward(x), (flag - 500).repeat(1, self.unused), flag], 1)
 
 
 @pytest.mark.parametrize(
-    ("classes", "rare"), [(3, 1), (3, 0), (30, 1), pytest.param(30, 0, marks=UNMEASURED)]
+    ("classes", "how", "tiles"),
+    [
+        (12, {}, set()),
+        (120, {"weights": "new", "steps": 150}, set()),
+        (120, {"quantise": False}, {SIDE}),
+    ],
 )
-def test_nor_for_one_that_has_too_few_photos_to_be_judged_alone(classes, rare):
-    given = np.repeat(np.arange(3), [120, 120, rare])
-    scores, is_random = 9 * np.eye(classes), np.ones(len(given), bool)
-    sure, unsure = (Classes(Form("logits"), scores[given] / it) for it in (1, 20))
-    if rare:
-        assert sure.uncommon_kept(scores[given], is_random) > 0.9
-        assert unsure.uncommon_kept(scores[given % 2], is_random) > 0.75
-    final_check((kept := sure.uncommon_kept(scores[given % 2], is_random)) < 0.3, kept)
+def test_no_size_is_offered_that_could_erase_a_class_with_no_photo(
+    photos,  # noqa: F811
+    tmp_path,
+    classes,
+    how,
+    tiles,
+):
+    bundle = build(export(tmp_path, Flagging(classes)), photos, **how).bundle
+    code = json.loads((bundle / "manifest.json").read_text()).get("code", {"sizes": []})
+    assert {size.get("tile", [0])[0] for size in code["sizes"]} == tiles
+
+
+def long_tail(lost: int) -> float:
+    """How well 40 classes of one photo are kept, beside two common ones and 958 with none."""
+    given = np.repeat(np.arange(42), [120, 120] + [1] * 40)
+    scores, rebuilt = 20 * np.eye(1000), np.where(given < 42 - lost, given, 0)
+    classes = Classes(Form("logits"), scores[given])
+    return classes.uncommon_kept(scores[rebuilt], np.ones(len(given), bool))
+
+
+def test_many_rare_classes_stand_in_for_those_with_no_photo():
+    assert long_tail(lost=0) > 0.99 and long_tail(lost=20) <= 0.5
+
+
+class Shades(torch.nn.Module):
+    """It has a class for each of 40 shades of grey, and one for a white mark in a corner."""
+
+    def forward(self, x):
+        shades = torch.arange(40) * 5 / 127.5 - 1
+        nearness = -200 * (x.mean((1, 2, 3))[:, None] - shades).abs()
+        return torch.cat([nearness, 1000 * x[..., :1, :1].mean((1, 2, 3))[:, None] - 900], 1)
+
+
+@open_bug("the rare classes that stand in for it say nothing of one that is unlike them")
+def test_a_class_with_no_photo_is_kept_though_it_needs_more_detail_than_they_do(tmp_path):
+    for name, mark in [("plain", None), ("marked", "white")]:
+        (tmp_path / name).mkdir()
+        for index in range(400):
+            photo = Image.new("RGB", (SIDE, SIDE), (index % 40 * 5,) * 3)
+            photo.paste(mark or photo.getpixel((0, 0)), (0, 0, 1, 1))
+            photo.save(tmp_path / name / f"{index}.png")
+    bundle = build(export(tmp_path, Shades()), tmp_path / "plain", quantise=False).bundle
+    is_rebuilt = (bundle / "parity.onnx").exists()
+    kept = evaluate(bundle, tmp_path / "marked")["agreement"] if is_rebuilt else 1
+    final_check(kept > 0.5, kept)
 
 
 def test_a_killed_worker_ends_the_run_and_the_next_one_carries_on(

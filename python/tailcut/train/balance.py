@@ -5,6 +5,7 @@ A moderation model flags one photo in hundreds. A parity model that never flags 
 """
 
 import math
+from functools import cached_property
 from statistics import NormalDist
 
 import numpy as np
@@ -17,8 +18,11 @@ ENOUGH = 10
 RARE = 20
 """A class is rare if another is this many times as common."""
 
-FEW_CLASSES = 8
-"""Of more than these, ordinary traffic lacks some."""
+MANY_CLASSES = 100
+"""So many share their features, and ordinary traffic lacks some of them."""
+
+ENOUGH_STAND_INS = 30
+"""If so many rare classes are all kept, it is unlikely that a tenth of those like them are not."""
 
 SURE = 0.5
 """With this gap to another answer, a photo is no borderline case."""
@@ -54,12 +58,16 @@ class Classes:
         """How often the `rebuilt` scores keep a class, as the mean over the classes."""
         return float(self._kept(rebuilt)[self.counts > 0].mean())
 
-    def uncommon_kept(self, rebuilt: np.ndarray, is_random: np.ndarray) -> float:
+    def uncommon_kept(
+        self, rebuilt: np.ndarray, is_random: np.ndarray, is_copy: bool = False
+    ) -> float:
         """The same for all classes but the commonest. It assumes that one more photo would have
         been lost, so that a handful of lucky ones prove nothing. The others cannot make up for a
         rare class that is clearly kept less often."""
         counts = np.where(np.arange(len(self.counts)) == self.counts.argmax(), 0, self.counts)
-        if not counts.any():
+        # Even a copy of the model, if it is in int8, can clip a feature that one class has alone.
+        keeps_any_class = is_copy and self._scores.shape[-1] >= MANY_CLASSES
+        if not counts.any() or (len(self.unseen) and not keeps_any_class):
             return 0.0
         kept = self._kept(rebuilt)
         mean = np.average(kept, weights=counts.clip(max=ENOUGH)) * counts.sum() / (counts.sum() + 1)
@@ -72,23 +80,29 @@ class Classes:
 
     @property
     def unseen(self) -> np.ndarray:
-        """The classes that have no photo, among enough photos to show that they are rare."""
-        return np.flatnonzero((self._is_scarce & (self.counts == 0))[: self._scores.shape[-1]])
+        """The classes that have no photo, unless enough of those with a few can stand in."""
+        if self._stand_ins.any():
+            return np.arange(0)
+        return np.flatnonzero(self.counts[: self._scores.shape[-1]] == 0)
+
+    @cached_property
+    def _clear_cases(self) -> np.ndarray:
+        """[photos, classes], for the classes that have too few photos to be judged alone."""
+        is_sure = self._form.gap(self._scores).reshape(-1, 1) > SURE
+        return self.given & (self.counts < ENOUGH) & is_sure
 
     @property
-    def _is_scarce(self) -> np.ndarray:
-        """For each class, whether it is rare, and has too few photos to be judged alone."""
-        return (self.counts < ENOUGH) & (RARE * (self.counts + 1) < self.counts.max())
+    def _stand_ins(self) -> np.ndarray:
+        return self._clear_cases & (self._clear_cases.any(0).sum() >= ENOUGH_STAND_INS)
 
     def _scarce_kept(self, rebuilt: np.ndarray) -> float:
-        """Those get no benefit of the doubt. It is 0 if every clear case of theirs was lost, or if
-        one of a few classes has no photo at all."""
-        classes = self._scores.shape[-1]
-        if classes <= FEW_CLASSES and len(self.unseen):
+        """The share of the stand-ins that were kept, or 0 if every rare class lost all of its
+        clear cases."""
+        kept = Classes(self._form, rebuilt).given
+        rare = kept[self._clear_cases & (RARE * (self.counts + 1) < self.counts.max())]
+        if len(rare) and not rare.any():
             return 0.0
-        is_sure = self._form.gap(self._scores).reshape(-1, 1) > SURE
-        kept = Classes(self._form, rebuilt).given[self.given & self._is_scarce & is_sure]
-        return float(kept.any() or not len(kept))
+        return float(kept[self._stand_ins].mean()) if self._stand_ins.any() else 1.0
 
     def _kept(self, rebuilt: np.ndarray) -> np.ndarray:
         return (self.given & Classes(self._form, rebuilt).given).sum(0) / self.counts.clip(1)

@@ -43,8 +43,10 @@ def hold_out(
     """A random sample, with more photos of any class that is rare in it; and the other indices."""
     kept, rest = split(images)
     sample = Sample(model, images, kept, threads, seconds)
-    counts = Classes(model.form, sample.exact).counts
+    classes = Classes(model.form, sample.exact)
+    counts = classes.counts
     wanted = (ENOUGH_OF_A_RARE_CLASS - counts) * (RARE * (counts + 1) < counts.max())
+    wanted[classes.unseen] = wanted[classes.unseen].clip(1)
     more: list[int] = []
     if (wanted > 0).any():
         for _, found, exact in _classify(model, images, rest[:MOST_SEARCHED], threads, 4 * seconds):

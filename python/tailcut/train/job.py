@@ -53,6 +53,8 @@ class Size:
     multiply_adds: int
     is_last_resort: bool = False
     """It takes too long, and is only for when every quicker one erases rare classes."""
+    is_copy: bool = False
+    """It runs the model's own weights on whole photos, and has learned nothing from the data."""
 
 
 @dataclass(frozen=True)

@@ -55,7 +55,7 @@ class Rebuilt:
 
     @cached_property
     def uncommon_kept(self) -> float:
-        return self.classes.uncommon_kept(self.scores, self.is_random)
+        return self.classes.uncommon_kept(self.scores, self.is_random, self.size.is_copy)
 
     @property
     def erases(self) -> bool:

@@ -244,7 +244,7 @@ def _conclude(
     job, winner = contest.job, contest.winner()
     model, images = job.model, job.images
     if winner.full.size.is_last_resort and not winner.erasing:
-        contest.notes.append("smaller tiles erase rare classes, so a full group is sent whole")
+        contest.notes.append("smaller tiles may erase rare classes, so a full group is sent whole")
     if winner.full.size.is_last_resort or not winner.is_in_time:
         doubts.append(
             f"warning: nothing useful fits a full group in {job.most_time} times the model's time\n"
@@ -262,7 +262,7 @@ def _conclude(
         first = labels[unseen[0]] if labels else unseen[0]
         doubts.append(
             f"warning: no photo was found for {len(unseen)} of the classes, such as `{first}`, so "
-            "reconstructions may erase them\nhint: add some to `--data`, or pass `--weights none`"
+            "any size that may erase them is left out\nhint: add some to `--data`"
         )
     if images.unreadable:
         count, first = len(images.unreadable), min(images.unreadable)

@@ -136,11 +136,14 @@ class Derived:
                 return [Precision("int8", floats, recipe) for recipe in quantising.recipes(floats)]
         return [Precision("its own int8", network)]
 
-    def _search(self, precision: Precision, view: View) -> Search:
-        """Of the network as it will be served. It is quantised on tiles of `view`."""
+    def _search(self, precision: Precision, view: View, *others: View) -> Search:
+        """Of the network as it will be served. It is quantised on tiles of `view`, and on fewer of
+        each of the `others`."""
         network = precision.network
         if precision.operators:
-            tiles = view(quantising.photos(self.job))
+            photos = quantising.photos(self.job)
+            few = photos[: quantising.PHOTOS // 4]
+            tiles = [*view(photos), *(tile for other in others for tile in other(few))]
             network = quantising.quantised(network, precision.operators, tiles, self.job.map)
         if not self.takes_batches:
             network = networks.one_by_one(network)
@@ -199,8 +202,13 @@ class Derived:
             precision = replace(precision, network=network)
             tuned = self._search(precision, trials[0].view)
             tuned.times = search.times
+            plan = self._plan(tuned)
+            if precision.operators:
+                # A stem's ranges from one size of tile clip the others.
+                tuned = self._search(precision, *dict.fromkeys(trial.view for _, trial in plan))
+                plan = [(members, tuned.trial(x.view, len(self.sample))) for members, x in plan]
             how = "with a learned stem, " * has_stem + f"fine-tuned for {steps} steps"
-            return replace(self._candidate(precision, tuned, self._plan(tuned), how), steps=steps)
+            return self._candidate(precision, tuned, plan, how, steps)
         keep_checkpoints(job.out)
         return None
 
@@ -224,7 +232,9 @@ class Derived:
             self.notes.append("a learned stem did not help")
         return self.precision, self.search
 
-    def _candidate(self, precision: Precision, search: Search, plan: Plan, how: str) -> Candidate:
+    def _candidate(
+        self, precision: Precision, search: Search, plan: Plan, how: str, steps: int = 0
+    ) -> Candidate:
         job, photo = self.job, self.sample.pixels[:1]
         corrections = {x.view.tile[0]: (x.temperature, x.shift) for _, x in plan}
         parity = job.code.parity_model(
@@ -236,9 +246,11 @@ class Derived:
             def encode(pixels: np.ndarray) -> Feed:
                 return {"parity": view(pixels)}
 
-            return Size(members, encode, view.spec(), members * work(view), is_last_resort)
+            is_copy = not steps and view == self.views.whole
+            return Size(members, encode, view.spec(), members * work(view), is_last_resort, is_copy)
 
         sizes = [size(members, trial.view) for members, trial in plan]
         counts = (n for n in range(1, job.code.k + 1) if search.can_send(n, self.views.image))
         sizes += [size(members, self.views.whole, is_last_resort=True) for members in counts]
-        return Candidate(f"the model's own weights in {precision.name}, {how}", parity, sizes)
+        description = f"the model's own weights in {precision.name}, {how}"
+        return Candidate(description, parity, sizes, steps=steps)

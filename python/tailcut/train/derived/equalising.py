@@ -5,7 +5,7 @@ and the layers that read it divide it down again. In floats that changes nothing
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -36,9 +36,11 @@ class Stream:
     """Those that will be in int8."""
 
 
-def equalised(network: onnx.ModelProto, tiles: np.ndarray, each: Callable) -> onnx.ModelProto:
+def equalised(
+    network: onnx.ModelProto, tiles: Sequence[np.ndarray], each: Callable
+) -> onnx.ModelProto:
     graph = Graph(network)
-    streams = _streams(graph, trace(network, {"pixels": tiles[:1]}))
+    streams = _streams(graph, trace(network, {"pixels": tiles[0][None]}))
     if not streams or len(tiles) < 2:
         return network
     run = tap(network, (name for stream in streams for name in stream.rounded))
@@ -46,7 +48,7 @@ def equalised(network: onnx.ModelProto, tiles: np.ndarray, each: Callable) -> on
     def peaks_in(tile: np.ndarray) -> dict[str, np.ndarray]:
         return {name: np.abs(_by_place(x)).max(0) for name, x in run(tile[None]).items()}
 
-    by_photo, sample = each(peaks_in, tiles), run(tiles[:1])
+    by_photo, sample = each(peaks_in, tiles), run(tiles[0][None])
     for stream in streams:
         peaks = np.array([[photo[name] for photo in by_photo] for name in stream.rounded])
         peaks = (peaks / peaks.max((1, 2), keepdims=True).clip(1e-30)).max(0)

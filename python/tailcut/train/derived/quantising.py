@@ -3,7 +3,7 @@
 import logging
 import os
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import takewhile
 from pathlib import Path
@@ -81,11 +81,11 @@ def with_rare_classes(usual: np.ndarray, held_out: Sample, form: Form) -> np.nda
 
 
 def quantised(
-    network: onnx.ModelProto, operators: set[str], tiles: np.ndarray, each: Callable
+    network: onnx.ModelProto, operators: set[str], tiles: Sequence[np.ndarray], each: Callable
 ) -> onnx.ModelProto:
     """`tiles` show what each tensor holds. `each` maps a function over a list, on many threads."""
     even = equalised(network, tiles, each)
-    before, after = (run(x, tiles[:2]) for x in (network, even))
+    before, after = (run(x, np.stack(tiles[:2])) for x in (network, even))
     graph = Graph(even if np.allclose(before, after, 0, 1e-3 * np.ptp(before)) else network)
     if skipped := _narrow_first_layers(graph):
         _take_in_scale(graph)
@@ -206,7 +206,7 @@ def _clipped_as(floats: Graph, source: str, graph: Graph, logits: str) -> str:
 
 
 class _Tiles(CalibrationDataReader):
-    def __init__(self, tiles: np.ndarray):
+    def __init__(self, tiles: Sequence[np.ndarray]):
         self._feeds = ({"pixels": tile[None]} for tile in tiles)
 
     def get_next(self) -> dict | None:

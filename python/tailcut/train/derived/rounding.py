@@ -5,7 +5,7 @@ for the rounding of earlier ones, as in GPTQ (Frantar and others, 2022), and the
 error is left on average. It needs no gradients, and costs no time when serving.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 import onnx
@@ -24,7 +24,7 @@ LARGEST_BIAS = 2**30
 
 
 def round_again(
-    graph: Graph, floats: onnx.ModelProto, tiles: np.ndarray, top: int, each: Callable
+    graph: Graph, floats: onnx.ModelProto, tiles: Sequence[np.ndarray], top: int, each: Callable
 ) -> None:
     """`graph` is `floats` in the QDQ form, with the same names for its nodes. No weight will be
     larger than `top`."""
