@@ -2,14 +2,17 @@
 
 import re
 import struct
+import subprocess
 
 import numpy as np
 import pytest
 from PIL import Image
 
+import debian
 from clients import request
 from open_bugs import final_check, open_bug
-from test_pixels import picture, saved
+from test_heif import prepared
+from test_pixels import exif, picture, saved
 
 END = b"\xff\xd9"
 
@@ -120,6 +123,13 @@ def test_colour_may_be_sampled_at_a_third(fleet):
     assert is_refused(fleet, head + data[:-40] + END)
 
 
+def test_its_components_may_share_a_name(fleet):
+    twins = bytearray(whole := saved("JPEG", scene()))
+    frame, scan = twins.index(b"\xff\xc0") + 10, twins.index(b"\xff\xda") + 5
+    twins[frame : frame + 9 : 3] = twins[scan : scan + 6 : 2] = bytes(3)
+    assert scores(fleet, bytes(twins)) == pytest.approx(scores(fleet, whole), abs=0.01)
+
+
 @open_bug("most flips leave a valid JPEG of another picture")
 def test_a_flipped_bit_is_noticed_without_a_digest(fleet):
     whole = saved("JPEG", scene())
@@ -135,12 +145,37 @@ def test_irregular_bytes_may_come_before_the_end_marker(fleet):
     final_check(not is_refused(fleet, whole[:-2] + stray + END), "it was refused")
 
 
-@open_bug("half of such a file, with an end marker, is a valid one")
-def test_a_jpeg_may_be_coded_arithmetically(fleet):
-    plain = saved("JPEG", Image.new("L", (8, 8), 200), quality=100)
-    # The same block, as `cjpeg -arithmetic` codes it.
-    rest = "ffc9000b080008000801011100 ffcc000600101005 ffda0008010100003f00 d2e7e020 ffd9"
-    file = plain[: plain.index(b"\xff\xc0")] + bytes.fromhex(rest)
+def arithmetic(file: bytes, *flags: str) -> bytes:
+    root = debian.unpacked("libjpeg-turbo-progs")
+    libraries = ":".join({str(path.parent) for path in root.rglob("*.so*")})
+    command = [root / "usr/bin/jpegtran", "-arithmetic", "-copy", "all", *flags]
+    return subprocess.check_output(command, input=file, env={"LD_LIBRARY_PATH": libraries})
+
+
+@pytest.mark.parametrize("mode", ["RGB", "L"])
+def test_a_jpeg_may_be_coded_arithmetically(tmp_path, mode):
+    photos = scene(), scene("white").rotate(180), scene().resize((33, 17)), scene().resize((8, 8))
+    for photo in photos:
+        file = saved("JPEG", photo.convert(mode), exif=exif(6))
+        plain, coded = prepared(tmp_path, [file, arithmetic(file)])
+        assert np.abs(coded.astype(int) - plain).mean() < 1
+
+
+def test_such_a_jpeg_is_refused_if_it_is_cut(tmp_path):
+    file = arithmetic(saved("JPEG", scene().crop((0, 0, 320, 240))))
+    damaged = [
+        file[:at] + rest
+        for at in range(400, len(file) - 600, len(file) // 12)
+        for rest in (b"", END, b"\xaa" * len(file) + END, bytes(len(file)) + END)
+    ]
+    whole, *others = prepared(tmp_path, [file, *damaged])
+    assert whole is not None and [row is None for row in others] == [True] * len(damaged)
+
+
+@open_bug("only the last part of its data can be shown to end with its picture")
+@pytest.mark.parametrize("flags", [["-progressive"], ["-restart", "1"]])
+def test_it_may_have_several_parts(fleet, flags):
+    file = arithmetic(saved("JPEG", scene()), *flags)
     status, body = request(fleet, "/classify?timeout=60000000", file)
     final_check("arithmetic" not in body.get("error", ""), (status, body))
-    assert scores(fleet, file) == scores(fleet, plain)
+    assert status == 200

@@ -11,6 +11,7 @@ use super::{damaged, heif};
 
 /// A header must come within this many parts, so that looking for it takes no time to speak of.
 pub const MOST_PARTS: usize = 10_000;
+pub const ARITHMETIC_FRAME: u8 = 0xC9;
 pub const END_OF_IMAGE: u8 = 0xD9;
 pub const START_OF_SCAN: u8 = 0xDA;
 
@@ -18,6 +19,7 @@ pub const START_OF_SCAN: u8 = 0xDA;
 pub enum Encoding {
     Jpeg,
     ProgressiveJpeg,
+    ArithmeticJpeg,
     Png,
     Gif,
     WebP,
@@ -60,8 +62,8 @@ impl Header {
             let header = segments().find_map(|it| Self::of_jpeg(it, file));
             if header.is_none() && segments().any(|it| matches!(it.0, 0xC3 | 0xC5..=0xCF)) {
                 return Err(Unsupported(
-                    "this JPEG's coding is arithmetic, lossless or hierarchical, which few programs \
-                     read; save it again as an ordinary one",
+                    "this JPEG's coding is lossless, hierarchical, or both arithmetic and \
+                     progressive, which few programs read; save it again as an ordinary one",
                 ));
             }
             header
@@ -99,6 +101,7 @@ impl Header {
         let encoding = match marker {
             0xC0 | 0xC1 => Encoding::Jpeg,
             0xC2 => Encoding::ProgressiveJpeg,
+            ARITHMETIC_FRAME => Encoding::ArithmeticJpeg,
             _ => return None,
         };
         let side = |at| bytes_at(segment, at).map(|side| u16::from_be_bytes(side).into());
@@ -111,11 +114,15 @@ impl Header {
     }
 
     /// A JPEG's header as its decoder has read it.
-    pub fn of_decoder(decoder: &mut JpegDecoder<impl ZByteReaderTrait>) -> Option<Self> {
+    pub fn of_decoder(
+        decoder: &mut JpegDecoder<impl ZByteReaderTrait>,
+        is_arithmetic: bool,
+    ) -> Option<Self> {
         let (info, is_whole) = (decoder.info()?, !decoder.buffers_all_coefficients()?);
         let encoding = match info.sof {
             frame if frame.is_lossless() => return None,
             frame if frame.is_progressive() => Encoding::ProgressiveJpeg,
+            _ if is_arithmetic => Encoding::ArithmeticJpeg,
             _ => Encoding::Jpeg,
         };
         let planes = decoder.raw_output().layout()?.into_iter().take(info.components.into());

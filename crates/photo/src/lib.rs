@@ -171,6 +171,7 @@ impl<'a> Photo<'a> {
         let [byte, coded, decoded] = match self.header.encoding {
             Encoding::Jpeg => [4.5, 0.35, 0.7],
             Encoding::ProgressiveJpeg => [30.0, 1.5, 1.3],
+            Encoding::ArithmeticJpeg => [450.0, 3.0, 4.0],
             Encoding::Png => [3.5, 0.0, 2.0],
             Encoding::Gif => [8.0, 0.0, 4.0],
             Encoding::WebP => [60.0, 0.0, 8.0],
@@ -219,7 +220,7 @@ impl<'a> Photo<'a> {
         let decoded = pixels / reduction.pow(2) * (usize::from(depth) + copy + planes);
         // A JPEG's decoder works on whole rows of blocks, and pads the image to fill them.
         let rows = match self.header.encoding {
-            Encoding::Jpeg | Encoding::ProgressiveJpeg => 256 * side,
+            Encoding::Jpeg | Encoding::ProgressiveJpeg | Encoding::ArithmeticJpeg => 256 * side,
             _ => 0,
         };
         decoded + half_resized + rows + (pixels as f32 * scratch) as usize
@@ -277,7 +278,7 @@ impl<'a> Photo<'a> {
         let spare = self.decoding_memory() / 8 + 2 * self.file.len() + SPARE_BYTES;
         let allowance = Allowance::of(self.decoding_memory() + spare);
         let image = match self.header.encoding {
-            Encoding::Jpeg | Encoding::ProgressiveJpeg => {
+            Encoding::Jpeg | Encoding::ProgressiveJpeg | Encoding::ArithmeticJpeg => {
                 let both =
                     |a: Range<usize>, b: Range<usize>| a.start.min(b.start)..a.end.max(b.end);
                 let part =

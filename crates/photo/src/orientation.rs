@@ -14,7 +14,7 @@ const MOST_TEXT_BYTES: u64 = 1 << 20;
 
 pub fn of(file: &[u8], encoding: Encoding) -> Result<Orientation, PhotoError> {
     let (exif, xmp) = match encoding {
-        Encoding::Jpeg | Encoding::ProgressiveJpeg => in_jpeg(file),
+        Encoding::Jpeg | Encoding::ProgressiveJpeg | Encoding::ArithmeticJpeg => in_jpeg(file),
         Encoding::Png => in_png(file),
         Encoding::Gif | Encoding::Heic | Encoding::Avif => Metadata::default(),
         Encoding::WebP | Encoding::LosslessWebP => in_webp(file),

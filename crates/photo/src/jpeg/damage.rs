@@ -7,7 +7,7 @@ use super::scans::{Scan, next_marker};
 use super::units::Units;
 use super::{END, NONSENSE, PART_MISSING};
 
-const TOO_LONG: &str =
+pub const TOO_LONG: &str =
     "its data does not end where its picture does, as when a part is replaced or comes twice";
 /// A camera's encoder may write out its whole last word.
 const WORD: usize = 8;

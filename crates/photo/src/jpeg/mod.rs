@@ -1,11 +1,13 @@
 //! Decodes a JPEG, and refuses it if it is damaged.
 
+mod arithmetic;
 mod baseline;
 mod damage;
 mod scans;
 mod units;
 mod usual_tables;
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use image::DynamicImage;
@@ -16,7 +18,8 @@ use zune_jpeg::zune_core::colorspace::ColorSpace;
 use zune_jpeg::zune_core::options::DecoderOptions;
 use zune_jpeg::{JpegDecoder, JpegScale};
 
-use super::file::{END_OF_IMAGE, Header, bytes_at};
+use self::scans::Scan;
+use super::file::{END_OF_IMAGE, Encoding, Header, bytes_at, jpeg_segments};
 use super::fit::image_of;
 use super::meter::Allowance;
 use super::{CUT_OFF, PhotoError, damaged};
@@ -57,15 +60,43 @@ pub fn decode(
         let took_all = decoder.decode(take)?;
         return damage::check(file, &scans, took_all).map_err(damaged);
     }
-    damage::check(file, &scans, false).map_err(damaged)?;
-    let image = [&file[..scans.last().map_or(0, |scan| scan.data.end)], &END].concat();
-    let pixels = match header.is_sampled_in_thirds {
-        true => pixels_in_thirds(&image, header, [width, height])?,
-        false => pixels(&image, header, reduction, allowance)?,
+    let pixels = if header.encoding == Encoding::ArithmeticJpeg {
+        arithmetic::decode(file, header, &scans, |image| {
+            pixels(image, header, reduction, allowance)
+        })?
+    } else {
+        damage::check(file, &scans, false).map_err(damaged)?;
+        let mut image = [&file[..scans.last().map_or(0, |scan| scan.data.end)], &END].concat();
+        rename_twins(&mut image, file, &scans);
+        match header.is_sampled_in_thirds {
+            true => pixels_in_thirds(&image, header, [width, height])?,
+            false => pixels(&image, header, reduction, allowance)?,
+        }
     };
     let image = image_of(width, height, header.depth.into(), pixels);
     take(0, image.ok_or_else(|| damaged(HEADERS_DISAGREE))?);
     Ok(())
+}
+
+/// Some encoders give several components one name, which the decoder refuses. If one scan has them
+/// all, they come in the frame's order, so the `copy` of the file can number them.
+fn rename_twins(copy: &mut [u8], file: &[u8], scans: &[Scan]) -> Option<()> {
+    let (_, frame) = jpeg_segments(file).find(|it| matches!(it.0, 0xC0 | 0xC1))?;
+    let ([scan], components) =
+        (scans, frame.get(6..6 + 3 * usize::from(*frame.get(5)?))?.as_chunks::<3>().0)
+    else {
+        return None;
+    };
+    if HashSet::<_>::from_iter(components.iter().map(|it| it[0])).len() < components.len() {
+        // A scan's header ends with a name and tables for each component, and three bytes more.
+        let members = scan.data.start.checked_sub(3 + 2 * components.len())?;
+        for (index, component) in components.iter().enumerate() {
+            for at in [component.as_ptr().addr() - file.as_ptr().addr(), members + 2 * index] {
+                copy[at] = index as u8 + 1;
+            }
+        }
+    }
+    Some(())
 }
 
 /// What comes before a Samsung phone's records. Its panoramas have no end marker, but the records'
@@ -103,7 +134,8 @@ fn pixels(
     };
     decoder.decode_headers().map_err(failed)?;
     // It makes room for the whole image at one go, so it must have read the header that we did.
-    if Header::of_decoder(&mut decoder) != Some(header) {
+    if Header::of_decoder(&mut decoder, header.encoding == Encoding::ArithmeticJpeg) != Some(header)
+    {
         return Err(damaged(HEADERS_DISAGREE));
     }
     let colours = if header.depth == 1 { ColorSpace::Luma } else { ColorSpace::RGB };

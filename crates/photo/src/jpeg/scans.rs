@@ -4,7 +4,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::usual_tables::USUAL_TABLES;
-use crate::file::{END_OF_IMAGE, START_OF_SCAN, bytes_at, jpeg_segments};
+use crate::file::{ARITHMETIC_FRAME, END_OF_IMAGE, START_OF_SCAN, bytes_at, jpeg_segments};
 
 const PROGRESSIVE_FRAME: u8 = 0xC2;
 const HUFFMAN_TABLES: u8 = 0xC4;
@@ -45,7 +45,9 @@ pub fn find(file: &[u8]) -> Option<Vec<Scan<'_>>> {
     // Look only after the segments before the scan: a thumbnail in one has markers of its own.
     for (marker, segment) in jpeg_segments(file) {
         match marker {
-            0xC0..=PROGRESSIVE_FRAME if frame.is_none() => frame = Frame::read(marker, segment),
+            0xC0..=PROGRESSIVE_FRAME | ARITHMETIC_FRAME if frame.is_none() => {
+                frame = Frame::read(marker, segment)
+            }
             START_OF_SCAN => at -= segment.len(),
             _ => coding.read(marker, segment)?,
         }
