@@ -13,4 +13,6 @@ Found by independent tests of photos at 952d516f and e63038ca. Two kinds of soun
 
 Those are AVIFs and HEICs of 8 and 10 bits, with tiles and without, under ten chains of transformations. All come within 0.8 grey levels of Pillow's. Of 360 files from other encoders, none that was answered before moved by over 0.1.
 
+An independent test of this fix found that a crop which starts on half a line was one line higher than libheif's. We now round as it does (`test_a_crop_that_starts_between_pixels_moves_left_and_down`).
+
 **Cost.** Such a photo is copied once more for each crop or turn. Test: `test_a_photo_is_cropped_turned_and_mirrored_in_its_files_order`. It runs on the system's libheif, so on Debian 12 only its mirrors failed before.

@@ -239,3 +239,11 @@ def test_a_heic_whose_last_bytes_hold_only_colour_is_whole(heif_enc, tmp_path): 
     flags = ["-q", "100", "-p", "preset=ultrafast", "-p", "chroma=444"]
     subprocess.run([heif_enc, *pngs, "-o", file, *flags], check=True, capture_output=True)
     assert prepared(tmp_path, [file.read_bytes()])[0] is not None
+
+
+def test_a_crop_that_starts_between_pixels_moves_left_and_down(tmp_path):
+    file = saved("AVIF", SCENE, quality=95)
+    crops = (struct.pack(">8i", 99, 1, 75, 1, x, 2, y, 2) for x, y in [(0, 0), (-1, 1)])
+    files = [container([coded(file, box(b"clap", it, False))]) for it in crops]
+    between, moved = prepared(tmp_path, files)
+    assert between is not None and np.array_equal(between, moved)

@@ -36,7 +36,8 @@ fn kept(crop: &[u8], axis: usize, side: u32) -> Option<Range<u32>> {
     let number = |at| bytes_at(crop, at).map(|it| f64::from(i32::from_be_bytes(it)));
     let fraction = |index: usize| Some(number(8 * index)? / number(8 * index + 4)?);
     let (length, offset) = (fraction(axis)?, fraction(2 + axis)?);
-    let start = ((f64::from(side) - length) / 2.0 + offset).floor();
+    // As in libheif, a corner between pixels moves left and down.
+    let start = ((f64::from(side) - length) / 2.0 + offset + [0.0, 0.5][axis]).floor();
     let kept = start as u32..side.min((start + length).round() as u32);
     (!kept.is_empty()).then_some(kept)
 }
