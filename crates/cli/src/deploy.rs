@@ -16,9 +16,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let scratch = tempfile::tempdir()?;
-    let is_classifier = |manifest: &_| args.deploy.is_classifier(manifest);
-    let (bundle, mut notes) =
-        bare::open(&args.deploy.bundle, &args.bare, scratch.path(), is_classifier)?;
+    let stored = |manifest: &_| args.deploy.stored_digest(manifest);
+    let (bundle, mut notes) = bare::open(&args.deploy.bundle, &args.bare, scratch.path(), stored)?;
     let (bundle, took) = args.answers.record(bundle, &mut notes)?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     deploy::run(args.deploy, bundle, took)

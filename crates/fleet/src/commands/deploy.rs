@@ -46,11 +46,16 @@ pub struct Args {
 }
 
 impl Args {
-    /// Whether the store has this manifest's version as a classifier that gives logits.
-    pub fn is_classifier(&self, manifest: &Manifest) -> Result<bool> {
+    /// The digest that the store has for this manifest's version.
+    pub fn stored_digest(&self, manifest: &Manifest) -> Result<Option<String>> {
         let models = block_on(async { Model::list(&*self.store.address().open()?).await })?;
-        Ok(models.iter().any(|model| model.is_classifier(manifest)))
+        Ok(digest_among(&models, manifest))
     }
+}
+
+pub fn digest_among(models: &[Model], manifest: &Manifest) -> Option<String> {
+    let model = models.iter().find(|model| model.name == manifest.model)?;
+    Some(model.versions.get(&manifest.version)?.digest.clone())
 }
 
 /// Stores the `bundle` that was made of what the arguments name. One inference `took` that long here.

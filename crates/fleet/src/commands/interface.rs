@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
+use tailcut_bundle::Manifest;
 use tailcut_bundle::manifest::{Datatype, InputSpec};
-use tailcut_bundle::{Form, Manifest};
 
 use crate::bundles;
 use crate::bundles::BundleStore;
@@ -26,21 +26,9 @@ pub fn offers(manifest: &Manifest) -> BTreeSet<String> {
     });
     let photos = (!manifest.input.tensors_only).then(|| "take photos".to_owned());
     let scores = (!manifest.output.is_absent()).then(|| "give class scores".to_owned());
-    let form = scores.as_ref().map(|_| scores_as(manifest.output.form));
+    let form =
+        scores.as_ref().map(|_| format!("give its scores as {}", word(&manifest.output.form)));
     outputs.chain(photos).chain(scores).chain(form).chain(pixels(&manifest.input)).collect()
-}
-
-fn scores_as(form: Form) -> String {
-    format!("give its scores as {}", word(&form))
-}
-
-impl Model {
-    /// Whether it has this manifest's version already, as one that gives a classifier's logits.
-    pub fn is_classifier(&self, manifest: &Manifest) -> bool {
-        let version = self.versions.get(&manifest.version).filter(|_| self.name == manifest.model);
-        let logits = scores_as(Form::Logits);
-        version.is_some_and(|it| it.offers.as_ref().is_none_or(|offers| offers.contains(&logits)))
-    }
 }
 
 /// What the numbers in a client's tensor mean, if that is known.

@@ -44,12 +44,6 @@ pub struct Args {
     labels: Option<PathBuf>,
 }
 
-impl Args {
-    pub fn reduces_photos(&self) -> bool {
-        self.input.recipe.reduce_to.is_some()
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum FormFlag {
     Scores(Form),
@@ -70,15 +64,15 @@ impl FormFlag {
 /// name on the hub or a folder with a configuration.
 /// Also returns what the user should know of how the model was read.
 ///
-/// If its files do not show its logits to be a classifier's, `is_classifier` is asked whether this
-/// very version is stored as one, so that a command which stored it can be run again.
+/// `stored` gives the digest that the fleet has for a manifest's version. The command that stored that
+/// can be run again, whichever release it ran under.
 pub fn open(
     path: &Path,
     args: &Args,
     scratch: &Path,
-    is_classifier: impl FnOnce(&Manifest) -> Result<bool>,
+    stored: impl FnOnce(&Manifest) -> Result<Option<String>>,
 ) -> Result<(Bundle, Vec<String>)> {
-    let (bundle, notes) = open_or_make(path, args, scratch, is_classifier)?;
+    let (bundle, notes) = open_or_make(path, args, scratch, stored)?;
     check_servable(&bundle).with_context(|| format!("cannot serve `{}`", path.display()))?;
     Ok((bundle, notes))
 }
@@ -104,16 +98,16 @@ fn open_or_make(
     path: &Path,
     args: &Args,
     scratch: &Path,
-    is_classifier: impl FnOnce(&Manifest) -> Result<bool>,
+    stored: impl FnOnce(&Manifest) -> Result<Option<String>>,
 ) -> Result<(Bundle, Vec<String>)> {
     if path.is_file() || path.extension().is_some_and(|kind| kind == "onnx") && !path.is_dir() {
-        return write(path, None, args, scratch, is_classifier);
+        return write(path, None, args, scratch, stored);
     }
     if let Some(file) = triton::model_file(path)? {
-        return write(&file, None, args, scratch, is_classifier);
+        return write(&file, None, args, scratch, stored);
     }
     if let Some(source) = source::find(path)? {
-        return write(&source.file, Some(source.name), args, scratch, is_classifier);
+        return write(&source.file, Some(source.name), args, scratch, stored);
     }
     let Args { name, version, .. } = args;
     ensure!(
@@ -142,15 +136,15 @@ fn write(
     name: Option<String>,
     args: &Args,
     out: &Path,
-    is_classifier: impl FnOnce(&Manifest) -> Result<bool>,
+    stored: impl FnOnce(&Manifest) -> Result<Option<String>>,
 ) -> Result<(Bundle, Vec<String>)> {
     let write = || {
         let (model, mut notes) =
             read_model(path, args.outputs.output.as_deref(), args.outputs.form)?;
-        let manifest = describe(path, name, &model, args, is_classifier, &mut notes)?;
+        let manifest = describe(path, name, &model, args, stored, &mut notes)?;
         manifest.check().map_err(|problem| anyhow!(problem))?;
         fs::write(out.join(MODEL_FILE), model)?;
-        fs::write(out.join(MANIFEST_FILE), serde_json::to_vec_pretty(&manifest)?)?;
+        fs::write(out.join(MANIFEST_FILE), to_json(&manifest))?;
         let bundle = Bundle::open(out)?;
         Runtime::load(&bundle)?;
         anyhow::Ok((bundle, notes))
@@ -185,7 +179,7 @@ fn describe(
     name: Option<String>,
     model: &[u8],
     args: &Args,
-    is_classifier: impl FnOnce(&Manifest) -> Result<bool>,
+    stored: impl FnOnce(&Manifest) -> Result<Option<String>>,
     notes: &mut Vec<String>,
 ) -> Result<Manifest> {
     let (mut session, graph) = load(model)?;
@@ -217,10 +211,26 @@ fn describe(
         files: [(MODEL_FILE.into(), sha256(model).to_string())].into(),
         measured: Default::default(),
     };
-    if let Some(problem) = may_be_tags {
-        ensure!(is_classifier(&manifest)?, problem);
+    if let Some(digest) = stored(&manifest)? {
+        let is_stored = |it: &Manifest| sha256(&to_json(it)).to_string() == digest;
+        let mut earlier = manifest.clone();
+        earlier.input.reduce_to = args.input.recipe.reduction_in_0_4(&manifest.input);
+        if is_stored(&manifest) {
+            return Ok(manifest);
+        } else if is_stored(&earlier) {
+            notes.push(format!(
+                "version {} is stored already, and reduces large JPEGs; to decode them whole, pass \
+                 a new `--version`",
+                earlier.version
+            ));
+            return Ok(earlier);
+        }
     }
-    Ok(manifest)
+    may_be_tags.map_or(Ok(manifest), |problem| Err(anyhow!(problem)))
+}
+
+fn to_json(manifest: &Manifest) -> Vec<u8> {
+    serde_json::to_vec_pretty(manifest).expect("its keys are all strings")
 }
 
 fn model_name(text: &str) -> String {

@@ -32,10 +32,17 @@ pub struct Flags {
     // labels then differ from the model's own. Turn it on if frontends are short of CPU or memory
     // and near ties do not matter (journal 1361).
     #[arg(long, value_name = "PIXELS", value_parser = clap::value_parser!(u32).range(1..))]
-    pub reduce_to: Option<u32>,
+    reduce_to: Option<u32>,
 }
 
 impl Flags {
+    /// The `reduce_to` of a version that release 0.4 stored with these flags.
+    pub fn reduction_in_0_4(&self, input: &InputSpec) -> Option<u32> {
+        let size = input.size();
+        let least = (size.height.max(size.width).saturating_mul(8) / 7).max(256) as u32;
+        self.reduce_to.or(input.recipe.is_none().then_some(least))
+    }
+
     /// Sets the input's `resize`, `recipe` and `reduce_to`.
     pub fn apply(
         &self,

@@ -9,6 +9,7 @@ use tailcut_bundle::{Bundle, demo_dir};
 use tailcut_core::Role;
 use tailcut_core::frontend::Policy;
 use tailcut_fleet::Model;
+use tailcut_fleet::commands::deploy::digest_among;
 use tailcut_fleet::store::Address;
 use tailcut_fleet::timing::{Timing, in_int8};
 use tailcut_runtime::{Runtime, bare};
@@ -62,16 +63,14 @@ pub fn run(args: Args) -> Result<()> {
     workload.deadline_ms = args.deadline_ms.map_or(workload.deadline_ms, Into::into);
     let scratch = tempfile::tempdir()?;
     let open = |path: &PathBuf| {
-        let is_classifier = |manifest: &_| {
-            Ok(args.state.join("store").is_dir()
-                && stored_models(&args.state)?.0.iter().any(|model| model.is_classifier(manifest)))
+        let stored = |manifest: &_| match args.state.join("store").is_dir() {
+            true => Ok(digest_among(&stored_models(&args.state)?.0, manifest)),
+            false => Ok(None),
         };
         let (bundle, notes) =
-            bare::open(path, &args.bare, &tempfile::tempdir_in(&scratch)?.keep(), is_classifier)?;
+            bare::open(path, &args.bare, &tempfile::tempdir_in(&scratch)?.keep(), stored)?;
         notes.iter().for_each(|note| eprintln!("note: {note}"));
-        let is_made = bundle.dir().starts_with(&scratch) && !args.bare.reduces_photos();
-        let stored = is_made.then(|| stored_twin(&args.state, &bundle)).flatten();
-        Ok(stored.unwrap_or(bundle).dir().to_owned())
+        Ok(bundle.dir().to_owned())
     };
     let dirs = args.models.iter().map(open).collect::<Result<_>>()?;
     let mut bundles = BundleArgs { dirs }.open(&workload)?;
@@ -205,24 +204,6 @@ fn stored_models(dir: &Path) -> Result<(Vec<Model>, bool)> {
     models.sort_by_key(|model| model.rank);
     let was_used = !models.is_empty() || dir.join("store/bundles").is_dir();
     Ok((models, was_used))
-}
-
-/// The same version in this folder's store, if it differs only in how far it reduces large JPEGs.
-/// A command that leaves that open is as true of the stored one.
-fn stored_twin(dir: &Path, bundle: &Bundle) -> Option<Bundle> {
-    let (mut wanted, bundles) = (bundle.manifest().clone(), dir.join("store/bundles"));
-    let (models, _) = bundles.is_dir().then(|| stored_models(dir))?.ok()?;
-    let model = models.iter().find(|model| model.name == wanted.model)?;
-    let stored = Bundle::open(bundles.join(&model.versions.get(&wanted.version)?.digest)).ok()?;
-    wanted.input.reduce_to = stored.manifest().input.reduce_to;
-    (wanted == *stored.manifest() && stored.digest() != bundle.digest()).then(|| {
-        eprintln!(
-            "note: version {} is stored already, and reduces large JPEGs; to decode them whole, \
-             pass a new `--version`",
-            wanted.version
-        );
-        stored
-    })
 }
 
 /// Keeps a second fleet out of the folder for as long as the result lives.
