@@ -14,7 +14,7 @@ Found by independent tests of models at 5ad347da and 952d516f, and left open by 
 
 **Fix.** `deploy`, `up` and `train` stop. The manifest's `may_be_tags` is gone, with the null and the special training. These still need no flag:
 
-- A transformers classifier, and timm's with ImageNet's classes. A thousand labels of its own no longer pass for those.
+- A transformers classifier, and timm's with ImageNet's classes. A thousand labels of its own no longer pass for those. Nor does a configuration for another number of classes: an independent test of this fix found a tagger of five beside its base's.
 - Logits that add up to 0, and a model that takes only tensors.
 - Photos sorted into the model's classes. That now takes a kappa of 0.5, since two albums match two tags half of the time.
 - A bundle's own `model.onnx`, by its manifest.

@@ -171,6 +171,13 @@ def test_timms_configuration_does_not_show_a_tagger_to_be_a_classifier(
     assert asks_for_the_form(nodes, model) == bool(Model(model).outputs.may_be_tags) == is_in_doubt
 
 
+def test_nor_does_that_of_the_classifier_that_it_was_made_from(nodes, tmp_path):
+    recipe = {"input_size": [3, 12, 12]}
+    config = {"architecture": "resnet18", "num_classes": 1000, "pretrained_cfg": recipe}
+    (tmp_path / "config.json").write_text(json.dumps(config))
+    assert asks_for_the_form(nodes, write_tagger(tmp_path / "m.onnx", "Identity"))
+
+
 def test_a_bare_classifier_gives_probabilities_or_is_not_deployed(nodes, tmp_path):
     assert asks_for_the_form(nodes, shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path))
     nodes.run("deploy", DEMO_BUNDLE)
@@ -321,6 +328,14 @@ def test_up_points_to_what_it_was_given_in_a_fleet_that_has_served_before(tmp_pa
 
     said, answer = follow_up(tmp_path, *mine, "--version=1.1")
     assert answer["model_version"] == "1" and "rollout start 1.1 --model mine" in said
+
+
+@pytest.mark.parametrize("flags", [[], ["--resize=crop", "--interpolation=bicubic"]])
+def test_a_deploy_of_release_0_4_can_be_repeated(nodes, tmp_path, flags):
+    deploy = "deploy", shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path), *flags
+    assert nodes.run(*deploy, program=PREVIOUS).stdout == nodes.run(*deploy).stdout
+    changed = nodes.run(*deploy, "--form=logits", "--reduce-to=999", check=False)
+    assert "never reused" in changed.stderr
 
 
 def test_up_starts_with_the_same_command_after_an_upgrade(tmp_path):

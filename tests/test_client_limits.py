@@ -83,3 +83,10 @@ def test_so_do_those_that_were_cancelled(start_fleet, images, monkeypatch):
     fleet = start_fleet(policy="plain")
     with frozen(*fleet.pids("servers")):
         asyncio.run(cancel_and_call())
+
+
+def test_a_parameter_may_be_one_of_numpys_numbers(fleet, images):
+    with Client(fleet.http, "fashion", deadline=30) as client:
+        options = {"min_confidence": np.float32(0.5), "exact_only": np.True_}
+        assert client.infer(images[:1], **options).kind == "exact"
+        assert client.classify(PHOTO, **options).kind == "exact"

@@ -72,6 +72,7 @@ def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
         (b"0: a\n1: b\n1: c", "shares the number 1"),
         (b"0: a\n1: b\n3: c", "no line has the number 2"),
         (b"0: a\nb\n2: c", 'the line "b" has none'),
+        (b"id,name\n0,a\n2,c", "2 numbered lines after"),
         (b"1 star\n2 stars\n3 stars", "or a part of its name"),
         (b"cat 2\ndog 0\ncow 1", "or a part of its name"),
         (b"2-cow\n0-cat\n1-dog", "or a part of its name"),
@@ -123,3 +124,13 @@ def test_a_configuration_with_another_models_classes_is_refused(nodes, tmp_path)
     model = saved_model(tmp_path / "model", {"config.json": {"id2label": {0: "a", 1: "b"}}}, SHAPE)
     said = nodes.run("deploy", model, check=False).stderr
     assert "`id2label` in" in said and "2 names for 3 classes" in said
+
+
+@pytest.mark.parametrize(
+    "names",
+    ["\n  2: 'a # b'\n  0: cat  # checked\n  1: no", " [cat, no, 'a # b']"],
+)
+def test_a_data_sets_yaml_names_the_classes(nodes, tmp_path, names):
+    (file := tmp_path / "data.yaml").write_text(f"---\n# Pets\ntrain: images\nnames:{names}\n")
+    manifest = deployed(nodes, saved_model(tmp_path / "model", {}, SHAPE), labels=file)
+    assert manifest["output"]["labels"] == ["cat", "no", "a # b"]

@@ -98,6 +98,8 @@ DETR = processor("Detr", size={"shortest_edge": 800, "longest_edge": 1333})
         (processor("CLIP") | NESTED, {}, recipe("squeeze", 224, "bicubic", "down") | HALVES),
         (processor("ViT") | {"processor_config.json": {"processor_class": "Any"}}, {}, HALVES),
         # A flag overrides only what it names.
+        (processor("CLIP", default_to_square=True), {}, {"resize": "crop"}),
+        (processor("DeiT", default_to_square=False), {}, {"resize": "squeeze"}),
         (timm(), {"interpolation": "bilinear"}, recipe("crop", 235, "bilinear") | IMAGENET),
         (timm(), {"crop_share": 0.9}, recipe("crop", 248, "bicubic")),
         (timm(), {"resize": "crop"}, recipe("crop", 235, "bicubic")),

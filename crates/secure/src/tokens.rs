@@ -42,7 +42,7 @@ impl Table {
     /// No error quotes a line, since errors end up in logs.
     fn parse(text: &str) -> Result<Self> {
         let (mut table, mut names) = (HashMap::new(), HashMap::new());
-        for (line, number) in text.lines().map(str::trim).zip(1..) {
+        for (line, number) in text.lines().flat_map(|it| it.split('\r')).map(str::trim).zip(1..) {
             if line.is_empty() || line.starts_with('#') {
                 continue;
             }
@@ -94,6 +94,12 @@ mod tests {
         for wrong in ["", "Bearer ", "Bearer 0123456789abcde", "Digest 0123456789abcdef"] {
             assert_eq!(tenant(wrong), None, "{wrong}");
         }
+    }
+
+    #[test]
+    fn a_carriage_return_ends_a_comment() {
+        let table = Table::parse("# a comment\rann 0123456789abcdef\r").unwrap();
+        assert!(table.tenant(b"Bearer 0123456789abcdef").is_some());
     }
 
     #[test]

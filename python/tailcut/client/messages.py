@@ -70,7 +70,7 @@ class Request:
 
     def encode(self, seconds_left: float) -> bytes:
         self.parameters["timeout"] = microseconds(seconds_left)
-        text = json.dumps(self.description).encode()
+        text = json.dumps(self.description, default=np.generic.item).encode()
         return post(self.path, self.token, [text, self.tensor], f"{JSON_LENGTH}: {len(text)}\r\n")
 
 

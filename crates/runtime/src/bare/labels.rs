@@ -27,7 +27,11 @@ pub fn choose(file: Option<&Path>, config: &Config, classes: usize) -> Result<Op
         Ok(names)
     };
     if let Some(file) = file {
-        let names = super::read_text(file).and_then(|text| from_text(text.trim(), classes));
+        let kind = file.extension().unwrap_or_default().to_ascii_lowercase();
+        let names = super::read_text(file).and_then(|text| match kind == "yaml" || kind == "yml" {
+            true => from_yaml(&text),
+            false => from_text(text.trim(), classes),
+        });
         return names.and_then(counted).map(Some).map_err(|problem| {
             anyhow!(
                 "cannot use the labels in `{}`: {problem:#}\n\
@@ -80,6 +84,12 @@ fn from_text(text: &str, classes: usize) -> Result<Vec<String>> {
     };
     let without_ids = names.iter().map(|name| after_wordnet_id(name).map(unquoted));
     Ok(without_ids.collect::<Option<_>>().unwrap_or(names))
+}
+
+fn from_yaml(text: &str) -> Result<Vec<String>> {
+    // A class may be called `no`.
+    let options = serde_saphyr::options! { strict_booleans: true };
+    from_json(&serde_saphyr::from_str_with_options(text, options)?, None)
 }
 
 fn parse(text: &str) -> serde_json::Result<Value> {
@@ -140,6 +150,12 @@ fn numbered(lines: &[&str], classes: usize) -> Result<Option<Vec<Numbered>>> {
             "it has another column beside the classes' numbers and names"
         );
         match lines.iter().skip(has_heading.into()).find(|line| split(line).is_none()) {
+            Some(line) if *line == lines[0] && entries.len() + 1 == lines.len() => {
+                bail!(
+                    "it has {} numbered lines after {line:?}, for {classes} classes",
+                    entries.len()
+                )
+            }
             Some(line) => bail!("most lines have a number, and the line {line:?} has none"),
             None => Ok(Some(entries)),
         }
@@ -235,7 +251,7 @@ fn from_json(value: &Value, keys: Option<Keys>) -> Result<Vec<String>> {
                 [by_class, _] => by_class,
             }
         }
-        _ => bail!("it is not a JSON list or object"),
+        _ => bail!("it is neither a list nor a map"),
     }
 }
 
@@ -244,9 +260,9 @@ fn from_map(map: &Map<String, Value>, keys: Keys) -> Result<Vec<String>> {
         (Keys::Classes, Ok(class), _) => Ok((class, json_name(value)?)),
         (Keys::Names, _, Some(class)) => Ok((class as usize, key.clone())),
         (Keys::Classes, ..) => {
-            bail!("its JSON has the key {key:?} where a class's number should be")
+            bail!("it has the key {key:?} where a class's number should be")
         }
-        (Keys::Names, ..) => bail!("its JSON has {value} where a class's number should be"),
+        (Keys::Names, ..) => bail!("it has {value} where a class's number should be"),
     };
     in_order(map.iter().map(entry).collect::<Result<_>>()?)
 }
@@ -261,7 +277,7 @@ fn json_name(value: &Value) -> Result<String> {
             Ok(name.clone())
         }
         (Value::Number(name), _) => Ok(name.to_string()),
-        _ => bail!("its JSON has {:.60} where a name should be", value.to_string()),
+        _ => bail!("it has {:.60} where a name should be", value.to_string()),
     }
 }
 

@@ -77,15 +77,15 @@ pub fn read(
     let is_settled = scores.is_absent()
         || *form != Form::Logits
         || flags.form.is_some()
-        || head == Some(Head::Classes)
+        || head == Some(Head::Classes) && config.classes.is_none_or(|it| it == scores.classes)
         || form::proven(graph, name) != Meaning::Unclear
         || form::cancel_out(&samples[name]);
     // Without photos there is neither `/classify` nor training, so nothing depends on it.
     let may_be_tags = (!is_settled && !input.tensors_only).then(|| {
         format!(
             "nothing shows whether `{name}` holds a classifier's logits or a tagger's\n\
-             hint: pass `--form logits` for one class a photo, or `--form tag-logits` for any \
-             number of tags"
+             hint: pass `--form logits` for one class a photo, `--form tag-logits` for any number \
+             of tags, or `--form embedding` for anything else"
         )
     });
     Ok(Outputs { others: others(session, &scores, flags, notes)?, scores, doubt, may_be_tags })

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json::{Map, Value};
 use tailcut_bundle::manifest::{Channels, Interpolation, Resize, Rounding};
 use tailcut_bundle::{Bundle, Form, MODEL_FILE};
 
@@ -39,6 +39,8 @@ pub struct Config {
     /// The field that names the classes, in words, and its value.
     pub labels: Option<(String, Value)>,
     pub head: Stated<Head>,
+    /// How many that has. A model that was given a new head often keeps its base's configuration.
+    pub classes: Option<usize>,
 }
 
 /// What a model's last layer was trained to give.
@@ -97,12 +99,11 @@ impl Config {
         };
         let labels = ["label_names", "id2label"].into_iter().find(|field| model.has(field));
         let labels = labels.map(|field| (model.name(field), model.values[field].clone()));
-        let head = transformers::head(&model).or(bundled).or(timm::head(
-            &model,
-            labels.as_ref().map(|it| &it.1),
-        )
-        .map(Ok));
-        Ok(Self { labels, head, ..config })
+        let names = labels.as_ref().map(|it| &it.1);
+        let head = transformers::head(&model).or(bundled).or(timm::head(&model, names).map(Ok));
+        let named =
+            names.and_then(|it| it.as_array().map(Vec::len).or(it.as_object().map(Map::len)));
+        Ok(Self { labels, head, classes: named.or(timm::classes(&model)), ..config })
     }
 
     /// For a model of this height and width.
@@ -174,7 +175,8 @@ impl Fields {
     }
 
     fn get<T: DeserializeOwned>(&self, field: &str) -> Result<T, String> {
-        T::deserialize(&self.values[field]).map_err(|_| self.unsupported(field))
+        T::deserialize(&self.values[field])
+            .map_err(|why| format!("{}: {why}", self.unsupported(field)))
     }
 
     /// With `defaults` for the fields that it lacks.

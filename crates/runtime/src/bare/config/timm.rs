@@ -13,11 +13,14 @@ pub fn fields(file: &Fields) -> Option<Fields> {
     (file.has("architecture") && file.has("input_size")).then(|| file.clone())
 }
 
+pub fn classes(file: &Fields) -> Option<usize> {
+    file.get("num_classes").ok().or_else(|| fields(file)?.get("num_classes").ok())
+}
+
 /// timm has no field that marks a tagger, but ImageNet has one class for each photo. timm tells its
 /// sets of classes by their sizes, unless a model has `labels` of its own. Each set has the tench.
 pub fn head(file: &Fields, labels: Option<&Value>) -> Option<Head> {
-    let classes =
-        file.values["num_classes"].as_u64().or(fields(file)?.values["num_classes"].as_u64());
+    let classes = fields(file).map(|_| classes(file))?;
     let has_tench = |names: String| ["\"tench", "\"n01440764"].iter().any(|it| names.contains(it));
     let is_imagenet = matches!(classes, Some(1000 | 1001 | 11_221 | 11_821 | 21_841..=21_843))
         && labels.map(Value::to_string).is_none_or(has_tench);

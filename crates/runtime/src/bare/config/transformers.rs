@@ -104,28 +104,31 @@ fn class_for(model_type: &str) -> Option<&'static str> {
     })
 }
 
-/// Where a class's defaults differ from ViT's.
+/// Where a class's defaults differ from ViT's. `default_to_square` is only for a size that is one
+/// number, which no default is.
 fn defaults_of(class: &str) -> Option<Value> {
     let (mean, std) = ([0.485, 0.456, 0.406], [0.229, 0.224, 0.225]);
     Some(match class {
         "ViT" => json!({}),
         "Beit" => json!({"resample": 3}),
-        "Siglip" => json!({"resample": 3, "size": [224, 224], "default_to_square": false}),
-        "DeiT" => json!({"resample": 3, "size": 256, "do_center_crop": true}),
-        "ConvNext" => {
-            json!({"resample": 3, "size": 384, "default_to_square": false, "crop_pct": 0.875})
-        }
+        "Siglip" => json!({"resample": 3, "default_to_square": false}),
+        "DeiT" => json!({"resample": 3, "size": [256, 256], "do_center_crop": true}),
+        "ConvNext" => json!({
+            "resample": 3, "size": {"shortest_edge": 384}, "default_to_square": false,
+            "crop_pct": 0.875,
+        }),
         "Bit" | "CLIP" => json!({
             "resample": 3, "default_to_square": false, "do_center_crop": true,
+            "size": {"shortest_edge": 224},
             "image_mean": [0.48145466, 0.4578275, 0.40821073],
             "image_std": [0.26862954, 0.26130258, 0.27577711],
         }),
-        "MobileNetV1" | "MobileNetV2" => {
-            json!({"size": 256, "default_to_square": false, "do_center_crop": true})
-        }
+        "MobileNetV1" | "MobileNetV2" => json!({
+            "size": {"shortest_edge": 256}, "default_to_square": false, "do_center_crop": true,
+        }),
         "MobileViT" => json!({
             "resample": 3, "default_to_square": false, "do_center_crop": true, "crop_size": 256,
-            "do_flip_channel_order": true,
+            "size": {"shortest_edge": 224}, "do_flip_channel_order": true,
         }),
         "Detr" => json!({
             "size": {"shortest_edge": 800, "longest_edge": 1333}, "default_to_square": false,
@@ -145,7 +148,7 @@ impl Processor {
         let class = parts.into_iter().flatten().next().map_or(name, |(class, _)| class);
         let defaults = defaults_of(class).ok_or_else(|| file.unsupported(field))?;
         let mut fields = file.or(defaults).or(json!({
-            "do_resize": true, "size": 224, "default_to_square": true, "resample": 2,
+            "do_resize": true, "size": [224, 224], "default_to_square": true, "resample": 2,
             "do_center_crop": false, "crop_size": 224,
             "do_rescale": true, "rescale_factor": 1.0 / 255.0,
             "do_normalize": true, "image_mean": 0.5, "image_std": 0.5,
