@@ -1,6 +1,7 @@
 """What `tag` records is true of a file's content, and it destroys nothing."""
 
 import hashlib
+import json
 import os
 import resource
 import shutil
@@ -164,6 +165,15 @@ def test_lines_of_release_0_4_do_not_pass_for_an_older_folders(
     assert {path: line["scores"] for path, line in lines_in(out).items()} == right
     replaced = lines_in(out.with_name("tags.jsonl.replaced"))
     assert len(replaced) == others and lines_in(out) | replaced == before
+
+
+def test_a_lower_top_still_checks_all_of_such_a_line(fleet, nodes, folder, out):
+    subprocess.run([ROOT / ".venv/bin/tailcut-previous", *tag(fleet, folder)], check=True)
+    line = lines_in(out)["0.png"]
+    wrong = {"path": "0.png", **line, "labels": [*line["labels"][:-1], "another photo's"]}
+    out.write_text(json.dumps(wrong))
+    nodes.run(*tag(fleet, folder, "--top=1"))
+    assert lines_in(out)["0.png"]["labels"] == line["labels"]
 
 
 def test_each_line_of_release_0_4_is_checked_once(fleet, nodes, folder, out):

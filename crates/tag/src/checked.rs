@@ -35,13 +35,13 @@ impl Checked {
     }
 }
 
-/// As far as both go, since `--top` may be lower. A version may have been given a new name.
+/// A version may have been given a new name.
 pub fn are_alike(old: &Value, new: &Value) -> bool {
     match (old, new, old.as_f64().zip(new.as_f64())) {
         _ if old.is_u64() && new.is_u64() => old == new,
         (.., Some((old, new))) => (old - new).abs() <= TOLERANCE * old.abs().max(1.0),
         (Value::Array(old), Value::Array(new), _) => {
-            old.iter().zip(new).all(|(old, new)| are_alike(old, new))
+            old.len() == new.len() && old.iter().zip(new).all(|(old, new)| are_alike(old, new))
         }
         (Value::Object(old), Value::Object(new), _) => old.iter().all(|(name, old)| {
             ["model_version", "digest"].contains(&&**name)

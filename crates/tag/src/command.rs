@@ -13,6 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 
+use crate::done::Earlier;
 use crate::files::{File, ToDo};
 use crate::fleet::{Fleet, Outcome};
 use crate::line::Line;
@@ -115,7 +116,9 @@ async fn tag(args: &Args) -> Result<()> {
         let sha256 = format!("{:x}", photo.sha256);
         let outcome = match file.earlier {
             Some(line) if line.has_tags_of(&sha256) => Outcome::Unchanged,
-            _ => fleet.tag(&photo).await?,
+            line => {
+                fleet.tag(&photo, line.map_or(0, Earlier::labels_to_check).max(args.top)).await?
+            }
         };
         anyhow::Ok((file, Some(sha256), outcome))
     };

@@ -40,6 +40,7 @@ enum Says {
         text: Hash,
         start: u64,
         length: u32,
+        labels: u32,
     },
     /// An error, or not the tags that this run asks for.
     TooLittle {
@@ -85,6 +86,7 @@ impl Earlier {
                 text: hash(text),
                 start: place.start,
                 length: (place.end - place.start) as u32,
+                labels: line.most_labels() as u32,
             },
         };
         Self { path: hash(line.path().as_os_str().as_bytes()), number, says }
@@ -98,6 +100,10 @@ impl Earlier {
     pub fn to_check(self) -> Option<Range<u64>> {
         let Says::TagsOfUnknownContent { start, length, .. } = self.says else { return None };
         Some(start..start + u64::from(length))
+    }
+
+    pub fn labels_to_check(self) -> u32 {
+        if let Says::TagsOfUnknownContent { labels, .. } = self.says { labels } else { 0 }
     }
 
     /// What records that it has the tags of the file with this `stamp`.

@@ -19,9 +19,9 @@ use crate::Args;
 use crate::line::Line;
 use crate::window::Window;
 
-/// One black pixel, which shows what is wrong with the fleet or the flags before any line is written.
-const TRIAL: &[u8] =
-    b"GIF89a\x01\0\x01\0\x80\0\0\0\0\0\0\0\0,\0\0\0\0\x01\0\x01\0\0\x02\x02D\x01\0;";
+/// Shows what is wrong with the fleet or the flags before any line is written. Its four pixels differ,
+/// since some models fail on a flat image.
+const TRIAL: &[u8] = include_bytes!("trial.gif");
 const TRIAL_PATIENCE: Duration = Duration::from_secs(5);
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
@@ -189,7 +189,12 @@ impl<'a> Fleet<'a> {
         let start = Instant::now();
         loop {
             let body = self
-                .post(&Photo::new(TRIAL.into()), &self.args.models, Some(Duration::from_secs(1)))
+                .post(
+                    &Photo::new(TRIAL.into()),
+                    &self.args.models,
+                    self.args.top,
+                    Some(Duration::from_secs(1)),
+                )
                 .await?;
             let Results { results } = serde_json::from_str(body.get())?;
             let mut failures =
@@ -212,7 +217,7 @@ impl<'a> Fleet<'a> {
     pub async fn trial_line(&self) -> Result<Option<Line>> {
         let patience = Duration::from_secs(self.args.give_up_s).max(TRIAL_PATIENCE);
         let trial = Photo::new(TRIAL.into());
-        let outcome = tokio::time::timeout(patience, self.tag(&trial)).await;
+        let outcome = tokio::time::timeout(patience, self.tag(&trial, self.args.top)).await;
         let Outcome::Tagged(tags) = outcome.map_err(|_| self.stuck())?? else { return Ok(None) };
         Line::parse(Line::default().with(&tags).as_bytes()).map(Some)
     }
@@ -227,12 +232,12 @@ impl<'a> Fleet<'a> {
         )
     }
 
-    pub async fn tag(&self, photo: &Photo) -> Result<Outcome> {
+    pub async fn tag(&self, photo: &Photo, top: u32) -> Result<Outcome> {
         let mut tries = Tries { start: Instant::now(), decoder_faults: 0, was_called_bad: false };
         let (mut left, mut ended) = (self.args.models.clone(), Results::default());
         let mut wait = FIRST_WAIT;
         loop {
-            let body = self.post(photo, &left, None).await?;
+            let body = self.post(photo, &left, top, None).await?;
             let Results { mut results } = serde_json::from_str(body.get())?;
             let is_for_all = results.is_empty() && ended.results.is_empty();
             if is_for_all {
@@ -274,9 +279,10 @@ impl<'a> Fleet<'a> {
         &self,
         photo: &Photo,
         models: &[String],
+        top: u32,
         timeout: Option<Duration>,
     ) -> Result<Box<RawValue>> {
-        let mut query = vec![("priority", "background".into()), ("top", self.args.top.to_string())];
+        let mut query = vec![("priority", "background".into()), ("top", top.to_string())];
         query.extend((!models.is_empty()).then(|| ("models", models.join(","))));
         query.extend(timeout.map(|it| ("timeout", it.as_micros().to_string())));
         let digest = format!("sha-256=:{}:", BASE64_STANDARD.encode(photo.sha256));

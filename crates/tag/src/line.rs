@@ -87,6 +87,11 @@ impl Line {
             || results.any(|(ours, its)| count(&ours.classes) < count(&its.classes))
     }
 
+    pub fn most_labels(&self) -> usize {
+        let lists = self.results.values().map(|it| &it.classes).chain([&self.classes]);
+        lists.flatten().map(Vec::len).max().unwrap_or(0)
+    }
+
     pub fn suits(&self, models: &[String]) -> bool {
         self.error.is_some()
             || self.results.keys().all(|it| models.contains(it))
