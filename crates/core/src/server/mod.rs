@@ -62,8 +62,8 @@ pub struct Server<I, O> {
     wary_until: Time,
     /// The end of the [`LULL`] after its last query.
     lull_at: Time,
-    /// A quick query has stopped a long job of that priority. Until then no such job gets the last
-    /// lane, only to be stopped too. So quick queries gather here, and spare the jobs elsewhere.
+    /// A quick query has stopped a long job of that priority. Until then no such job that can wait
+    /// gets the last lane, only to be stopped too. So quick queries gather here, and spare other jobs.
     last_lane_kept: (Priority, Time),
     last_tick: Time,
     outbox: VecDeque<Action<I, O>>,
@@ -414,7 +414,11 @@ impl<I, O: Clone> Server<I, O> {
 
     /// Gives each lane that nobody has a claim on to the most urgent reservation.
     fn grant_lanes(&mut self, now: Time) {
-        while let Some(Reservation { priority, may_stop, .. }) = self.reservations.first() {
+        while let Some(Reservation { priority, may_stop, slack, .. }) = self.reservations.first() {
+            let kept_for = self.last_lane_kept.1 - now;
+            let is_kept = priority >= self.last_lane_kept.0 && !kept_for.is_zero();
+            // A patient query becomes a live one in time.
+            let can_wait = priority < Priority::BACKGROUND || slack > kept_for;
             let claim = if may_stop { priority } else { Priority::BACKGROUND };
             let taken = self.rivals(claim).count()
                 + self.reservations.grants(claim).count()
@@ -427,7 +431,7 @@ impl<I, O: Clone> Server<I, O> {
                 // Some are left for queries, if such a job could not be stopped for them.
                 _ if priority.yields() && self.needs_a_lull() && now < self.lull_at => 0,
                 all if priority.yields() && !self.is_on_cores => (all - (all / 4).max(1)).max(1),
-                all if priority >= self.last_lane_kept.0 && now < self.last_lane_kept.1 => all - 1,
+                all if is_kept && can_wait => all - 1,
                 all if priority.yields() => all,
                 all => {
                     all + self.lanes.ends(self.reservations.lead()).filter(|&at| at <= now).count()

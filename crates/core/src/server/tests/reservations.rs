@@ -152,3 +152,29 @@ fn where_it_can_leave_none_it_waits_for_a_lull() {
         assert_eq!(granted(server, 2000), [PEER]);
     }
 }
+
+#[test]
+fn a_lane_is_kept_from_a_stopped_job_only_if_that_can_wait() {
+    for (slack_ms, is_granted) in [(500, true), (5000, false)] {
+        let server = &mut shared(1, true);
+        let send_quick = |server: &mut Server<_, _>, id, ms| {
+            let Event::Message { peer, message: ToServer::Run(job) } = run(id, ms, 9000) else {
+                unreachable!()
+            };
+            let message = ToServer::Run(Job { bundle: OTHER, ..job });
+            server.handle(Event::Message { peer, message }, at(ms));
+            drain(server, ms)
+        };
+        send(server, 1, Priority::BACKGROUND, 0);
+        server.handle(finished(), at(900));
+        send_quick(server, 2, 900);
+        server.handle(finished(), at(901));
+        send(server, 3, Priority::BACKGROUND, 901);
+        assert!(send_quick(server, 4, 950).contains(&"stop lane 0".into()));
+        server.handle(Event::Finished { lane: 0, result: Err(DropReason::Cancelled) }, at(950));
+        drain(server, 950);
+        server.handle(finished(), at(951));
+        server.handle(reserve(PEER, Priority::BACKGROUND, slack_ms), at(951));
+        assert_eq!(granted(server, 951) == [PEER], is_granted);
+    }
+}
