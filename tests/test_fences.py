@@ -359,6 +359,14 @@ def test_so_it_is_if_it_is_only_slightly_wrong(nodes, deployed):
     assert checks(frontend, "differed") > 0
 
 
+def test_so_are_two_that_are_wrong_alike_in_a_class_of_their_own(nodes, deployed):
+    for machine in ["rare", "twin"]:
+        start(nodes, machine, Meddler(by=0.5), "--inference-threads=2")
+    sound, frontend = start_sound(nodes, 4), nodes.frontend()
+    ask_until(lambda: set(fences(nodes)) == {"rare", "twin"}, "two fences", frontend)
+    assert all(set(ask_until_it_serves(server, frontend)) == RIGHT for server in sound)
+
+
 @open_bug("at a step, rounding can do as much as a nudge of the input")
 def test_so_it_is_if_its_model_has_a_step(nodes, images):
     steps = [node("Floor", ["raw"], ["whole"]), node("Max", ["raw", "whole"], ["scores"])]

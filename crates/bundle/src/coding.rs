@@ -210,6 +210,10 @@ impl Code for Bundle {
         bytes::Bytes::from(spec.nudged(input.as_ref(), is_up)).into()
     }
 
+    fn is_continuous(&self) -> bool {
+        self.graph(Role::Model).is_continuous
+    }
+
     fn rounding(&self, nudged: f32) -> f32 {
         likeness::rounding(self, nudged)
     }

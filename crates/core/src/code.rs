@@ -77,6 +77,11 @@ pub trait Code {
         input.clone()
     }
 
+    /// Whether the model has no step at which rounding could make a real difference.
+    fn is_continuous(&self) -> bool {
+        false
+    }
+
     /// How far apart sound servers of two classes may be, where a nudge moves the output this far.
     fn rounding(&self, nudged: f32) -> f32 {
         2.0 * nudged

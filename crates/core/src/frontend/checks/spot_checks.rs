@@ -3,8 +3,9 @@
 //! Known answers cannot show that a server is wrong only on other inputs. If the two outputs differ,
 //! both servers are [rechecked](super::rechecks).
 //!
-//! A server that is alone in its class is compared with one of another. Those round differently, and a
-//! model can magnify that, as in a near tie. It then magnifies a small change in the input too, so the
+//! A server that is alone in its class, or runs a [continuous](Code::is_continuous) model, is compared
+//! with any. Classes round differently, and a model
+//! can magnify that, as in a near tie. It then magnifies a small change in the input too, so the
 //! second server first runs some [nudged](Code::nudge) copies.
 
 use std::ops::RangeInclusive;
@@ -116,7 +117,7 @@ impl<C: Code> SpotChecks<C> {
         let dropped =
             turn.dropped.take().filter(|it| cx.servers.witness(it.first().link).is_some());
         let first = dropped.as_ref().map_or(first, Case::first);
-        let class = cx.servers.class_to_compare(first, bundle);
+        let class = cx.servers.class_to_compare(first, code);
         let (_, peer) = cx.servers.peers(bundle, class, &[first.server], &mut self.rng);
         match peer.map(|link| (link, turn.priority(cx, (link, bundle), now))) {
             Some((link, Some(priority))) => {
@@ -141,7 +142,7 @@ impl<C: Code> SpotChecks<C> {
     ) {
         let job = case.ask(cx, (link, priority), now);
         if case.role == Role::Model {
-            case.class = cx.servers.class_to_compare(case.first(), case.code.digest());
+            case.class = cx.servers.class_to_compare(case.first(), &*case.code);
         }
         let is_peer = cx.servers.witness(link).is_some_and(|it| it.numerics.is_of(case.class));
         if is_peer && !case.code.is_random(case.role) {

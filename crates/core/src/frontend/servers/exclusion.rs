@@ -10,7 +10,7 @@ use super::{ServerInfo, Servers};
 use crate::numerics::Numerics;
 use crate::point::ServerId;
 use crate::protocol::{Class, LinkId, RecheckId, ToServer};
-use crate::{Digest, Time};
+use crate::{Code, Digest, Time};
 
 /// A server that has given an output.
 #[derive(Clone, Copy)]
@@ -149,9 +149,12 @@ impl Servers {
         of_class.filter(move |it| it.serves(bundle) || is_avoided(it))
     }
 
-    /// A server is compared with its own class, or with any if it is alone in that.
-    pub fn class_to_compare(&self, own: Witness, bundle: Digest) -> Option<Class> {
-        let class = own.numerics.class;
+    /// A server is compared with its own class, or with any if it is alone in that, or all should agree.
+    pub fn class_to_compare(&self, own: Witness, code: &impl Code) -> Option<Class> {
+        let bundle = code.digest();
+        let should_agree = code.is_continuous()
+            && self.voters(bundle, None).all(|it| it.numerics.tolerance == 0.0);
+        let class = own.numerics.class.filter(|_| !should_agree);
         class.filter(|_| self.voters(bundle, class).any(|it| it.server_id != own.server))
     }
 

@@ -211,7 +211,7 @@ impl<C: Code> Rechecks<C> {
                 self.pending.push(pending);
                 continue;
             };
-            let (link, class) = (state.0.link, cx.servers.class_to_compare(state.0, bundle));
+            let (link, class) = (state.0.link, cx.servers.class_to_compare(state.0, &*code));
             let run = |cx: &mut Context<C, T>, link, input: &C::Input| {
                 cx.launch_check(
                     (link, Priority::LIVE),
