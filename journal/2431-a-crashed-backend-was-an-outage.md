@@ -14,10 +14,12 @@
 
 **What failed.** One request again crashed all of eight backends, since a spot check took a row that a CPU had answered to the one that was kept back. And a backend that was merely full was set aside, so a 503 now counts only if its probe happened to be alone.
 
+An independent test on real Tritons then found two regressions. A canary that crashed them all was promoted, and behind a frontend of 0.4 one input crashed 17 in 70 s. The CPU now stands in for neither.
+
 We did not let the CPU answer a quarantined input. The promises and the audit say that it is refused.
 
 **Tests.** `tests/test_backend_outages.py`, whose first test crashes two real Tritons. Three checks had assumed that nothing answers while a backend is down, and now require such answers to be right: two in `test_trust.py` and `test_backends.py`, and the drill `crash_backend`. One in `test_backend_loads.py` waits for a backend's own answer.
 
-**Cost.** Up to 64 probes for each check after an error. With `--backend-sampling`, a server that stands in has its CPU's speed, and no backend is set aside. The CPU's answers start no spot check. A frontend of 0.4 takes them to clear an input.
+**Cost.** Up to 64 probes for each check after an error. With `--backend-sampling`, a server that stands in has its CPU's speed, and no backend is set aside. The CPU's answers start no spot check.
 
 **Left.** An input may harm four backends at most, so after three or four failures it must be refused. One that met those by chance looks the same, which has an expected failure.

@@ -4,14 +4,18 @@ import json
 from itertools import count
 
 import numpy as np
+import pytest
 
 from backends import Triton
 from backends.stand_in import StandIn, Status
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, wait_until
+from fleets import DEMO_BUNDLE, TAILCUT, Fleet, wait_until
+from nodes import ANY_PORT
 from open_bugs import final_check, open_bug
+from test_backend_loads import uploading_server
 from test_backends import answered_by
 from test_self_checks import is_in, start_behind, status
+from test_upgrade import PREVIOUS
 from wrong_servers import wait_for_links
 
 ON_CPU = "its CPU answers meanwhile"
@@ -43,7 +47,8 @@ def test_inputs_that_crash_every_triton_cause_no_outage(nodes, images):
     nodes.run("status", "--check")
 
 
-def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, images):
+@pytest.mark.parametrize("program", [TAILCUT, PREVIOUS], ids=["this frontend", "that of 0.4"])
+def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, images, program):
     class Crashing(StandIn):
         def scores(self, name, inputs):
             if is_in(inputs, images[0]):
@@ -55,7 +60,11 @@ def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, i
     for backend, server in zip(backends[:3], servers, strict=False):
         backend.crash()
         server.wait_for_log(ON_CPU)
-    wait_for_links(fleet := nodes.frontend(policy="resend"), 8)
+    flags = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--deadline-ms=20000", "--policy=resend"]
+    fleet = Fleet(
+        nodes.folder, {"frontends": [nodes.start("frontend", *flags, program=program).ready()]}
+    )
+    wait_for_links(fleet, 8)
     others = count(1)
 
     def is_quarantined() -> bool:
@@ -66,6 +75,32 @@ def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, i
         return "quarantined" in json.dumps(body)
 
     wait_until(is_quarantined, "a quarantine")
+
+
+def test_nor_do_they_pass_a_canary_that_crashes_the_backend(nodes, images):
+    class Fatal:
+        def __init__(self, session):
+            self.session = session
+
+        def run(self, names, inputs):
+            if any(is_in(inputs, image) for image in images[:100]):
+                backend.crash()
+            return self.session.run(names, inputs)
+
+    backend, _, fleet = uploading_server(nodes)
+    [old], turns = backend.sessions, count()
+    nodes.run("rollout", "start", "2", "--canary=0.5", "--manual")
+    [new] = set(backend.sessions) - {old}
+    backend.sessions[new] = Fatal(backend.sessions[new])
+
+    def is_rolled_back() -> bool:
+        for _ in range(10):
+            query = json_request(images[next(turns) % 100, None], {"timeout": 500_000})
+            request(fleet, INFER, query)
+        return "rolled back" in nodes.run("status").stdout
+
+    wait_until(is_rolled_back, "a verdict")
+    assert request(fleet, INFER, json_request(images[100:101]))[1]["model_version"] == "1"
 
 
 def test_a_backend_that_fails_now_and_then_gets_no_more_queries(nodes, images):

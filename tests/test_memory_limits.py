@@ -213,6 +213,20 @@ def test_a_later_model_that_fits_in_no_order_displaces_none(nodes, images, image
     assert_serves(nodes.frontend(), images, "m0", "m1")
 
 
+def test_nor_is_the_server_ready_before_the_others_are_back(nodes, images, image):
+    for seed, columns in enumerate([1 << 18] * 3 + [5 << 20]):
+        deploy_weights(nodes, seed, columns)
+    server = server_in_500_mib(nodes, image, f"--cidfile={nodes.folder}/id")
+    server.wait_for_log("will be loaded again")
+    # For longer than a server waits for its last model.
+    os.kill(pid := pid_of_container(nodes), signal.SIGSTOP)
+    time.sleep(11)
+    os.kill(pid, signal.SIGCONT)
+    server.ready()
+    assert server.log.read_text().count("will be loaded again") == 3
+    assert_serves(nodes.frontend(), images, "m0", "m1", "m2")
+
+
 def test_a_damaged_copy_makes_room_for_its_successor(nodes, image):
     deploy_weights(nodes, 0, 5 << 19)
     (server := server_in_500_mib(nodes, image, f"--cidfile={nodes.folder}/id")).ready()

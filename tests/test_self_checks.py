@@ -300,6 +300,7 @@ def test_a_backend_that_is_wrong_a_second_time_is_not_let_straight_back(nodes):
     start_behind(nodes, [backend := Swapped(DEMO_BUNDLE)])
     for backend.error, in_service in [(1, 0), (0, 1), (1, 0)]:
         wait_until(lambda it=in_service: status(nodes)[0] == it, "the server to notice")
+    wait_until(lambda: "pass its checks for 1 min" in status(nodes)[1], "it to say so")
     backend.error = 0
     time.sleep(A_FEW_CHECKS_S)
     assert status(nodes)[0] == 0

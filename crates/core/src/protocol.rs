@@ -345,7 +345,7 @@ pub struct Load {
     /// Whether its jobs run in an outside backend, all of which one input may crash.
     pub has_backend: bool,
     /// Whether its CPU has just run a job in that backend's place. An output that comes with this
-    /// does not show that its input is harmless. Frontends before version 6 are not told.
+    /// does not show that its input is harmless. Frontends before version 6 get no such output.
     pub stood_in: bool,
 }
 

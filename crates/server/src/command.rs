@@ -1,5 +1,6 @@
 //! `tailcut server`.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -90,15 +91,22 @@ async fn serve<Stopped: Future<Output = anyhow::Result<()>>>(
     member.metrics = Some(metrics.advertised(&member.address));
     let node = Node::start(&args.node, member, manager.clone())?;
 
+    let is_settled = Cell::new(false);
     let work = async {
         let announce = async {
             node.joined().await;
+            manager.settle().await;
+            is_settled.set(true);
             tailcut_observe::log::announce(ready);
         };
         tokio::join!(server.accept(listener, acceptor), manager.unload_unwanted(), announce)
     };
-    let snapshot =
-        async || Some(ServerSnapshot { joined: node.is_ready(), ..server.snapshot().await? });
+    let snapshot = async || {
+        Some(ServerSnapshot {
+            joined: node.is_ready() && is_settled.get(),
+            ..server.snapshot().await?
+        })
+    };
     tokio::pin!(stopped);
     tokio::select! {
         result = &mut stopped => return result,

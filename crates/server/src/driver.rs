@@ -10,7 +10,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tailcut_bundle::others::MAX_OUTPUT_BYTES;
-use tailcut_core::protocol::{Class, DropReason, Load, RecheckId, ToFrontend, ToServer, Update};
+use tailcut_core::protocol::{
+    Class, DropReason, Load, RecheckId, ToFrontend, ToServer, Update, Version,
+};
 use tailcut_core::server::{Action, Event, PeerId, Rechecks, Server};
 use tailcut_core::{Digest, Output};
 use tailcut_fleet::{Announcement, Findings, Notice, Partners, Pushes, Withdrawn};
@@ -37,6 +39,7 @@ struct Work {
     model: Option<Arc<Model>>,
     input: Bytes,
     is_suspect: bool,
+    allows_stand_in: bool,
 }
 
 pub struct Driver {
@@ -244,7 +247,7 @@ impl Driver {
                     continue;
                 }
                 Heard::Message(peer, message) => {
-                    Event::Message { peer: PeerId(peer), message: self.attach_model(message) }
+                    Event::Message { peer: PeerId(peer), message: self.attach_model(peer, message) }
                 }
                 Heard::Closed(peer, why) => {
                     if !matches!(why, LinkError::Closed | LinkError::Io(_)) {
@@ -360,7 +363,12 @@ impl Driver {
         self.findings.send_modify(|it| (it.withdrawn, it.on_cpu) = (withdrawn, on_cpu));
     }
 
-    fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
+    /// An older frontend would take the CPU's answer as proof that an input harms no backend.
+    fn allows_stand_in(&self, peer: u64) -> bool {
+        self.links.version(peer) >= Some(Version::V6)
+    }
+
+    fn attach_model(&self, peer: u64, message: ToServer<Bytes>) -> ToServer<Work> {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
             ToServer::Reserve(reservation) => ToServer::Reserve(reservation),
@@ -377,8 +385,13 @@ impl Driver {
             ToServer::Ping => ToServer::Ping,
             ToServer::Run(job) => {
                 let model = self.models.iter().find(|model| model.can_run(&job)).cloned();
-                let is_suspect = job.is_suspect;
-                ToServer::Run(job.map_input(|input| Work { model, input, is_suspect }))
+                let (is_suspect, allows_stand_in) = (job.is_suspect, self.allows_stand_in(peer));
+                ToServer::Run(job.map_input(|input| Work {
+                    model,
+                    input,
+                    is_suspect,
+                    allows_stand_in,
+                }))
             }
         }
     }
@@ -392,10 +405,13 @@ impl Driver {
                 Action::Send { peer, mut message } => {
                     message.load.stood_in = stood_in;
                     // While draining we offer nothing, yet the core still takes what comes.
-                    if let (Update::Serving { bundles, .. }, true) =
-                        (&mut message.update, self.counts.draining)
-                    {
-                        bundles.clear();
+                    if let Update::Serving { bundles, .. } = &mut message.update {
+                        let is_sound = |it: &Arc<Model>| it.examiner.trouble().is_none();
+                        bundles.retain(|&it| {
+                            !self.counts.draining
+                                && (self.allows_stand_in(peer.0)
+                                    || self.model(it).is_some_and(is_sound))
+                        });
                     }
                     if let Some(message) = self.send_queue.hold(peer, message) {
                         self.links.send(peer.0, &message);
@@ -404,7 +420,7 @@ impl Driver {
                 Action::Start {
                     lane,
                     role,
-                    input: Work { model: Some(model), input, is_suspect },
+                    input: Work { model: Some(model), input, is_suspect, allows_stand_in },
                     ..
                 } => {
                     let inference = Inference::new(
@@ -414,6 +430,7 @@ impl Driver {
                         input,
                         self.core.yields(lane),
                         is_suspect,
+                        allows_stand_in,
                     );
                     self.gate.start(&inference, now());
                     self.jobs.add(inference);

@@ -304,6 +304,11 @@ impl Exam {
         // A job may have found the same fault meanwhile.
         self.standing().charge = None;
         self.shared.withdraw(&mut self.standing(), &error);
+        if let Some(minutes @ 1..) = self.lapses.length() {
+            let wait = format!("it must first pass its checks for {minutes} min");
+            tracing::warn!("{} stays out: {wait}", self.shared.name);
+            self.shared.withdraw(&mut self.standing(), format!("{error:#}; {wait}"));
+        }
         (self.shared.tell)(News::Changed);
         (self.shared.tell)(News::WasWrong(format!("{}: {error:#}", self.shared.name)));
         self.reload_to_serve();
@@ -381,9 +386,13 @@ impl Pause {
         self.began = Instant::now();
     }
 
+    /// In minutes.
+    fn length(&self) -> Option<u64> {
+        self.minutes[..self.count].last().copied()
+    }
+
     fn is_over(&self) -> bool {
-        let minutes = self.minutes[..self.count].last();
-        minutes.is_none_or(|&minutes| self.began.elapsed() >= Duration::from_mins(minutes))
+        self.length().is_none_or(|minutes| self.began.elapsed() >= Duration::from_mins(minutes))
     }
 }
 

@@ -98,6 +98,7 @@ impl Handle {
         Ok(Arc::new(Model {
             bundle,
             used: false.into(),
+            is_on_trial: false.into(),
             tolerance,
             engine,
             embedded,

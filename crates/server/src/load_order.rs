@@ -44,12 +44,26 @@ impl LoadOrder {
 
     pub fn in_turn<T>(&self, bundle: &Bundle, load: impl FnOnce() -> T) -> T {
         let files = bundle.manifest().files.keys().map(|it| fs::metadata(bundle.dir().join(it)));
-        let (digest, began) = (bundle.digest_hex(), Instant::now());
+        let digest = bundle.digest_hex();
         self.set_size(digest, files.flatten().map(|it| it.len()).sum());
-        let fits = |bytes| memory::room_after(bytes).is_ok();
+        self.wait_for_turn(digest, Duration::ZERO);
+        let loaded = load();
+        self.retain(|it| it != digest);
+        loaded
+    }
+
+    /// As a further load would, but for no fetch.
+    pub fn wait_for_all(&self) {
+        let last = Queued { digest: String::new(), bytes: Some(0) };
+        self.queue.lock().unwrap().get_or_insert_default().push(last);
+        self.wait_for_turn("", LONGEST_FETCH);
+    }
+
+    fn wait_for_turn(&self, digest: &str, waited: Duration) {
+        let (fits, began) = (|bytes| memory::room_after(bytes).is_ok(), Instant::now());
         let (mut last_room, mut moved_at) = (0, began);
         while memory::is_limited()
-            && self.must_wait(digest, [began, moved_at].map(|it| it.elapsed()), fits)
+            && self.must_wait(digest, [waited + began.elapsed(), moved_at.elapsed()], fits)
         {
             thread::sleep(LOOK_EVERY);
             let room = memory::room_for_jobs(0).unwrap_or(0);
@@ -57,9 +71,6 @@ impl LoadOrder {
                 (last_room, moved_at) = (room, Instant::now());
             }
         }
-        let loaded = load();
-        self.retain(|it| it != digest);
-        loaded
     }
 
     /// Whether it is one of the server's first bundles, at its first try.
@@ -69,7 +80,7 @@ impl LoadOrder {
 
     pub fn retain(&self, is_kept: impl Fn(&str) -> bool) {
         if let Some(queue) = &mut *self.queue.lock().unwrap() {
-            queue.retain(|it| is_kept(&it.digest));
+            queue.retain(|it| it.digest.is_empty() || is_kept(&it.digest));
         }
     }
 

@@ -40,6 +40,8 @@ pub struct ModelManager {
     changed: Arc<Notify>,
     short_of_memory: Arc<Mutex<()>>,
     order: Arc<LoadOrder>,
+    /// It is locked while models are unloaded for another's sake, which ends once the server is ready.
+    is_settled: Arc<Mutex<bool>>,
 }
 
 #[derive(Default)]
@@ -52,7 +54,8 @@ struct Held {
     leaving: BTreeMap<String, Instant>,
     /// What a rollback would want again.
     fallbacks: BTreeSet<String>,
-    /// Those of them that are loaded and not offered, and until when.
+    on_trial: BTreeSet<String>,
+    /// The fallbacks that are loaded and not offered, and until when.
     standby: Vec<(Arc<Model>, Instant)>,
     /// The share of the cores that queries had, before the last load that was not urgent.
     busy: f64,
@@ -71,7 +74,7 @@ impl Held {
         let place = self.standby.iter().position(|(model, _)| {
             model.bundle.digest() == bundle.digest()
                 && answers(&model.bundle) == answers(bundle)
-                && model.examiner.trouble().is_none()
+                && model.takes_jobs()
         });
         if place.is_none() {
             self.standby.clear();
@@ -88,6 +91,7 @@ impl ModelManager {
             changed: Arc::default(),
             short_of_memory: Arc::default(),
             order: Arc::default(),
+            is_settled: Arc::default(),
         }
     }
 
@@ -109,6 +113,7 @@ impl ModelManager {
     fn offer(&self, model: Arc<Model>) {
         let mut held = self.held.lock().unwrap();
         if held.lacks(&model.bundle) && held.wanted.contains(model.bundle.digest_hex()) {
+            model.is_on_trial.store(held.on_trial.contains(model.bundle.digest_hex()), Relaxed);
             held.models.push(model);
             self.server.offer(held.models.clone());
         }
@@ -125,7 +130,7 @@ impl ModelManager {
                     turn = Some(self.short_of_memory.lock().unwrap());
                     reordering::wait_for_memory(|| false);
                 }
-                Err(error) if error.is::<NoMemory>() && self.order.has(bundle.digest_hex()) => {
+                Err(error) if error.is::<NoMemory>() => {
                     return self.load_before_others(bundle).ok_or(error);
                 }
                 Err(error) if is_the_machines(&error) && is_wanted() => {
@@ -197,6 +202,16 @@ impl Host for ModelManager {
 
     fn load_failed(&self, digest: &str) {
         self.order.retain(|it| it != digest);
+    }
+
+    fn expect_trials(&self, of: BTreeSet<String>) {
+        let held = &mut *self.held.lock().unwrap();
+        if std::mem::replace(&mut held.on_trial, of) != held.on_trial {
+            for model in &held.models {
+                model.is_on_trial.store(held.on_trial.contains(model.bundle.digest_hex()), Relaxed);
+            }
+            self.server.offer(held.models.clone());
+        }
     }
 
     fn expect_rollbacks(&self, to: BTreeSet<String>) {

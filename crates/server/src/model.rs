@@ -20,6 +20,8 @@ pub struct Model {
     pub bundle: Arc<Bundle>,
     /// Every job sets it.
     pub(crate) used: AtomicBool,
+    /// A rollout is judging it, and must see what it does to a backend.
+    pub(crate) is_on_trial: AtomicBool,
     pub(crate) tolerance: Tolerance,
     /// These three are let go of before the examiner, so that freeing them never falls to the serving loop.
     pub(crate) engine: Arc<dyn Engine>,
@@ -46,7 +48,8 @@ impl Model {
 
     /// What answers in a backend's place, unless the server is accused of wrong answers.
     pub(crate) fn stand_in(&self) -> Option<&Reference> {
-        self.reference.as_deref().filter(|_| self.embedded.is_none() && !self.examiner.is_accused())
+        let may = self.embedded.is_none() && !self.is_on_trial.load(Relaxed);
+        self.reference.as_deref().filter(|_| may && !self.examiner.is_accused())
     }
 
     pub(crate) fn takes_jobs(&self) -> bool {
@@ -66,6 +69,8 @@ pub struct Inference {
     pub input: Bytes,
     pub(crate) yields: bool,
     is_suspect: bool,
+    /// Whether its frontend can be told that the CPU [stood in](tailcut_core::protocol::Load::stood_in).
+    allows_stand_in: bool,
     /// The engine's count as it began.
     loads: u64,
 }
@@ -86,15 +91,25 @@ impl Inference {
         input: Bytes,
         yields: bool,
         is_suspect: bool,
+        allows_stand_in: bool,
     ) -> Self {
         model.used.store(true, Relaxed);
-        Self { lane, loads: model.engine.loads(), model, role, input, yields, is_suspect }
+        Self {
+            lane,
+            loads: model.engine.loads(),
+            model,
+            role,
+            input,
+            yields,
+            is_suspect,
+            allows_stand_in,
+        }
     }
 
     /// Runs a backend's job from start to end, on this thread.
     pub(crate) fn run(self) -> Outcome {
         let Model { engine, examiner, .. } = &*self.model;
-        if examiner.trouble().is_some() || engine.is_set_aside() {
+        if examiner.trouble().is_some() || engine.is_set_aside() && self.substitute().is_some() {
             return self.stand_in();
         }
         let result = match self.is_suspect {
@@ -104,10 +119,14 @@ impl Inference {
         self.conclude(result)
     }
 
+    fn substitute(&self) -> Option<&Reference> {
+        self.model.stand_in().filter(|_| self.allows_stand_in)
+    }
+
     fn stand_in(self) -> Outcome {
-        let Self { lane, model, role, input, .. } = self;
-        let reference = model.stand_in().ok_or(DropReason::NotServing);
-        let output = reference.and_then(|it| it.stand_in(role, &input));
+        let Self { lane, ref model, role, ref input, .. } = self;
+        let reference = self.substitute().ok_or(DropReason::NotServing);
+        let output = reference.and_then(|it| it.stand_in(role, input));
         let result = output.map(|it| (model.bundle.digest(), it));
         Outcome { lane, result, is_the_references: true }
     }

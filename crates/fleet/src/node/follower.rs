@@ -125,6 +125,11 @@ impl Follower {
         let elsewhere = elsewhere.into_iter().flat_map(standing);
         let fallbacks = here.iter().filter_map(|model| model.fallback());
         self.context.host.expect_rollbacks(fallbacks.map(digest).collect());
+        let on_trial = here.iter().filter_map(|model| {
+            let to = &model.rollout.as_ref().filter(|it| !it.reverts)?.to;
+            (to != model.default_name()).then(|| digest(&model.versions[to]))
+        });
+        self.context.host.expect_trials(on_trial.collect());
         // A version that is being rolled out came after every model's current one.
         let (current, coming): (Vec<_>, Vec<_>) = here
             .iter()

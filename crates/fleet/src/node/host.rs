@@ -27,6 +27,9 @@ pub trait Host: Send + Sync + 'static {
     /// The digests that a rollback would want again. It comes before each [`keep`](Self::keep).
     fn expect_rollbacks(&self, _to: BTreeSet<String>) {}
 
+    /// The digests that rollouts have yet to approve. It comes before each [`keep`](Self::keep).
+    fn expect_trials(&self, _of: BTreeSet<String>) {}
+
     /// The digests that are wanted here, the first deployed first. It comes before each [`keep`](Self::keep).
     fn expect_loads(&self, _digests: Vec<String>) {}
 

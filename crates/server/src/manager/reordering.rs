@@ -2,10 +2,11 @@
 //! order and not in another.
 
 use std::sync::Arc;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
-use tailcut_bundle::Bundle;
+use tailcut_bundle::{Bundle, memory};
+use tokio::sync::oneshot;
 
 use super::{ModelManager, RETRY_AFTER};
 use crate::Priority;
@@ -17,9 +18,28 @@ const MOST_LOOKS: usize = 1000;
 const RELOAD_TRIES: usize = 10;
 
 impl ModelManager {
+    /// Ends once no model will be unloaded for another's sake. A rolling restart must wait for that.
+    pub async fn settle(&self) {
+        let Self { order, is_settled, .. } = self.clone();
+        let (end, ended) = oneshot::channel();
+        let settle = move || {
+            order.wait_for_all();
+            *is_settled.lock().unwrap() = true;
+            end.send(())
+        };
+        // The runtime's own threads would hold up an exit.
+        if memory::is_limited() && thread::Builder::new().spawn(settle).is_ok() {
+            _ = ended.await;
+        }
+    }
+
     /// Unloads the latest models until the bundle loads, and then loads them again. If they no longer
     /// fit, it is the bundle that goes.
     pub(super) fn load_before_others(&self, bundle: &Arc<Bundle>) -> Option<Arc<Model>> {
+        let is_settled = self.is_settled.lock().unwrap();
+        if *is_settled || !self.order.has(bundle.digest_hex()) {
+            return None;
+        }
         let (mut unloaded, mut model) = (Vec::new(), None);
         while model.is_none()
             && let Some(other) = self.unload_latest()
