@@ -202,14 +202,12 @@ fn assert_no_worse_than_plain(schedule: u64, policy: Policy, seconds: Range<usiz
 }
 
 #[test]
-#[should_panic(expected = "redundancy did harm")]
-fn known_issue_copies_cost_nothing_as_the_load_rises_on_servers_that_slow_as_they_fill() {
+fn copies_cost_nothing_as_the_load_rises_on_servers_that_slow_as_they_fill() {
     assert_no_worse_than_plain(7_700_675, Policy::Hedge, 7..17);
 }
 
 #[test]
-#[should_panic(expected = "redundancy did harm")]
-fn known_issue_nor_does_auto_long_after_that() {
+fn nor_does_auto_long_after_that() {
     assert_no_worse_than_plain(7_700_675, Policy::Auto, 17..27);
 }
 

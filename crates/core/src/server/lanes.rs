@@ -12,6 +12,8 @@ const USAGE_WINDOW: Duration = Duration::from_millis(100);
 /// A lane may stand idle for this share of a job while the next is fetched. Beyond that it is granted
 /// before it is free, at the risk that its job runs long.
 const IDLE_BORNE: f32 = 0.04;
+/// Jobs are taken to slow each other until that has been measured, or redundancy could begin by doing harm.
+const GUESSED_CROWDING: f32 = 0.5;
 
 /// The inferences that are running, and what they say about when a lane will come free.
 pub struct Lanes {
@@ -321,13 +323,14 @@ impl Lanes {
         claim: Priority,
         now: Time,
     ) -> Load {
+        let guess = if self.count() > 1 { GUESSED_CROWDING } else { 0.0 };
         let percent =
             |usage: &Usage| (100.0 * usage.average_at(now) / self.count() as f32).round() as u8;
         Load {
             others: others.try_into().unwrap_or(u16::MAX),
             busy_percent: percent(&self.busy),
             extra_percent: percent(&self.extra),
-            crowding_percent: (100.0 * self.times.crowding()).round() as i8,
+            crowding_percent: (100.0 * self.times.crowding(guess)).round() as i8,
             opening: Some(self.opening(None, queue, claim, now)),
             takes_reservations: true,
             ..Load::default()

@@ -8,6 +8,8 @@ use crate::{Digest, Role};
 const MOST_KINDS: usize = 256;
 /// Crowding is measured over about this many queries.
 const CROWDING_WINDOW: f32 = 512.0;
+/// The guess counts as much as this variance in the lanes in use does.
+const GUESS_WEIGHT: f32 = 0.002;
 
 pub type Kind = (Digest, Role);
 
@@ -44,7 +46,7 @@ impl RunTimes {
             return self.usual(kind);
         };
         let crowded = (lanes as f32).ln() - times.usual_log_lanes;
-        times.usual.mul_f32((self.crowding().clamp(0.0, 1.0) * crowded).exp())
+        times.usual.mul_f32((self.crowding(0.0).clamp(0.0, 1.0) * crowded).exp())
     }
 
     /// `lanes` were in use as the job started, its own included.
@@ -80,8 +82,8 @@ impl RunTimes {
         self.kinds.push(times);
     }
 
-    /// By what share a query slows for each share of lanes in use. It is 0 until that has varied.
-    pub fn crowding(&self) -> f32 {
-        self.covariance / (self.variance + 0.002)
+    /// By what share a query slows for each share of lanes in use. It is the `guess` until that has varied.
+    pub fn crowding(&self, guess: f32) -> f32 {
+        (self.covariance + GUESS_WEIGHT * guess) / (self.variance + GUESS_WEIGHT)
     }
 }
