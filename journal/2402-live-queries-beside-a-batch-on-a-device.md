@@ -4,7 +4,7 @@
 
 **Causes and fixes.**
 
-1. After 2 s of full servers, a query takes only a queue that costs it nothing. The wait for the running batch was often longer. But here only the patient rows fill the servers, so a query that passes them may now wait as in a burst.
+1. After 2 s of full servers, a query takes only a queue that costs it nothing. The wait for the running batch was often longer. But here only the patient rows fill the servers, so a query that passes them may now wait as in a burst. Any query may wait for the running batch if that is within its slack, since a frontend learns late that the rows are done.
 2. The frontend knew of its own rows at once, but learnt that they could be passed only from the next report. It now assumes so.
 3. Where it had lost track of the batches it expected no wait, and the job came back for want of patience. It now goes by the report.
 4. A spot check that was about to expire far back in the queue kept every query behind it. Checks no longer do.

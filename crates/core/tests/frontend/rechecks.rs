@@ -534,3 +534,15 @@ fn known_issue_a_tie_ends_though_its_input_was_lost_with_its_frontend() {
     h.dead.clone().into_iter().for_each(|server| h.restart(server));
     assert_eq!(serve(h, 100, |_, _| false), right_from(1), "it needs an operator");
 }
+
+#[test]
+fn a_query_whose_last_server_is_contradicted_goes_back_to_one_that_had_no_room() {
+    let h = &mut fleet(2, None);
+    h.query(7);
+    let full = h.sent.pop().unwrap();
+    h.turn_away(&full);
+    let wrong = h.sent[0].server;
+    h.handle(Event::Suspects(contradicted(5, None, wrong).0.shared));
+    end_jobs(h, &mut |server, _| server == wrong);
+    assert_eq!(h.outcome(7), Some(&Outcome::Exact(7)));
+}

@@ -327,3 +327,22 @@ fn a_query_that_awaits_a_renewal_is_not_sent_after_an_order() {
     assert!(h.sent.is_empty());
     assert_eq!(h.outcome(5), Some(&Outcome::Refused(Refusal::Unavailable)));
 }
+
+#[test]
+fn a_patient_query_that_comes_late_in_a_pause_of_every_server_waits_for_them() {
+    let h = &mut on_cpus(3);
+    h.warm_up(30);
+    (1..=30).for_each(|input| h.query(input));
+    let paused = Vec::from_iter(h.servers.keys().copied());
+    h.dead = vec![0, 1, 2];
+    h.run_until(h.now_ms() + 4000, &paused);
+    h.query(50);
+    patient(h, 51, Priority::BACKGROUND);
+    assert_eq!(h.outcome(50), Some(&Outcome::Refused(Refusal::Unavailable)));
+    h.run_until(h.now_ms() + 2000, &paused);
+    h.dead.clear();
+    h.run_until(h.now_ms() + 2000, &paused);
+    h.tell(h.link_to(0), Update::Granted);
+    h.jobs(51).iter().for_each(|sent| h.complete(sent));
+    assert_eq!(h.outcome(51), Some(&Outcome::Exact(51)));
+}

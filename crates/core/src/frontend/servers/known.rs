@@ -44,6 +44,10 @@ impl Servers {
         self.links.iter().filter(|link| link.serves(bundle)).count()
     }
 
+    pub fn serves(&self, id: LinkId, bundle: Digest) -> bool {
+        self.link(id).is_some_and(|link| link.serves(bundle))
+    }
+
     pub fn in_service(&self) -> usize {
         self.links.iter().filter(|link| link.health() < Health::Out).count()
     }

@@ -2,7 +2,7 @@
 
 use super::Tasks;
 use crate::frontend::servers::{Culprit, Flight};
-use crate::protocol::LinkId;
+use crate::protocol::{JobId, LinkId};
 use crate::{Code, Role};
 
 impl<C: Code, T> Tasks<C, T> {
@@ -29,12 +29,17 @@ impl<C: Code, T> Tasks<C, T> {
         // Its input has proved harmless.
         task.servers_left += usize::from(!std::mem::replace(&mut task.has_run, true));
         task.unconfirmed.push((witness, output.clone()));
-        // One that had no room for it may be the only one left.
+        self.forget_full_servers(flight.job);
+        is_confirmed
+    }
+
+    /// One that had no room for the task may be the only one left.
+    pub(super) fn forget_full_servers(&mut self, id: JobId) {
+        let Some(task) = self.table.get_mut(&id) else { return };
         task.tried.retain(|&mut tried| {
             task.unconfirmed.iter().any(|it| it.0.link == tried)
                 || task.failed_on.contains(&tried)
-                || self.cx.servers.flight(tried, flight.job).is_some()
+                || self.cx.servers.flight(tried, id).is_some()
         });
-        is_confirmed
     }
 }

@@ -262,6 +262,9 @@ impl<C: Code, T> Tasks<C, T> {
             return;
         }
         self.gave_no_output(flight, false, now);
+        if !self.cx.servers.serves(link, flight.bundle) {
+            self.forget_full_servers(id);
+        }
         let Some(task) = self.table.get_mut(&id) else { return };
         let refusal = match why {
             DropReason::Failed if flight.role == Role::Model => {

@@ -49,6 +49,8 @@ use crate::{Code, Digest, Fingerprint, Role, Time};
 const MOST_SERVERS: usize = 3;
 /// The rows of one request come closer together than this.
 const BETWEEN_ROWS: Duration = Duration::from_millis(1);
+/// Servers whose links we have closed for their silence stay in the fleet for about this much longer.
+const MAY_WAKE_WITHIN: Duration = Duration::from_secs(8);
 
 pub struct Tasks<C: Code, T> {
     pub config: Config,
@@ -56,7 +58,8 @@ pub struct Tasks<C: Code, T> {
     pub checks: Checks<C>,
     pub quarantine: Quarantine,
     pub stats: Stats,
-    /// See [`Event::AwaitingRenewal`](super::Event::AwaitingRenewal).
+    /// We may have servers again by then: our right to them [renewed](super::Event::AwaitingRenewal),
+    /// or our links to those that are paused.
     pub renewal_due: Time,
     rules: Rules,
     table: FxHashMap<JobId, Task<C, T>>,
@@ -289,7 +292,12 @@ impl<C: Code, T> Tasks<C, T> {
                 LinkAction::Open(link, address) => {
                     self.cx.actions.push_back(Action::Connect { link, address })
                 }
-                LinkAction::Close(link, why) => self.cut_off(link, why, now),
+                LinkAction::Close(link, why) => {
+                    self.cut_off(link, why, now);
+                    if why == Disconnect::Stuck && self.cx.servers.in_service() == 0 {
+                        self.renewal_due = now + MAY_WAKE_WITHIN;
+                    }
+                }
                 LinkAction::Ping(link) => self.cx.send(link, ToServer::Ping),
             }
         }

@@ -167,6 +167,9 @@ impl<C: Code, T> Tasks<C, T> {
             budget if budget.stays_saturated() => schedule.safe_wait(),
             _ => schedule.slack,
         };
+        // To wait for the batch that is running is no gamble on a queue.
+        let next_batch = schedule.timing.turn.min(schedule.slack) * route.is_batch.into();
+        let longest_wait = longest_wait.max(next_batch);
         let own = Attempt {
             role: task.role,
             schedule: *schedule,
