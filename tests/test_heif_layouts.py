@@ -247,3 +247,12 @@ def test_a_crop_that_starts_between_pixels_moves_left_and_down(tmp_path):
     files = [container([coded(file, box(b"clap", it, False))]) for it in crops]
     between, moved = prepared(tmp_path, files)
     assert between is not None and np.array_equal(between, moved)
+
+
+def test_a_heic_with_text_in_its_stream_is_refused_whatever_was_in_memory(heic, tmp_path):  # noqa: F811
+    grain = np.random.default_rng(0).normal(0, 6, (400, 600, 3))
+    photo = Image.fromarray((SCENE.resize((600, 400)) + grain).clip(0, 255).astype(np.uint8))
+    file = heic(photo, "-q", "55", "-p", "preset=slow")
+    places = range(1000, len(file) // 2, len(file) // 300)
+    files = [file[:at] + b"no picture here " * 32 + file[at + 512 :] for at in places]
+    assert sum(row is not None for row in prepared(tmp_path, [file, *files])) == 1

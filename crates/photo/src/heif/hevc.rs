@@ -85,12 +85,16 @@ impl Checker {
 
     pub fn check_all(&self, images: &[(u64, Vec<&[u8]>)]) -> HashMap<u64, Reading> {
         let check = |(id, units): &(u64, Vec<_>)| (*id, self.check(units));
-        thread::scope(|scope| {
+        // What follows a picture's early end is left as it was allocated, and must compare as equal.
+        fill_new_memory(true);
+        let readings = thread::scope(|scope| {
             let shares = images.chunks(images.len().div_ceil(THREADS).max(1));
             let checks = shares.map(|it| scope.spawn(move || Vec::from_iter(it.iter().map(check))));
             let checks = Vec::from_iter(checks).into_iter();
             checks.flat_map(|check| check.join().expect("it had memory")).collect()
-        })
+        });
+        fill_new_memory(false);
+        readings
     }
 
     fn check(&self, units: &[&[u8]]) -> Reading {
@@ -152,5 +156,13 @@ impl Checker {
             (self.free)(decoder);
             reading
         }
+    }
+}
+
+fn fill_new_memory(_fills: bool) {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it only sets an option of the C library's allocator, while no other thread uses that.
+    unsafe {
+        libc::mallopt(libc::M_PERTURB, _fills.into());
     }
 }
