@@ -7,6 +7,7 @@ import resource
 
 import numpy as np
 import pytest
+import uvloop
 from PIL import Image
 
 from fleets import DEMO_BUNDLE, ROOT, frozen, wait_until
@@ -90,3 +91,12 @@ def test_a_parameter_may_be_one_of_numpys_numbers(fleet, images):
         options = {"min_confidence": np.float32(0.5), "exact_only": np.True_}
         assert client.infer(images[:1], **options).kind == "exact"
         assert client.classify(PHOTO, **options).kind == "exact"
+
+
+def test_it_works_on_uvloop(fleet):
+    async def labels() -> set[str]:
+        async with AsyncClient(fleet.http, "fashion", deadline=30) as client:
+            answers = await asyncio.gather(*(client.classify(PHOTO) for _ in range(20)))
+            return {answer.labels[0] for answer in answers}
+
+    assert uvloop.run(labels()) == {"Ankle boot"}

@@ -2,6 +2,7 @@
 
 import asyncio
 import resource
+import socket
 from collections.abc import Awaitable, Callable
 from contextlib import nullcontext
 
@@ -65,9 +66,17 @@ class Pool:
         while self._idle:
             if (connection := self._idle.pop()).is_open:
                 return connection
-        _, connection = await asyncio.get_running_loop().create_unix_connection(
-            lambda: Connection(self._keep, self._end_turn), await self._address()
-        )
+        address, loop = await self._address(), asyncio.get_running_loop()
+        # uvloop cannot connect to an abstract address by its name.
+        own = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        try:
+            await loop.sock_connect(own, address)
+            _, connection = await loop.create_unix_connection(
+                lambda: Connection(self._keep, self._end_turn), sock=own
+            )
+        except BaseException:
+            own.close()
+            raise
         return connection
 
     def _keep(self, connection: Connection) -> None:
