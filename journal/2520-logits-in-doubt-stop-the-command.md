@@ -14,11 +14,11 @@ Found by independent tests of models at 5ad347da and 952d516f, and left open by 
 
 **Fix.** `deploy`, `up` and `train` stop. The manifest's `may_be_tags` is gone, with the null and the special training. These still need no flag:
 
-- A transformers classifier, and timm's with ImageNet's classes. A thousand labels of its own no longer pass for those. Nor does a configuration for another number of classes: an independent test of this fix found a tagger of five beside its base's.
+- A transformers classifier, and timm's with ImageNet's classes. A thousand labels of its own, there or in `--labels`, no longer pass for those. Nor does a configuration for another number of classes: an independent test of this fix found a tagger of five beside its base's.
 - Logits that add up to 0, and a model that takes only tensors.
 - Photos sorted into the model's classes. That now takes a kappa of 0.5, since two albums match two tags half of the time.
 - A bundle's own `model.onnx`, by its manifest.
-- A version that is stored as a classifier already, so that a command from release 0.4 can be run again. That stores nothing new.
+- A version that is stored as a classifier already, so that a command from release 0.4 can be run again. That stores nothing new, and nor does `--if-new` for a model that the store has had.
 
 **Cost.** A script from release 0.4 that deploys or trains any other bare classifier for photos now fails until it passes `--form logits`, which 0.4 takes too. So does one for a timm model that was fine-tuned on other classes. "No hub classifier needs a flag" and "never guess" cannot both hold for those, and we kept the one that protects the answer. Clients of 0.4 always get their scores again.
 

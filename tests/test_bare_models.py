@@ -141,6 +141,7 @@ def test_nor_are_they_as_a_new_version_of_a_classifier(nodes, tmp_path):
     model = write_tagger(tmp_path / "m.onnx", "Identity")
     nodes.run("deploy", model, program=PREVIOUS)
     assert asks_for_the_form(nodes, model, "--version=2")
+    assert "left as it is" in nodes.run("deploy", model, "--version=2", "--if-new").stdout
 
 
 @pytest.mark.parametrize(
@@ -169,6 +170,9 @@ def test_timms_configuration_does_not_show_a_tagger_to_be_a_classifier(
     (tmp_path / "config.json").write_text(json.dumps(config))
     model = bare_ending_in(tmp_path / "m.onnx", ending, ["logits"])
     assert asks_for_the_form(nodes, model) == bool(Model(model).outputs.may_be_tags) == is_in_doubt
+    (own := tmp_path / "tags.txt").write_text("".join(f"tag {it}\n" for it in range(classes)))
+    assert asks_for_the_form(nodes, model, "--version=2", "--labels", own) == bool(level)
+    assert bool(Model(model, labels=own).outputs.may_be_tags) == bool(level)
 
 
 def test_nor_does_that_of_the_classifier_that_it_was_made_from(nodes, tmp_path):

@@ -16,8 +16,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let scratch = tempfile::tempdir()?;
-    let stored = |manifest: &_| args.deploy.stored_digest(manifest);
-    let (bundle, mut notes) = bare::open(&args.deploy.bundle, &args.bare, scratch.path(), stored)?;
+    let mut is_left_alone = false;
+    let opened = bare::open(&args.deploy.bundle, &args.bare, scratch.path(), |manifest| {
+        is_left_alone = args.deploy.leaves_alone(&manifest.model)?;
+        args.deploy.stored_digest(manifest)
+    });
+    if is_left_alone {
+        return Ok(());
+    }
+    let (bundle, mut notes) = opened?;
     let (bundle, took) = args.answers.record(bundle, &mut notes)?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     deploy::run(args.deploy, bundle, took)

@@ -40,6 +40,7 @@ class Model:
         output: str | None = None,
         form: str | None = None,
         threshold: float | None = None,
+        labels: str | Path | None = None,
         **input_flags: object,
     ):
         """The keywords are the flags of `tailcut train` for what the file does not say."""
@@ -54,6 +55,7 @@ class Model:
             ) from None
         self._read_input()
         flags = input_flags | {"output": output, "form": form, "threshold": threshold}
+        flags["labels"] = labels
         self.outputs = found = outputs.read(path, self.bytes, self.input, flags)
         self.output_name, self.classes, self.form = found.name, found.classes, found.form
         self.notes += port_notes + found.notes

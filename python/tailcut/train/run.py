@@ -98,6 +98,7 @@ def train(
         output=output,
         form=form,
         threshold=threshold,
+        labels=labels if isinstance(labels, str | Path) else None,
         mean=mean,
         std=std,
         size=size,

@@ -51,6 +51,18 @@ impl Args {
         let models = block_on(async { Model::list(&*self.store.address().open()?).await })?;
         Ok(digest_among(&models, manifest))
     }
+
+    /// Whether `--if-new` leaves nothing to do for this model. It says so too.
+    pub fn leaves_alone(&self, name: &str) -> Result<bool> {
+        let is_new = async {
+            Ok(Transaction::of(&*self.store.address().open()?, name).await?.may_be_lost())
+        };
+        let is_left = self.if_new && !block_on(is_new)?;
+        if is_left {
+            println!("{name} was deployed before, and is left as it is");
+        }
+        Ok(is_left)
+    }
 }
 
 pub fn digest_among(models: &[Model], manifest: &Manifest) -> Option<String> {
@@ -61,10 +73,7 @@ pub fn digest_among(models: &[Model], manifest: &Manifest) -> Option<String> {
 /// Stores the `bundle` that was made of what the arguments name. One inference `took` that long here.
 pub fn run(args: Args, bundle: Bundle, took: Option<Duration>) -> Result<()> {
     let (address, place) = (args.store.address(), args.bundle_store.as_deref());
-    let name = &bundle.manifest().model;
-    let is_new = async { Ok(Transaction::of(&*address.open()?, name).await?.may_be_lost()) };
-    if args.if_new && !block_on(is_new)? {
-        println!("{name} was deployed before, and is left as it is");
+    if args.leaves_alone(&bundle.manifest().model)? {
         return Ok(());
     }
     let model = block_on(async {

@@ -189,7 +189,15 @@ fn describe(
         notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
     }
     let outputs::Outputs { scores: mut output, others: other_outputs, doubt, may_be_tags } =
-        outputs::read(&mut session, &graph, &input, &args.outputs, &config, notes)?;
+        outputs::read(
+            &mut session,
+            &graph,
+            &input,
+            &args.outputs,
+            &config,
+            args.labels.as_deref(),
+            notes,
+        )?;
     if output.is_absent() {
         let why = doubt.unwrap_or_else(|| outputs::NO_SCORES.into());
         ensure!(args.labels.is_none(), "{why}");

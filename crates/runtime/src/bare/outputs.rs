@@ -1,6 +1,7 @@
 //! What a model gives.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ort::session::Session;
@@ -57,6 +58,7 @@ pub fn read(
     input: &InputSpec,
     flags: &Flags,
     config: &Config,
+    labels: Option<&Path>,
     notes: &mut Vec<String>,
 ) -> Result<Outputs> {
     let mut samples = sample(session, input).context("it fails on an image")?;
@@ -77,7 +79,7 @@ pub fn read(
     let is_settled = scores.is_absent()
         || *form != Form::Logits
         || flags.form.is_some()
-        || head == Some(Head::Classes) && config.classes.is_none_or(|it| it == scores.classes)
+        || config.shows_classifier(scores.classes, labels)
         || form::proven(graph, name) != Meaning::Unclear
         || form::cancel_out(&samples[name]);
     // Without photos there is neither `/classify` nor training, so nothing depends on it.
@@ -207,7 +209,9 @@ fn meaning(graph: &Graph, name: &str, rows: &[Vec<f32>], head: Option<Head>) -> 
             || guess == Meaning::Scores(Form::Logits));
     match (head, guess) {
         (Some(Head::Regression), _) => Meaning::Embedding,
-        (Some(Head::Classes | Head::ClassesOrTags), _) if is_raw && rows[0].len() > 1 => {
+        (Some(Head::Classes | Head::ImageNet | Head::ClassesOrTags), _)
+            if is_raw && rows[0].len() > 1 =>
+        {
             Meaning::Scores(Form::Logits)
         }
         (Some(Head::Tags), _) if is_raw => Meaning::Scores(Form::TagLogits),

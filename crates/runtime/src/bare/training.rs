@@ -43,6 +43,8 @@ pub enum Step {
         model: PathBuf,
         #[arg(long, value_parser = from_json::<InputSpec>)]
         input: InputSpec,
+        #[arg(long)]
+        labels: Option<PathBuf>,
         #[command(flatten)]
         outputs: outputs::Flags,
         #[command(flatten)]
@@ -98,13 +100,20 @@ impl Step {
                 let input = input::describe(&port, &flags, &flags.config(&model)?, &mut notes)?;
                 serde_json::to_writer(&mut out, &(&input, input.format(), notes))?;
             }
-            Self::ReadOutputs { model, input, outputs, flags } => {
+            Self::ReadOutputs { model, input, labels, outputs, flags } => {
                 let (config, mut model, mut notes) =
                     (flags.config(&model)?, Vec::new(), Vec::new());
                 io::stdin().read_to_end(&mut model)?;
                 let (mut session, graph) = super::load(&model)?;
-                let found =
-                    outputs::read(&mut session, &graph, &input, &outputs, &config, &mut notes)?;
+                let found = outputs::read(
+                    &mut session,
+                    &graph,
+                    &input,
+                    &outputs,
+                    &config,
+                    labels.as_deref(),
+                    &mut notes,
+                )?;
                 serde_json::to_writer(&mut out, &(found, notes))?;
             }
             Self::ReadLabels { model, classes, labels, flags } => {

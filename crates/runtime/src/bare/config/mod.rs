@@ -40,13 +40,15 @@ pub struct Config {
     pub labels: Option<(String, Value)>,
     pub head: Stated<Head>,
     /// How many that has. A model that was given a new head often keeps its base's configuration.
-    pub classes: Option<usize>,
+    classes: Option<usize>,
 }
 
 /// What a model's last layer was trained to give.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Head {
     Classes,
+    /// It has as many outputs as ImageNet has classes, of which a photo has one.
+    ImageNet,
     /// Its library saves both alike.
     ClassesOrTags,
     Tags,
@@ -100,10 +102,28 @@ impl Config {
         let labels = ["label_names", "id2label"].into_iter().find(|field| model.has(field));
         let labels = labels.map(|field| (model.name(field), model.values[field].clone()));
         let names = labels.as_ref().map(|it| &it.1);
-        let head = transformers::head(&model).or(bundled).or(timm::head(&model, names).map(Ok));
+        let head = transformers::head(&model).or(bundled).or(timm::head(&model).map(Ok));
         let named =
             names.and_then(|it| it.as_array().map(Vec::len).or(it.as_object().map(Map::len)));
         Ok(Self { labels, head, classes: named.or(timm::classes(&model)), ..config })
+    }
+
+    /// Whether it shows that so many logits, which the file `labels` may name, are a classifier's.
+    pub fn shows_classifier(&self, classes: usize, labels: Option<&Path>) -> bool {
+        // Each of ImageNet's sets has the tench. A file that cannot be read is reported later.
+        let has_tench = |names: String| {
+            let mut words = names.split(|it: char| !it.is_ascii_alphanumeric());
+            words.any(|word| word.eq_ignore_ascii_case("tench") || word == "n01440764")
+        };
+        let names = match labels {
+            Some(file) => super::read_text(file).ok(),
+            None => self.labels.as_ref().map(|it| it.1.to_string()),
+        };
+        self.classes.is_none_or(|it| it == classes)
+            && match self.head {
+                Some(Ok(Head::ImageNet)) => names.is_none_or(has_tench),
+                ref head => *head == Some(Ok(Head::Classes)),
+            }
     }
 
     /// For a model of this height and width.

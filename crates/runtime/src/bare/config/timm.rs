@@ -1,6 +1,6 @@
 //! timm's `config.json`, read as its transform for evaluation reads it.
 
-use serde_json::{Value, json};
+use serde_json::json;
 use tailcut_bundle::manifest::Resize;
 
 use super::{Config, Fields, Geometry, Head};
@@ -17,14 +17,12 @@ pub fn classes(file: &Fields) -> Option<usize> {
     file.get("num_classes").ok().or_else(|| fields(file)?.get("num_classes").ok())
 }
 
-/// timm has no field that marks a tagger, but ImageNet has one class for each photo. timm tells its
-/// sets of classes by their sizes, unless a model has `labels` of its own. Each set has the tench.
-pub fn head(file: &Fields, labels: Option<&Value>) -> Option<Head> {
-    let classes = fields(file).map(|_| classes(file))?;
-    let has_tench = |names: String| ["\"tench", "\"n01440764"].iter().any(|it| names.contains(it));
-    let is_imagenet = matches!(classes, Some(1000 | 1001 | 11_221 | 11_821 | 21_841..=21_843))
-        && labels.map(Value::to_string).is_none_or(has_tench);
-    Some(if is_imagenet { Head::Classes } else { Head::ClassesOrTags })
+/// timm has no field that marks a tagger, and tells ImageNet's sets of classes by their sizes.
+pub fn head(file: &Fields) -> Option<Head> {
+    Some(match fields(file).map(|_| classes(file))? {
+        Some(1000 | 1001 | 11_221 | 11_821 | 21_841..=21_843) => Head::ImageNet,
+        _ => Head::ClassesOrTags,
+    })
 }
 
 pub fn read(fields: &Fields) -> Config {
