@@ -56,9 +56,9 @@ def test_a_hasty_models_outcome_does_not_wait_for_a_patient_ones(nodes, tmp_path
     final_check(took < 0.05, took)
 
 
-def missed_on_a_full_network(nodes, client: str, packet_us=900) -> float:
+def missed_on_a_full_network(nodes, client: str, packet_us=900, qps=4800) -> float:
     changes = ["duration_s=6", "warmup_s=2", "fleet.frontends=8", "fleet.servers=30"]
-    changes += ["traffic.qps=[[0,4800]]", f"network.packet_us={packet_us}"]
+    changes += [f"traffic.qps=[[0,{qps}]]", f"network.packet_us={packet_us}"]
     workload = ROOT / "workloads/kestrel-shared.toml"
     flags = [f"--client={client}", *(f"--set={it}" for it in changes)]
     run = nodes.run("sim", workload, "--json", *flags)
@@ -70,7 +70,13 @@ def test_a_network_that_is_over_full_still_carries_some_queries(nodes):
 
 
 def test_so_does_one_that_proxies_fill(nodes):
-    assert missed_on_a_full_network(nodes, "tailcut") < 0.9
+    """It answers nearly as many as at whatever lighter load suits it best."""
+    *lighter, full = (
+        qps * (1 - missed_on_a_full_network(nodes, "tailcut", qps=qps))
+        for qps in (500, 700, 1000, 4800)
+    )
+    assert full > 0.9 * max(lighter) > 300
+    assert missed_on_a_full_network(nodes, "tailcut", packet_us=400) < 0.8
 
 
 @open_bug("links are given up before any window begins")
@@ -121,11 +127,18 @@ def test_nor_does_a_stream(start_fleet):
 
 def test_a_streams_requests_go_on_while_its_client_does_not_read(start_fleet, images):
     fleet = start_fleet(policy="plain", read_timeout_ms=600_000)
-    message = infer_message(images[:1], "x" * 900, timeout=3_000_000)
+    message = infer_message(images[:1], "x" * 900, timeout=10_000_000)
     with BareGrpc(fleet.grpc) as client, frozen(*fleet.pids("servers")):
         call = client.call(f"{INFERENCE}/ModelStreamInfer", message, is_last=False)
         wait_until(
-            lambda: client.fill(call, b"\0" + len(message).to_bytes(4) + message) > 99, "room"
+            lambda: (
+                client.ending(client.call(f"{INFERENCE}/ServerLive"))
+                and client.h2.local_flow_control_window(call) > 1 << 20
+            ),
+            "a wide window",
         )
+        for _ in range(599):
+            client.h2.send_data(call, b"\0" + len(message).to_bytes(4) + message)
+        client.flush()
         refused = partial(metric, fleet.http, "tailcut_queries_total", kind="refused")
-        wait_until(lambda: refused() > 600, "more refusals than can wait to be sent")
+        wait_until(lambda: refused() == 600, "more refusals than can wait to be sent")

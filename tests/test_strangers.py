@@ -13,7 +13,7 @@ import pytest
 
 from bare_grpc import INFERENCE, UNKNOWN_FRAME, WATCH, BareGrpc, infer_message, pour
 from clients import INFER, connect, json_request, post_head, read_response, request
-from crowds import PREFACE, calls, head
+from crowds import PREFACE, calls, frame, head
 from fleets import PATIENCE_S, frozen, wait_until
 from open_bugs import final_check, open_bug
 from proxies import Relay, counted, counter, relay_frame, running_proxy, varint
@@ -278,12 +278,18 @@ def test_probes_do_not_wait_for_a_flood_that_looks_like_them(start_fleet, tokens
     final_check(shares[4] < 0.25, shares)
 
 
-@pytest.mark.parametrize("source", ["127.0.0.2", "127.0.0.1"])
-def test_a_probe_does_not_wait_for_a_flood_that_it_can_be_told_from(start_fleet, tokens, source):
-    assert waits_of_probes(start_fleet(tokens=tokens), calls(head(), 1000), source)[3] < 0.5
+def test_a_probe_from_another_address_does_not_wait_for_a_flood(start_fleet, tokens):
+    assert waits_of_probes(start_fleet(tokens=tokens), calls(head(), 1000), "127.0.0.2")[3] < 0.5
 
 
-def waits_of_probes(fleet, sent: bytes, source: str) -> list[float]:
+def test_nor_does_one_from_its_own_address_that_has_sent_far_less(start_fleet, tokens):
+    # Without this, a door that wakes would tell them apart by their timeouts.
+    padding = frame(0xFA, bytes(9000), stream=0)
+    fleet = start_fleet(tokens=tokens)
+    assert waits_of_probes(fleet, calls(head(), 1000), "127.0.0.1", padding)[3] < 0.5
+
+
+def waits_of_probes(fleet, sent: bytes, source: str, padding=b"") -> list[float]:
     """In five floods, as shares of their time, the least first."""
     host, port = fleet.grpc.rsplit(":", 1)
 
@@ -294,6 +300,7 @@ def waits_of_probes(fleet, sent: bytes, source: str) -> list[float]:
                 for number in range(900):
                     if number % 90 == 45:
                         probe = stack.enter_context(BareGrpc(fleet.grpc))
+                        probe.socket.sendall(padding)
                         probes.append((probe, probe.call(f"{INFERENCE}/ServerLive")))
                     stranger = socket.create_connection((host, port), PATIENCE_S, (source, 0))
                     flood.append(stack.enter_context(stranger))
