@@ -18,6 +18,7 @@ from fleets import DEMO_BUNDLE, ROOT, copy_of, frozen, wait_until
 from monitoring import metric
 from odd_models import Hanging
 from open_bugs import final_check, open_bug
+from proxies import running_proxy
 from test_true_refusals import PHOTO
 
 
@@ -126,9 +127,13 @@ def test_nor_does_a_stream(start_fleet):
 
 
 def test_a_streams_requests_go_on_while_its_client_does_not_read(start_fleet, images):
-    fleet = start_fleet(policy="plain", read_timeout_ms=600_000)
-    message = infer_message(images[:1], "x" * 900, timeout=10_000_000)
-    with BareGrpc(fleet.grpc) as client, frozen(*fleet.pids("servers")):
+    fleet = start_fleet(policy="plain")
+    message = infer_message(images[:1], "x" * 900, timeout=20_000_000)
+    with (
+        running_proxy([fleet.http], "--read-timeout-ms=600000") as proxy,
+        BareGrpc(proxy.grpc) as client,
+        frozen(*fleet.pids("frontends")),
+    ):
         call = client.call(f"{INFERENCE}/ModelStreamInfer", message, is_last=False)
         wait_until(
             lambda: (
@@ -140,5 +145,5 @@ def test_a_streams_requests_go_on_while_its_client_does_not_read(start_fleet, im
         for _ in range(599):
             client.h2.send_data(call, b"\0" + len(message).to_bytes(4) + message)
         client.flush()
-        refused = partial(metric, fleet.http, "tailcut_queries_total", kind="refused")
+        refused = partial(metric, proxy.http, "tailcut_proxy_refusals_total")
         wait_until(lambda: refused() == 600, "more refusals than can wait to be sent")

@@ -2,6 +2,8 @@
 
 import gzip
 import json
+import os
+import signal
 import socket
 import threading
 import time
@@ -9,8 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 from clients import INFER, connect, json_request, request
-from fleets import DEMO_BUNDLE, PATIENCE_S, wait_until
-from proxies import running_proxy
+from fleets import DEMO_BUNDLE, PATIENCE_S, frozen, wait_until
+from proxies import Relay, running_proxy
 from test_true_refusals import PHOTO, grpc_error
 
 
@@ -97,3 +99,15 @@ def test_a_grpc_client_may_list_several_addresses_or_name_a_unix_socket(fleet, n
         "proxy", f"--frontends={fleet.http}", "--http=127.0.0.1:0", f"--grpc={target}"
     ).ready()
     assert grpc_error(target) is None
+
+
+def test_a_frontend_that_stops_says_so_though_it_has_a_call_to_finish(start_fleet, images):
+    fleet = start_fleet(policy="plain", drain_ms=0)
+    with Relay(fleet.http) as relay, frozen(*fleet.pids("servers")):
+        relay.call(images[:1], timeout=30_000_000)
+        relay.call(images[:1], path="/nowhere")
+        relay.response()
+        os.kill(*fleet.pids("frontends"), signal.SIGTERM)
+        is_not_ready, responds = b"\0\0", b"\2"
+        while not (head := relay.frame()[0]).startswith(is_not_ready):
+            assert not head.startswith(responds)

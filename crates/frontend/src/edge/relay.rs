@@ -71,9 +71,13 @@ pub(super) async fn serve(
     };
     let drained = async {
         stop.await;
-        session.pinged.notify_one();
+        let all_ended = async {
+            // First, since it needs a place, and none is given while we wait for them all.
+            session.say_alive().await;
+            session.places.acquire_many(MOST_CALLS).await
+        };
         // Requests end by their deadlines, but a proxy that does not read could keep us for ever.
-        _ = timeout(MAX_TIMEOUT, session.places.acquire_many(MOST_CALLS)).await;
+        _ = timeout(MAX_TIMEOUT, all_ended).await;
     };
     let mut writing = pin!(write_all(writer, outgoing, frame));
     let ended = tokio::select! {
