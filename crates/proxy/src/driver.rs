@@ -111,13 +111,13 @@ impl Driver {
     /// Dropping the future cancels the call.
     pub async fn call(
         self: &Arc<Self>,
-        request: (RequestHead, Bytes),
+        request: Arc<(RequestHead, Bytes)>,
         arrived: Time,
         timeout: Option<Duration>,
     ) -> Result<Reply<Relayed>, Error> {
         let id = CallId(self.last_call.fetch_add(1, Relaxed));
-        let ((caller, outcome), owned) = (oneshot::channel(), Arc::new(request));
-        self.tell(Event::Call { id, caller, request: Arc::downgrade(&owned), arrived, timeout });
+        let (caller, outcome) = oneshot::channel();
+        self.tell(Event::Call { id, caller, request: Arc::downgrade(&request), arrived, timeout });
         let waiting = Waiting(self, id);
         let outcome = outcome.await.expect("the core ends every call");
         std::mem::forget(waiting);

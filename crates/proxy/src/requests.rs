@@ -235,7 +235,7 @@ impl Proxy {
             self.clients.informed().deadline_of(&model).unwrap_or_else(|| self.gate.deadline());
         let kind = Kind::of(&model, body.len());
         let client = self.clients.choose(kind, body.len(), timeout.unwrap_or(usual), usual).await;
-        let request = (RequestHead::new(protocol, head), body);
+        let request = Arc::new((RequestHead::new(protocol, head), body));
         let arrived = tailcut_wire::now() - origin.arrived.elapsed();
         timeout.inspect(|&timeout| origin.due.set(origin.arrived + timeout));
         let reply = client.call(request, arrived, timeout).await;

@@ -103,7 +103,7 @@ impl Tokens {
         let request = (RequestHead::new(Protocol::Http, &head), Bytes::new());
         let reply = self
             .client
-            .call(request, tailcut_wire::now(), Some(self.client.time_to_inform()))
+            .call(request.into(), tailcut_wire::now(), Some(self.client.time_to_inform()))
             .await;
         match reply.map(|it| it.response.status) {
             Ok(StatusCode::UNAUTHORIZED) => {

@@ -150,7 +150,7 @@ impl Headers {
                 [name, b":", value, b"\n"].iter().for_each(|part| lines.extend(*part));
             }
         }
-        Self(lines.into())
+        Self(Bytes::copy_from_slice(&lines))
     }
 
     pub fn parse(&self) -> io::Result<HeaderMap> {

@@ -129,9 +129,21 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
                 Box::pin(self.service.http(&mut head.parts, body, &mut origin, gone)).await
             }
         };
+        Box::pin(self.finish(head, origin, response, progress.is_done(), [arrival, assumed])).await
+    }
+
+    /// Writes the `response`, or a refusal if it is too late for that.
+    async fn finish(
+        &self,
+        head: Head,
+        origin: Origin,
+        response: Response,
+        was_read: bool,
+        [arrival, assumed]: [Arrival; 2],
+    ) -> After {
         let mut after = After::Upgrade;
         if response.status != StatusCode::SWITCHING_PROTOCOLS {
-            let (stays, doubt) = self.look_behind(progress.is_done(), arrival, assumed).await;
+            let (stays, doubt) = self.look_behind(was_read, arrival, assumed).await;
             after = if stays && head.keeps_alive { After::NextRequest } else { After::Close };
             origin.due.add_doubt(doubt);
         }
