@@ -137,7 +137,7 @@ def test_a_streams_requests_go_on_while_its_client_does_not_read(start_fleet, im
         call = client.call(f"{INFERENCE}/ModelStreamInfer", message, is_last=False)
         wait_until(
             lambda: (
-                client.ending(client.call(f"{INFERENCE}/ServerLive"))
+                client.ending(client.call(f"{INFERENCE}/Watch"))
                 and client.h2.local_flow_control_window(call) > 1 << 20
             ),
             "a wide window",
@@ -146,4 +146,4 @@ def test_a_streams_requests_go_on_while_its_client_does_not_read(start_fleet, im
             client.h2.send_data(call, b"\0" + len(message).to_bytes(4) + message)
         client.flush()
         refused = partial(metric, proxy.http, "tailcut_proxy_refusals_total")
-        wait_until(lambda: refused() == 600, "more refusals than can wait to be sent")
+        wait_until(lambda: refused() > 600, "more refusals than can wait to be sent")
