@@ -9,3 +9,5 @@ Found by the outside checker on a crowded machine ([1720](1720-workers-kernels-a
 With a model of 1 s and a frontend that was frozen until 0.85 s were left, the refusal came at once, and now the query runs until its deadline. Test: `test_a_photo_that_was_held_up_is_not_refused_while_it_may_be_answered`.
 
 **Cost.** Such a photo now takes a server's time, and its refusal comes later if it misses.
+
+**The other untrue reasons** were tried again on real processes, and none came back. Batches of 200 rows that the model fails on, equal or not, all got `model_failed` within 0.3 s. Of 180 batches and photos around an idle frontend's limits, live and in the background, each was answered or `too_large`, and none `overloaded`.

@@ -172,7 +172,8 @@ def test_timms_configuration_does_not_show_a_tagger_to_be_a_classifier(
     assert asks_for_the_form(nodes, model) == bool(Model(model).outputs.may_be_tags) == is_in_doubt
     (own := tmp_path / "tags.txt").write_text("".join(f"tag {it}\n" for it in range(classes)))
     assert asks_for_the_form(nodes, model, "--version=2", "--labels", own) == bool(level)
-    assert bool(Model(model, labels=own).outputs.may_be_tags) == bool(level)
+    for labels in own, own.read_text().splitlines():
+        assert bool(Model(model, labels=labels).outputs.may_be_tags) == bool(level)
 
 
 def test_nor_does_that_of_the_classifier_that_it_was_made_from(nodes, tmp_path):

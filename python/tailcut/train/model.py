@@ -1,6 +1,7 @@
 """The user's model: what it takes, what it gives and what it costs, read from the ONNX file."""
 
 import copy
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -40,7 +41,7 @@ class Model:
         output: str | None = None,
         form: str | None = None,
         threshold: float | None = None,
-        labels: str | Path | None = None,
+        labels: Sequence[str] | str | Path | None = None,
         **input_flags: object,
     ):
         """The keywords are the flags of `tailcut train` for what the file does not say."""
@@ -55,8 +56,12 @@ class Model:
             ) from None
         self._read_input()
         flags = input_flags | {"output": output, "form": form, "threshold": threshold}
-        flags["labels"] = labels
-        self.outputs = found = outputs.read(path, self.bytes, self.input, flags)
+        with tempfile.TemporaryDirectory() as folder:
+            if labels is not None and not isinstance(labels, str | Path):
+                (file := Path(folder, "labels")).write_text("\n".join(map(str, labels)), "utf-8")
+                labels = file
+            flags["labels"] = labels
+            self.outputs = found = outputs.read(path, self.bytes, self.input, flags)
         self.output_name, self.classes, self.form = found.name, found.classes, found.form
         self.notes += port_notes + found.notes
 

@@ -98,7 +98,7 @@ def train(
         output=output,
         form=form,
         threshold=threshold,
-        labels=labels if isinstance(labels, str | Path) else None,
+        labels=labels,
         mean=mean,
         std=std,
         size=size,
