@@ -9,7 +9,7 @@ import pytest
 from backends import Triton
 from backends.stand_in import StandIn, Status
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, TAILCUT, Fleet, wait_until
+from fleets import DEMO_BUNDLE, Fleet, wait_until
 from nodes import ANY_PORT
 from open_bugs import final_check, open_bug
 from test_backend_loads import uploading_server
@@ -47,8 +47,7 @@ def test_inputs_that_crash_every_triton_cause_no_outage(nodes, images):
     nodes.run("status", "--check")
 
 
-@pytest.mark.parametrize("program", [TAILCUT, PREVIOUS], ids=["this frontend", "that of 0.4"])
-def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, images, program):
+def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, images):
     class Crashing(StandIn):
         def scores(self, name, inputs):
             if is_in(inputs, images[0]):
@@ -60,11 +59,7 @@ def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, i
     for backend, server in zip(backends[:3], servers, strict=False):
         backend.crash()
         server.wait_for_log(ON_CPU)
-    flags = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--deadline-ms=20000", "--policy=resend"]
-    fleet = Fleet(
-        nodes.folder, {"frontends": [nodes.start("frontend", *flags, program=program).ready()]}
-    )
-    wait_for_links(fleet, 8)
+    wait_for_links(fleet := nodes.frontend(policy="resend"), 8)
     others = count(1)
 
     def is_quarantined() -> bool:
@@ -75,6 +70,18 @@ def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, i
         return "quarantined" in json.dumps(body)
 
     wait_until(is_quarantined, "a quarantine")
+
+
+def test_a_frontend_of_0_4_gets_none_since_they_would_clear_it_there(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    [server] = start_behind(nodes, [backend := StandIn(DEMO_BUNDLE)])
+    flags = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--deadline-ms=2000", "--policy=resend"]
+    old = nodes.start("frontend", *flags, program=PREVIOUS)
+    old = Fleet(nodes.folder, {"frontends": [old.ready()]})
+    wait_until(lambda: answered_by(old, images[:1]), "an answer")
+    backend.crash()
+    server.wait_for_log(ON_CPU)
+    assert answered_by(nodes.frontend(), images[:1]) and not answered_by(old, images[:1])
 
 
 def test_nor_do_they_pass_a_canary_that_crashes_the_backend(nodes, images):

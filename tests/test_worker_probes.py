@@ -8,11 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fleets import wait_until
+from open_bugs import final_check, open_bug
 from processes import cpu_s, named
 from test_known_answers import scores, server_on
 from test_seals import LIGHT
 from test_self_checks import deploy
-from variants import SLOW, node, run
+from test_upgrade import OLDEST
+from variants import SLOW, ending_in, node, run
 
 PROMISED_S = 4
 SLOW_ARC_TANGENT = [*SLOW[:-1], node("Min", ["raw", "high"], ["late"]), *LIGHT]
@@ -90,3 +92,12 @@ def test_a_replacement_that_loads_a_wrong_copy_takes_no_query(nodes, images):
         return "its output for a known input is off" in server.log.read_text()
 
     wait_until(is_found, "the fault to be found")
+
+
+@open_bug("nothing recorded its answers, and the built-in model has no such operator")
+def test_a_server_that_is_wrong_in_one_operator_does_not_serve_what_0_3_deployed(nodes, images):
+    model = ending_in(nodes.folder / "fashion.onnx", SLOW_ARC_TANGENT, ["scores"])
+    nodes.run("deploy", model, program=OLDEST)
+    log = server_on(nodes, arc_tangent_that("return -1", nodes.folder)).log.read_text
+    wait_until(lambda: "cannot load" in log() or "loaded version" in log(), "its load to end")
+    final_check("loaded version" not in log(), log())
