@@ -4,7 +4,6 @@ import json
 from itertools import count
 
 import numpy as np
-import pytest
 
 from backends import Triton
 from backends.stand_in import StandIn, Status

@@ -1,9 +1,11 @@
 //! The memory that this process's cgroup has left for models. At its limit, Kubernetes has the kernel end
 //! every process of the container, so a load must stop a little before.
 
-use std::fs;
+use std::fs::{self, TryLockError::WouldBlock};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex, Weak};
+use std::thread::sleep;
+use std::time::Duration;
 
 const ROOT: &str = "/sys/fs/cgroup";
 /// This much is kept free, or this part of a smaller limit.
@@ -11,6 +13,7 @@ const MARGIN_BYTES: u64 = 96 << 20;
 const MARGIN_PART: u64 = 8;
 /// No sound job takes this part of the limit.
 const GREEDY_PART: u64 = 4;
+const LONGEST_TURN_MS: u32 = 500;
 
 /// The names in one version of the kernel's interface.
 struct Names {
@@ -88,7 +91,10 @@ pub fn room_for_jobs(bytes: u64) -> Result<u64, NoMemory> {
 /// this, or all would count on the same room.
 pub fn take_for_job(bytes: u64, take: impl FnOnce()) -> Result<(), NoMemory> {
     let limit = OURS.limited.first().and_then(|(dir, it)| fs::File::open(dir.join(it.limit)).ok());
-    let _turn = limit.filter(|it| it.lock().is_ok());
+    let is_taken =
+        |_: &_| limit.as_ref().is_some_and(|it| matches!(it.try_lock(), Err(WouldBlock)));
+    // Its holder may be frozen.
+    (0..LONGEST_TURN_MS).take_while(is_taken).for_each(|_| sleep(Duration::from_millis(1)));
     room_for_jobs(bytes).map(|_| take())
 }
 

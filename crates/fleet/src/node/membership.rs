@@ -87,11 +87,12 @@ pub async fn follow(context: Arc<Context>) {
         let (mut choices, stored): (Choices, _) = tell_choices.borrow().clone();
         choices.merge(&stored, &known.choices);
         // Frontends that see other members would otherwise overrule each other without end.
-        let (inputs, drained) = ((servers.clone(), placements.clone()), roster.take_drained());
+        let (ahead, drained) = (known.choices.ahead_of(&cell), roster.take_drained());
+        let inputs = (servers.clone(), placements.clone(), ahead.clone());
         if inputs != chosen_for {
             // The dead stay listed for a while beside their successors, and must not make a majority.
             let (mut trial, mut counted, mut dials) = (choices.clone(), Vec::new(), JoinSet::new());
-            placements.choose(&mut trial, &cell, &servers, &drained);
+            placements.choose(&mut trial, (&cell, &ahead), &servers, &drained);
             let mut addresses = BTreeSet::new();
             for server in servers.iter().cloned() {
                 if !trial.promote(&choices, &server) {
@@ -105,7 +106,7 @@ pub async fn follow(context: Arc<Context>) {
                 }
             }
             counted.extend(dials.join_all().await.into_iter().flatten());
-            placements.choose(&mut choices, &cell, &counted, &drained);
+            placements.choose(&mut choices, (&cell, &ahead), &counted, &drained);
             chosen_for = inputs;
         }
         let chosen = choices.of_cell(&cell);

@@ -92,6 +92,16 @@ impl Choice {
         })
     }
 
+    /// Another cell's choice as ours, unless that would leave under a third of the commonest kind's servers.
+    pub fn adopted_for(&self, servers: &[&Member], placed: &[Placement]) -> Option<Self> {
+        let open = Self { runner_up: usize::MAX, bystanders: Vec::new(), ..self.clone() };
+        Self::new(servers, placed, Some(&open), &[]).filter(|it| it.is_like(self))
+    }
+
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.kind == other.kind
+    }
+
     pub fn bars(&self, server: &Member) -> bool {
         Kind::of(server).is_some_and(|it| it != self.kind)
     }
@@ -118,6 +128,13 @@ impl Choices {
     pub fn bar(&self, server: &Member, digest: &str) -> bool {
         let mut own = self.choices.iter().filter(|it| it.0.1.to_string() == digest).peekable();
         own.peek().is_some() && own.all(|it| it.1.bars(server))
+    }
+
+    /// For each bundle, the choice of the cell that stored one first, if this cell is to follow that.
+    pub fn ahead_of(&self, cell: &str) -> BTreeMap<Digest, Choice> {
+        let firsts = BTreeMap::from_iter(self.choices.iter().rev().map(|it| (it.0.1, it)));
+        let others = firsts.into_iter().filter(|(_, it)| it.0.0 != cell && !cell.is_empty());
+        others.map(|(bundle, it)| (bundle, it.1.clone())).collect()
     }
 
     /// Whether the server would get a bundle that it was barred from `before`.
@@ -178,6 +195,28 @@ pub async fn record(context: Arc<Context>, mut choices: watch::Receiver<(Choices
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::node::ring::Placements;
+
+    #[test]
+    fn a_cell_follows_the_first_to_choose_unless_it_has_too_few_of_that_kind() {
+        let servers = |narrow, wide| {
+            let sets = [["avx2"].repeat(narrow), ["avx2 avx512vnni"].repeat(wide)].concat();
+            Vec::from_iter(sets.iter().enumerate().map(|(at, sets)| Member {
+                class: Some(format!("x86_64 intel {sets}; Cpu x1")),
+                process: Some(at.to_string()),
+                ..Member::server("s", "s:1", "r")
+            }))
+        };
+        let (bundle, mut choices) = (Digest([1; 32]), Choices::default());
+        let coarse = vec![(bundle, vec![Placement::default()])];
+        let placements = Placements { coarse, ..Placements::default() };
+        let bars_wide = [("a", 5, 4), ("b", 4, 5), ("c", 1, 8)].map(|(cell, narrow, wide)| {
+            let ahead = choices.ahead_of(cell);
+            placements.choose(&mut choices, (cell, &ahead), &servers(narrow, wide), &[]);
+            choices.of_cell(cell)[&bundle].bars(&servers(0, 1)[0])
+        });
+        assert_eq!(bars_wide, [true, true, false]);
+    }
 
     /// Its last bits are enough to move a dynamically quantised transformer's scores by 0.2.
     #[test]

@@ -23,7 +23,7 @@ impl Placements {
     pub fn choose(
         &self,
         choices: &mut Choices,
-        cell: &str,
+        (cell, ahead): (&str, &BTreeMap<Digest, Choice>),
         servers: &[Member],
         drained: &[Member],
     ) {
@@ -31,7 +31,9 @@ impl Placements {
         for (bundle, own) in &self.coarse {
             let holders = Vec::from_iter(holders(servers, own));
             if let Some(choice) = Choice::new(&holders, own, last.get(bundle), drained) {
-                choices.set((cell.to_owned(), *bundle), choice);
+                let other = ahead.get(bundle).filter(|it| !it.is_like(&choice));
+                let adopted = other.and_then(|it| it.adopted_for(&holders, own));
+                choices.set((cell.to_owned(), *bundle), adopted.unwrap_or(choice));
             }
         }
     }
