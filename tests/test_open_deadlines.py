@@ -1,6 +1,5 @@
 """When a response comes: for several models, on a full network, and to a client that is slow."""
 
-import io
 import json
 import socket
 import time
@@ -9,38 +8,18 @@ from functools import partial
 from pathlib import Path
 from urllib.request import urlopen
 
-from PIL import Image
 from tritonclient.grpc.service_pb2 import ModelInferRequest
 
 from bare_grpc import INFERENCE, BareGrpc, infer_message
 from clients import connect, request
 from fleets import DEMO_BUNDLE, ROOT, copy_of, frozen, wait_until
 from monitoring import metric
-from odd_models import Hanging
 from open_bugs import final_check, open_bug
 from proxies import running_proxy
 from test_true_refusals import PHOTO
 
 
-def test_a_quick_models_answer_does_not_wait_past_its_deadline_for_a_slow_one(nodes, tmp_path):
-    nodes.run("deploy", DEMO_BUNDLE)
-    nodes.run("deploy", Hanging().write(tmp_path / "linear"))
-    nodes.run("configure", "fashion", "--deadline-ms=8000")
-    nodes.server("--inference-timeout-ms=600000", lanes=4).ready()
-    fleet = nodes.frontend()
-
-    def results(colour: str) -> dict:
-        Image.new("RGB", (9, 9), colour).save(file := io.BytesIO(), "PNG")
-        _, body = request(fleet, "/classify?models=linear,fashion", file.getvalue())
-        return body.get("results", {})
-
-    wait_until(lambda: ["kind" in it for it in results("black").values()] == [True] * 2, "both")
-    found = wait_until(lambda: results("white"), "an answer")
-    assert found["fashion"]["kind"] == "exact"
-    assert "`fashion` had to leave" in found["linear"]["error"]
-
-
-@open_bug("no answer is given up to send another model's refusal in time")
+@open_bug("one response cannot keep two deadlines")
 def test_a_hasty_models_outcome_does_not_wait_for_a_patient_ones(nodes, tmp_path):
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.run("deploy", copy_of(DEMO_BUNDLE, tmp_path / "hasty", model="hasty"))

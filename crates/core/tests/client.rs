@@ -602,5 +602,19 @@ fn a_queue_on_the_way_gets_calls_shed_and_neither_a_long_way_nor_a_freeze_does()
     };
     assert!(are_shed(|sent| 2 * sent));
     assert!(!are_shed(|sent| sent + 40));
+    assert!(!are_shed(|sent| if sent < 100 { sent } else { sent + 20 }));
     assert!(!are_shed(|sent| if sent < 100 { sent } else { sent.max(600) }));
+}
+
+#[test]
+fn a_call_moves_if_its_long_response_would_come_too_late() {
+    let mut scene = Scene::new(2);
+    let link = scene.call(Some(Duration::from_secs(2)));
+    scene.frozen.push(link);
+    let ends_at = scene.now + Duration::from_secs(5);
+    for _ in 0..1000 {
+        scene.handle(Event::Receiving { link, id: CallId(1), ends_at });
+        scene.wait_ms(1);
+    }
+    assert_eq!(scene.sent.len(), 2);
 }

@@ -85,6 +85,7 @@ impl Supervisor {
 
             let is_in_the_way = shortages.take()
                 || self.is_crowded()
+                || since_sent >= IDLE_TIMEOUT
                 || !is_open
                 || !state.is_authorized
                 || has_lost_its_token;

@@ -12,6 +12,7 @@ mod calls;
 mod frontends;
 mod in_transit;
 mod round_trip;
+mod window;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,10 +22,10 @@ use budget::{Budget, MOST_TRIES};
 use calls::{Call, Calls};
 use frontends::{Frontends, Health};
 use round_trip::RoundTrip;
+use window::Window;
 
 use crate::Time;
 use crate::frontend::Refusal;
-use crate::frontend::congestion::Congestion;
 use crate::protocol::LinkId;
 
 /// Any less, and the scheduler's hiccups would pass for stalls.
@@ -41,10 +42,6 @@ const LATE_TICK: Duration = Duration::from_millis(2);
 const MARGIN: Duration = Duration::from_millis(1);
 /// A stuck connection is kept while a call on it has this long to go.
 const WORTH_WAITING: Duration = Duration::from_secs(1);
-/// The network is full if calls keep queueing in it for one part in this many of their time.
-const QUEUEING_BORNE: u32 = 8;
-/// A call is in transit for only a part of its life, so it counts as this many jobs in the window.
-const JOBS_PER_CALL: usize = 4;
 /// Stands in for the frontends' usual timeout until one of them has spoken.
 const GUESSED_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -68,7 +65,7 @@ pub struct Client<C: Payload> {
     frontends: Frontends,
     calls: Calls<C>,
     budget: Budget,
-    congestion: Congestion,
+    window: Window,
     stats: Stats,
     actions: VecDeque<Action<C>>,
 }
@@ -113,7 +110,7 @@ impl<C: Payload> Client<C> {
             frontends: Frontends::new(config.seed),
             calls: Calls::new(),
             budget: Budget::new(),
-            congestion: Congestion::default(),
+            window: Window::default(),
             stats: Stats::default(),
             actions: VecDeque::new(),
         }
@@ -124,9 +121,8 @@ impl<C: Payload> Client<C> {
         match event {
             Event::Call { id, caller, request, arrived, timeout } => {
                 self.stats.calls += 1;
-                let allowed = timeout.unwrap_or(self.usual_timeout) / QUEUEING_BORNE;
-                let load = || JOBS_PER_CALL * self.frontends.calls_in_transit(now);
-                if self.congestion.sheds(allowed, load, now) {
+                let in_transit = || self.frontends.calls_in_transit(now);
+                if self.window.sheds(timeout.unwrap_or(self.usual_timeout), in_transit, now) {
                     let outcome = Err(Refusal::Overloaded);
                     return self.actions.push_back(Action::Respond { caller, outcome });
                 }
@@ -191,9 +187,7 @@ impl<C: Payload> Client<C> {
         if let Some((id, held)) = word
             && let Some((queued, timeout)) = frontend.in_transit.arrive(id, held, now)
         {
-            // Each counts as if it had a link of its own, since the way to one frontend can be full too.
-            let allowed = timeout / QUEUEING_BORNE;
-            self.congestion.record(LinkId(id.0), [allowed, allowed, queued], now);
+            self.window.note_trip(id, queued, timeout, now);
         }
         // Any slower, and it was a stall.
         let is_usual = |took: &Duration| *took <= self.usual_timeout / 4;
@@ -276,8 +270,7 @@ impl<C: Payload> Client<C> {
             Refusal::Unavailable => was_sent,
             _ => true,
         };
-        let is_worth_it =
-            call.tried.len() == 1 && is_rare && !is_final && !self.congestion.is_full();
+        let is_worth_it = call.tried.len() == 1 && is_rare && !is_final && !self.window.is_full();
         if !(is_worth_it && self.send(id, Health::Resting, now)) {
             self.finish(id, Err(refusal), now);
         }
@@ -339,7 +332,9 @@ impl<C: Payload> Client<C> {
         }
         if frontend.health(now) == Health::Silent {
             // Another frontend would only send the same bytes again, and slow these down.
-            let is_near = |(first, ends_at)| first == id || ends_at < now + (expires - now) / 2;
+            let is_near = |(first, ends_at)| {
+                ends_at < if first == id { expires } else { now + (expires - now) / 2 }
+            };
             let stalls_at = frontend.received_at + patience;
             if now < stalls_at && frontend.receiving.is_some_and(is_near) {
                 return self.calls.check_at(id, stalls_at.min(expires));
@@ -356,7 +351,7 @@ impl<C: Payload> Client<C> {
                 expires
             }
             // A full network makes everything overdue, and pings would only fill it further.
-            None if self.congestion.is_full() && now < frontend.last_heard + schedule.timeout => {
+            None if self.window.is_full() && now < frontend.last_heard + schedule.timeout => {
                 now + patience
             }
             None if self.budget.spend_ping(self.usual_timeout, now) => {
@@ -468,6 +463,7 @@ impl<C: Payload> Client<C> {
         // If we were paused ourselves, an answer may be waiting that is no longer wanted.
         let is_late = now > call.arrived + call.timeout.unwrap_or(self.usual_timeout);
         let outcome = if is_late { Err(Refusal::Deadline) } else { outcome };
+        self.window.note_outcome(outcome.is_ok(), now);
         let outcome = outcome.or_else(|ours| call.refusal.ok_or(ours));
         self.actions.push_back(Action::Respond { caller: call.caller, outcome });
     }

@@ -2,20 +2,15 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use tailcut_core::frontend::{Cause, Refusal};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::models::{MOST_MODELS, models_in};
-use tokio::sync::watch;
-use tokio::time::sleep_until;
 
 use super::infer::PARTIAL_MARGIN;
 use super::photo::Shared;
 use super::reply::Reply;
 use super::request::{Request, Target};
-use super::workers::TIMER_SLACK;
 use super::{Caller, Edge};
 use crate::dispatch::Entry;
 
@@ -63,11 +58,8 @@ impl Edge {
 
         let requests = parts.iter().filter_map(|(.., request)| request.as_ref().ok());
         let shared = Arc::new(Shared::new(requests.map(|(it, _)| it.target.bundle.clone())));
-        let (arrived, whole) = (caller.arrived, &caller.due);
-        let (names, soonest) = (&names, &watch::Sender::new((longest, "")));
         let mut asked = Vec::new();
         for (timeout, part, request) in parts {
-            let allowed = timeout.unwrap_or(longest);
             let (caller, shared) = (caller.for_part(part, self), Some(shared.clone()));
             let mut caller = Caller { timeout: timeout.map(|it| it.min(most)), ..caller };
             asked.push(async move {
@@ -77,44 +69,13 @@ impl Edge {
                     let file = request.rows[0].clone();
                     self.answer(Request { shared, ..request }, file, &mut caller, write).await
                 };
-                let outcome = tokio::select! {
-                    biased;
-                    outcome = answer => outcome,
-                    refusal = give_way(soonest.subscribe(), arrived, allowed) => Err(refusal),
-                };
-                if outcome.is_ok() && allowed < soonest.borrow().0 {
-                    whole.set(arrived + allowed);
-                    soonest.send_replace((allowed, names[part]));
-                }
-                (part, outcome.map_err(|it| entry.failed(due.explain(it))))
+                (part, answer.await.map_err(|it| entry.failed(due.explain(it))))
             });
         }
         let mut outcomes = join_all(asked).await;
         outcomes.sort_by_key(|&(part, _)| part);
         Ok(outcomes.into_iter().map(|(part, outcome)| (names[part], outcome)).collect())
     }
-}
-
-/// There is one response, and no answer in it may be late. So a model that is `allowed` longer is refused
-/// when the `soonest` of the answers so far must leave. That has its timeout, and its model's name.
-async fn give_way(
-    mut soonest: watch::Receiver<(Duration, &str)>,
-    arrived: Instant,
-    allowed: Duration,
-) -> Error {
-    let (timeout, name) = loop {
-        let (timeout, name) = *soonest.borrow_and_update();
-        let leave_at = arrived + timeout.saturating_sub(TIMER_SLACK + 2 * timeout / PARTIAL_MARGIN);
-        tokio::select! {
-            () = sleep_until(leave_at.into()), if timeout < allowed => break (timeout, name),
-            _ = soonest.changed() => {}
-        }
-    };
-    let advice = format!(
-        "the answer of `{name}` had to leave within its deadline of {} ms; give a `timeout` for all          of the models, or ask them apart",
-        timeout.as_millis()
-    );
-    Error::new(Reason::Refused(Refusal::Deadline), advice).because(Cause::SlowModel)
 }
 
 impl Caller {

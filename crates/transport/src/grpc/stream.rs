@@ -13,6 +13,7 @@ use hyper::body::Frame;
 use hyper::header::HeaderValue;
 use prost::Message;
 use tokio::sync::{Notify, mpsc};
+use tokio::time::timeout;
 
 use super::proto::infer_parameter::Choice;
 use super::proto::{InferParameter, ModelInferResponse, ModelStreamInferResponse};
@@ -32,6 +33,8 @@ const AT_ONCE: usize = 1024;
 const FINISHED_AT_ONCE: usize = 256;
 /// While any wait, it also does once they and those to come would take one part in this many of the memory.
 const MEMORY_PARTS: usize = 5;
+/// That does not hold once its client has taken none for this long. It may read only when it has sent all.
+const PAUSE: Duration = Duration::from_millis(500);
 
 /// As in Triton, a request's failure is a message, and the stream goes on.
 pub fn response(id: String, outcome: Result<ModelInferResponse, impl ToString>) -> Bytes {
@@ -112,7 +115,7 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
     // the others apart only by their order, so they keep it.
     let (mut named, mut nameless) = (FuturesUnordered::new(), FuturesOrdered::new());
     // Each request counts as an open call. If there is no room for one, the next waits for it to end.
-    let mut at_once = AT_ONCE;
+    let (mut at_once, mut has_paused) = (AT_ONCE, false);
     // While its client does not read, neither does the stream, but the requests under way go on.
     let (mut finished, mut sending) = (VecDeque::new(), pin!(Fuse::terminated()));
 
@@ -127,7 +130,8 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
             break;
         }
         let unsent = client.max_capacity() - client.capacity();
-        let holds_enough = unsent > 0 && (unsent + under_way) * response_bytes > most_bytes;
+        let holds_enough =
+            !has_paused && unsent > 0 && (unsent + under_way) * response_bytes > most_bytes;
         let is_reading = ending.is_none() && under_way < at_once && !is_sending && !holds_enough;
         let response = tokio::select! {
             biased;
@@ -138,7 +142,14 @@ async fn run<F: Future<Output = Frame<Bytes>>>(
             }
             Some(response) = nameless.next() => response,
             Some(response) = named.next() => response,
-            () = taken.notified(), if holds_enough => continue,
+            took = async { timeout(PAUSE, taken.notified()).await }, if holds_enough => {
+                has_paused = took.is_err();
+                continue;
+            }
+            () = taken.notified(), if has_paused => {
+                has_paused = false;
+                continue;
+            }
             error = &mut forbidden, if ending.is_none() => {
                 ending = Some(Err(error));
                 continue;
@@ -208,15 +219,17 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn unread_responses_take_only_a_part_of_the_memory() {
-        let (ends, ended) = mpsc::unbounded_channel();
+    async fn unread_responses_take_a_part_of_the_memory_until_their_client_seems_only_to_write() {
+        let ((ends, mut ended), began) = (mpsc::unbounded_channel(), Instant::now());
         let answer = move |_| {
-            ends.send(()).unwrap();
+            _ = ends.send(began.elapsed());
             ready(Frame::data(vec![0; 32 << 10].into()))
         };
-        let _unread = serve(reader_of(1000), answer, pending(), |_| {});
-        stream::iter(0..10_000).for_each(|_| tokio::task::yield_now()).await;
-        assert!((1..10).contains(&ended.len()));
+        let _unread = serve(reader_of(100), answer, pending(), |_| {});
+        for count in 0..100 {
+            let after = timeout(100 * PAUSE, ended.recv()).await.unwrap().unwrap();
+            assert!(count < 10 || after >= PAUSE);
+        }
     }
 
     #[tokio::test]
