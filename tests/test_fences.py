@@ -479,7 +479,10 @@ def test_two_that_differ_with_no_third_raise_an_alert(nodes, deployed):
     assert "wrong" not in ask(frontend, times=10) and not fences(nodes) and not is_out(nodes)
 
     start(nodes, "rare", None, "--inference-threads=2")
-    assert "wrong" not in ask_until(lambda: list(fences(nodes)) == ["bad"], "its vote", frontend)
+    before = Counter()
+    wait_until(lambda: before.update(ask(frontend)) or before["right"], "a link to it")
+    assert "wrong" not in before
+    assert set(ask_until(lambda: list(fences(nodes)) == ["bad"], "its vote", frontend)) == RIGHT
     assert set(ask(frontend, times=10)) == RIGHT
 
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tailcut_core::Time;
 use tailcut_core::frontend::{Cause, Event, Health, Policy, Priority, Refusal, Ring, ServerInfo};
-use tailcut_core::protocol::{DropReason, Load, Passing, Update};
+use tailcut_core::protocol::{DropReason, LinkId, Load, Passing, Update};
 
 use crate::cores::on_cores;
 use crate::harness::{Harness, LANES, Multiply, Outcome, sizes};
@@ -328,14 +328,28 @@ fn a_query_that_awaits_a_renewal_is_not_sent_after_an_order() {
     assert_eq!(h.outcome(5), Some(&Outcome::Refused(Refusal::Unavailable)));
 }
 
-#[test]
-fn a_patient_query_that_comes_late_in_a_pause_of_every_server_waits_for_them() {
-    let h = &mut on_cpus(3);
+/// Every server has been paused for 4 s, and its link closed.
+fn late_in_a_pause() -> (Harness, Vec<LinkId>) {
+    let mut h = on_cpus(3);
     h.warm_up(30);
     (1..=30).for_each(|input| h.query(input));
     let paused = Vec::from_iter(h.servers.keys().copied());
     h.dead = vec![0, 1, 2];
     h.run_until(h.now_ms() + 4000, &paused);
+    (h, paused)
+}
+
+#[test]
+#[should_panic(expected = "it was refused at once")]
+fn known_issue_a_query_with_a_few_seconds_waits_for_servers_whose_links_are_closed() {
+    let (h, _) = &mut late_in_a_pause();
+    h.query_with(50, |it| it.deadline = it.deadline + Duration::from_secs(3));
+    assert!(h.outcome(50).is_none(), "it was refused at once");
+}
+
+#[test]
+fn a_patient_query_that_comes_late_in_a_pause_of_every_server_waits_for_them() {
+    let (ref mut h, paused) = late_in_a_pause();
     h.query(50);
     patient(h, 51, Priority::BACKGROUND);
     assert_eq!(h.outcome(50), Some(&Outcome::Refused(Refusal::Unavailable)));
