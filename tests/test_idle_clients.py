@@ -13,6 +13,7 @@ import pytest
 from bare_grpc import INFERENCE, BareGrpc, infer_message
 from clients import INFER, connect, json_request, request
 from fleets import wait_until
+from open_bugs import final_check, open_bug
 from proxies import running_proxy
 from test_gone_clients import post
 from test_outputs import large_model  # noqa: F401
@@ -53,6 +54,47 @@ def test_a_client_that_reads_nothing_loses_its_memory(nodes, images, transport):
             return request(fleet, INFER, bytes(4 << 20))[0] == 400
 
     wait_until(has_room, "room for a large body")
+
+
+def has_room_for_a_large_body(fleet) -> bool:
+    with contextlib.suppress(ConnectionError):
+        return request(fleet, INFER, bytes(4 << 20))[0] == 400
+    return False
+
+
+def test_so_does_a_stream_though_its_connection_has_other_calls(nodes, images):
+    nodes.server().ready()
+    fleet = nodes.frontend(flags=["--max-buffered-mb=40", "--read-timeout-ms=2000"])
+    message = infer_message(images[:1])
+    # Its connection may be sent any amount, and each call only 64 KiB.
+    (client := nodes.enter_context(BareGrpc(fleet.grpc))).h2.increment_flow_control_window(1 << 30)
+    call = client.call(f"{INFERENCE}/ModelStreamInfer", message, is_last=False)
+
+    def is_full() -> bool:
+        client.h2.send_data(call, b"\0" + len(message).to_bytes(4) + message)
+        client.flush()
+        return not has_room_for_a_large_body(fleet)
+
+    def has_room() -> bool:
+        client.ending(client.call(f"{INFERENCE}/ServerLive"))
+        return has_room_for_a_large_body(fleet)
+
+    wait_until(lambda: all(is_full() for _ in range(10)), "the memory to fill")
+    wait_until(has_room, "room for a large body")
+
+
+@open_bug("memory is bounded, and another's request needs it")
+def test_a_client_whose_memory_is_needed_still_gets_its_response(nodes, images):
+    nodes.server().ready()
+    fleet = nodes.frontend(flags=["--max-buffered-mb=40", "--read-timeout-ms=2000"])
+    unread, received = nodes.enter_context(connect(fleet.http)), 0
+    unread.sendall(post(json_request(images[:8], BINARY)))
+    assert unread.recv(12) == b"HTTP/1.1 200"
+    wait_until(lambda: has_room_for_a_large_body(fleet), "room for a large body")
+    with contextlib.suppress(ConnectionError):
+        while received < 8 * 3_600_000 and (piece := unread.recv(1 << 20)):
+            received += len(piece)
+    final_check(received >= 8 * 3_600_000, received)
 
 
 def test_silent_streams_give_up_their_places_when_there_are_no_others(nodes, images):

@@ -270,7 +270,12 @@ impl<S: Service> Acceptor<S> {
         protocol: Protocol,
     ) {
         if protocol == Protocol::Grpc {
-            let calls = Box::pin(http2::serve(&self.service, stream, connection));
+            let calls = Box::pin(http2::serve(
+                &self.service,
+                stream,
+                connection,
+                self.limits.read_timeout(),
+            ));
             return in_turn(calls, |cx, at| http2::peek::can_wait(stream, connection, cx, at))
                 .await;
         }

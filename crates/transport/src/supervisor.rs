@@ -21,7 +21,7 @@ pub const LINGER: Duration = Duration::from_millis(250);
 const FIRST_CALL: Duration = Duration::from_secs(1);
 /// A connection that carries many requests may leave responses unread for this much longer than
 /// others. So one stream that is not read is ended, and told why, before all of them are.
-const SHARED_PATIENCE: Duration = Duration::from_secs(10);
+pub const SHARED_PATIENCE: Duration = Duration::from_secs(10);
 /// A new connection that is silent for this long needs no fast ticker.
 const FIRST_CHECK: Duration = Duration::from_millis(500);
 

@@ -7,6 +7,8 @@ pub(crate) mod peek;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -24,6 +26,9 @@ use crate::error::Error;
 use crate::memory::Lease;
 use crate::memory::budget::{Reservation, no_room};
 use crate::runtime::Owned;
+use crate::shortage::Shortages;
+use crate::supervisor::SHARED_PATIENCE;
+use crate::timeout::within;
 use crate::triage::in_turn;
 use crate::window::{WIDE_BYTES, Window};
 use crate::{Due, Io, Origin, Service, charged, grpc};
@@ -48,6 +53,7 @@ pub(crate) async fn serve<S: Service>(
     service: &Arc<S>,
     socket: impl Io,
     connection: &Arc<Connection>,
+    read_timeout: Duration,
 ) {
     let mut window = Window::new(&connection.pools.wide_starts, &connection.charge);
     let handshake = Box::pin(
@@ -82,7 +88,9 @@ pub(crate) async fn serve<S: Service>(
                 let Some(Ok((request, client))) = accepted else { return Poll::Ready(()) };
                 let call = Call::start(service, request, connection, &mut window);
                 refusals += usize::from(call.is_err());
-                writers.push(respond(call, client, connection).boxed());
+                writers.push(
+                    respond(call, client, connection, read_timeout + SHARED_PATIENCE).boxed(),
+                );
             }
         }
         if !has_room(connection, refusals, &mut for_refusals) {
@@ -133,6 +141,8 @@ struct Call {
 struct Held {
     _open: OpenCall,
     _reservation: Option<Reservation>,
+    /// Some of its response has been written since this was last cleared.
+    has_moved: AtomicBool,
 }
 
 impl Call {
@@ -168,7 +178,11 @@ impl Call {
             let _open = connection.open_call_with(&head)?;
             // A stream's bytes are reserved with the window.
             let reserve = || connection.charge.reserve(if is_stream { 0 } else { TURN_BYTES.1 });
-            Ok(Arc::new(Held { _open, _reservation: infers.then(reserve).transpose()? }))
+            Ok(Arc::new(Held {
+                _open,
+                _reservation: infers.then(reserve).transpose()?,
+                has_moved: false.into(),
+            }))
         };
         let held = accept().inspect_err(|error| {
             if connection.is_authorized() {
@@ -205,6 +219,7 @@ async fn respond(
     call: Result<Call, Error>,
     mut client: SendResponse<Piece>,
     connection: &Arc<Connection>,
+    patience: Duration,
 ) -> Option<()> {
     let (response, held) = match call {
         Err(refusal) => (grpc::describe(&refusal), None),
@@ -226,24 +241,29 @@ async fn respond(
             _ = poll_fn(|cx| client.poll_reset(cx)) => return None,
             frame = body.frame() => frame,
         };
-        let piece = |bytes| Piece {
-            bytes,
-            unsent: connection.begin(Activity::Unsent),
-            _held: held.clone(),
-        };
+        let piece =
+            |bytes| Piece { bytes, unsent: connection.begin(Activity::Unsent), held: held.clone() };
         match frame.transpose().ok()?.map(|frame| frame.into_data()) {
-            Some(Ok(bytes)) => send(&mut client, piece(bytes)).await?,
+            Some(Ok(bytes)) => send(&mut client, piece(bytes), patience).await?,
             Some(Err(last)) => return client.send_trailers(last.into_trailers().ok()?).ok(),
             None => return client.send_data(piece(Bytes::new()), true).ok(),
         }
     }
 }
 
-/// Waits until the client takes more, or `h2` would keep any number of responses for it.
-async fn send(client: &mut SendStream<Piece>, piece: Piece) -> Option<()> {
+/// Waits until the client takes more, or `h2` would keep any number of responses for it. A call that
+/// stands still in a [shortage](crate::shortage) is given up, however lively its connection is.
+async fn send(client: &mut SendStream<Piece>, piece: Piece, patience: Duration) -> Option<()> {
     client.reserve_capacity(1);
     while client.capacity() == 0 {
-        poll_fn(|cx| client.poll_capacity(cx)).await?.ok()?;
+        let mut shortages = Shortages::from_now();
+        let has_moved = || piece.held.as_ref().is_some_and(|it| it.has_moved.swap(false, Relaxed));
+        has_moved();
+        match within(patience, poll_fn(|cx| client.poll_capacity(cx))).await {
+            Some(granted) => _ = granted?.ok()?,
+            None if shortages.take() && !has_moved() => return None,
+            None => {}
+        }
     }
     client.send_data(piece, false).ok()
 }
@@ -252,7 +272,7 @@ async fn send(client: &mut SendStream<Piece>, piece: Piece) -> Option<()> {
 struct Piece {
     bytes: Bytes,
     unsent: Guard,
-    _held: Option<Arc<Held>>,
+    held: Option<Arc<Held>>,
 }
 
 impl Buf for Piece {
@@ -267,6 +287,7 @@ impl Buf for Piece {
     fn advance(&mut self, count: usize) {
         if count > 0 {
             self.unsent.note_progress();
+            self.held.as_ref().inspect(|it| it.has_moved.store(true, Relaxed));
         }
         self.bytes.advance(count);
     }
