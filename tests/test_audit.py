@@ -228,6 +228,14 @@ def a_late_response(record):
     record.history.spans.clear()
     answer = record.answer("exact")
     answer.stamps, answer.tapped, answer.ended = None, None, answer.ended + 30
+    answer.pipelined = None
+
+
+@breaks("in time")
+def a_late_response_in_a_pipeline(record):
+    record.history.spans.clear()
+    late = next(it for it in record.exchanges if it.pipelined and it.marks is not None)
+    late.stamps, late.pipelined = None, [(late.sent, late.sent + 60)]
 
 
 @breaks("in time")
@@ -252,6 +260,7 @@ def a_killed_frontend_that_keeps_its_client_waiting(record):
     lost = record.answer("exact", timeout_us=300_000)
     lost.sent = lost.left = lost.ended + 1000
     lost.marks, lost.stamps, lost.tapped, lost.ended = None, None, None, lost.sent + 5
+    lost.pipelined = None
     killed = Span(lost.door, "down", lost.sent + 0.1, lost.sent + 6, exited=lost.ended)
     record.history.spans.append(killed)
     record.plan, record.exchanges = FULL, [lost]

@@ -55,7 +55,7 @@ def test_so_does_one_that_proxies_fill(nodes):
         qps * (1 - missed_on_a_full_network(nodes, "tailcut", qps=qps))
         for qps in (500, 700, 1000, 4800)
     )
-    assert full > 0.9 * max(lighter) > 300
+    assert full > max(385, 0.9 * max(lighter))
     assert missed_on_a_full_network(nodes, "tailcut", packet_us=400) < 0.8
 
 
@@ -121,8 +121,9 @@ def test_a_streams_requests_go_on_while_its_client_does_not_read(start_fleet, im
             ),
             "a wide window",
         )
+        refused = partial(metric, proxy.http, "tailcut_proxy_refusals_total")
+        watches = refused(reason="unknown_path")
         for _ in range(599):
             client.h2.send_data(call, b"\0" + len(message).to_bytes(4) + message)
         client.flush()
-        refused = partial(metric, proxy.http, "tailcut_proxy_refusals_total")
-        wait_until(lambda: refused() > 600, "more refusals than can wait to be sent")
+        wait_until(lambda: refused() - watches >= 600, "more refusals than can wait to be sent")
