@@ -6,7 +6,7 @@
 
 **Cause.** A rollout counted only servers with a lease, so that the dead would not hold it up.
 
-**Fix.** Before a step that gives the new version traffic, the driver calls the absent servers. One that answers, and has not heard of the version, counts as a server that has not loaded it. The usual rule of nine in ten then applies. A withdrawal does not wait for them.
+**Fix.** Before a step that gives the new version traffic, the driver calls the absent servers. One that answers, and does not offer the version, counts as a server that has not loaded it. We first went by the versions that it had heard of, and 49% were still refused, since frontends push those to it. The usual rule of nine in ten then applies. A withdrawal does not wait for them.
 
 **Test.** `test_a_rollout_does_not_take_servers_that_are_cut_off_out_of_service`, which failed before.
 

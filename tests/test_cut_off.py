@@ -75,6 +75,9 @@ def test_a_rollout_does_not_take_servers_that_are_cut_off_out_of_service(nodes, 
     nodes.server().ready()
     with cut_off(nodes):
         wait_for_leases_to_end(nodes, servers=1)
+        nodes.run("rollout", "start", "2", "--load-timeout-s=10", "--detach")
+        # This tells the server of the new version, which it still cannot load.
+        nodes.run("configure", "fashion", "--default-deadline-ms=0")
         stopped = nodes.run("rollout", "start", "2", "--load-timeout-s=10", check=False)
         assert stopped.returncode and "had loaded it" in stopped.stderr
         assert answer(fleet, images[:1]) == "1"

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tailcut_core::Output;
 use tailcut_core::protocol::{ToFrontend, ToServer, Update};
+use tailcut_core::{Digest, Output};
 use tailcut_secure::{Dialer, Stream};
 use tailcut_wire::{Link, LinkError, prepare_socket};
 use tokio::io::Interest;
@@ -53,7 +53,7 @@ struct ServerLink {
     socket: TcpStream,
     link: Link<Stream>,
     announcement: Option<Announcement>,
-    has_offered: bool,
+    offered: Option<Vec<Digest>>,
 }
 
 impl ServerLink {
@@ -64,8 +64,8 @@ impl ServerLink {
             prepare_socket(stream.socket())?;
             let socket = TcpStream::from_std(stream.socket().try_clone()?)?;
             let link = Link::dialled(stream);
-            let mut new = Self { socket, link, announcement: None, has_offered: false };
-            while !new.has_offered {
+            let mut new = Self { socket, link, announcement: None, offered: None };
+            while new.offered.is_none() {
                 new.hear().await?;
             }
             anyhow::Ok(new)
@@ -82,7 +82,7 @@ impl ServerLink {
         self.socket.readable().await?;
         let note = |message: ToFrontend<Output>| match message.update {
             Update::Epochs(bytes) => self.announcement = Announcement::decode(&bytes),
-            Update::Serving { .. } => self.has_offered = true,
+            Update::Serving { bundles, .. } => self.offered = Some(bundles),
             _ => {}
         };
         let receive = || match self.link.receive(&mut [0; 1 << 14], note) {
@@ -137,6 +137,11 @@ pub async fn watch_for_end(
             heard => heard?,
         }
     }
+}
+
+/// The bundles that the server serves, if it answers.
+pub async fn offered_by(dialer: &Dialer, server: &Member) -> Option<Vec<Digest>> {
+    ServerLink::open(dialer, server).await.ok()?.offered
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -9,20 +9,20 @@ use tailcut_secure::Dialer;
 
 use crate::processes::Processes;
 use crate::records::{Contents, Member, Report};
-use crate::server_link::{CALLS_AT_ONCE, announcement_of};
+use crate::server_link::{CALLS_AT_ONCE, offered_by};
 use crate::store::Store;
 
-/// For each that answers on its own port, a report that it lacks the versions it has not heard of.
+/// For each that answers on its own port, a report that it lacks the versions which it does not offer.
 pub async fn cut_off_servers(store: &dyn Store, dialer: &Dialer) -> Result<Vec<Report>> {
     let (processes, stored) = (Processes::read(store).await?, Contents::read(store).await?);
     let live = stored.epoch().bundles();
     let ask = async |server: &Member| {
-        let known = announcement_of(dialer, server).await?.epoch.bundles();
+        let offered = offered_by(dialer, server).await?.iter().map(|it| it.to_string()).collect();
         let is_placed = |name| {
             stored.settings.get(name).is_none_or(|it| it.placements().any(|it| it.includes(server)))
         };
         let unharmed =
-            live.iter().filter(|(name, all)| !is_placed(*name) || known.get(*name) == Some(all));
+            live.iter().filter(|(name, all)| !is_placed(*name) || all.is_subset(&offered));
         let elsewhere = Arc::new(unharmed.map(|(name, _)| name.clone()).collect());
         Some(Report { elsewhere, ..Report::new(server.clone()) })
     };
