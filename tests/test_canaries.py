@@ -14,7 +14,6 @@ import pytest
 
 from clients import INFER, connect, json_request, request
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
-from open_bugs import final_check, open_bug
 from processes import named, with_descendants
 from test_commands import models
 from test_gone_clients import post
@@ -197,12 +196,16 @@ def watch_a_load_on_a_busy_core(nodes, server):
     assert start.returncode == 0
 
 
-def test_hopeless_requests_do_not_condemn_a_canary_with_another_input(nodes, images, tmp_path):
+def renamed(folder):
     model = onnx.load(DEMO_BUNDLE / "model.onnx")
     old_name, model.graph.input[0].name = model.graph.input[0].name, "renamed"
     model.graph.node.insert(0, node("Identity", ["renamed"], [old_name]))
-    onnx.save(model, tmp_path / "fashion.onnx")
-    nodes.run("deploy", tmp_path / "fashion.onnx", "--version=0", "--form=logits")
+    onnx.save(model, folder / "fashion.onnx")
+    return folder / "fashion.onnx"
+
+
+def test_hopeless_requests_do_not_condemn_a_canary_with_another_input(nodes, images, tmp_path):
+    nodes.run("deploy", renamed(tmp_path), "--version=0", "--form=logits")
     nodes.run("deploy", DEMO_BUNDLE)
     nodes.server("--inject-median-ms=30", lanes=64).ready()
     fleet = nodes.frontend()
@@ -261,7 +264,6 @@ def test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary(no
     assert 2 * sum(it["doubtful"] for it in trials) < sum(it["new"]["all"] for it in trials)
 
 
-@open_bug("the old version's times are out of date, and it may be the canary that slows both")
 def test_nor_does_it_if_the_old_version_was_timed_only_on_a_quicker_server(nodes, images):
     quick, fleet = timed_on_a_quick_server(nodes, images)
     slow_down(nodes, quick, "--inject-median-ms=500", "--inject-sigma=0.5")
@@ -270,9 +272,9 @@ def test_nor_does_it_if_the_old_version_was_timed_only_on_a_quicker_server(nodes
         nodes.run("rollout", "start", version, "--canary=1", "--manual")
         send_many(fleet, images[:400], timeout=340_000)
         trial = models(nodes)[0].get("trial")
-        final_check(trial and 2 * trial["doubtful"] < trial["new"]["all"], trial)
+        assert trial and 2 * trial["doubtful"] < trial["new"]["all"], trial
         promotion = nodes.run("rollout", "promote", check=False)
-        final_check(promotion.returncode == 0, promotion.stderr)
+        assert promotion.returncode == 0, promotion.stderr
 
 
 def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_time_to_spare(
@@ -300,14 +302,15 @@ def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_
 
 
 @contextmanager
-def filled_by_a_sound_canary(nodes, images, runs: int):
-    for bundle in [DEMO_BUNDLE, SECOND]:
-        nodes.run("deploy", bundle)
+def filled_by_a_sound_canary(nodes, images, runs: int, old_input="image"):
+    old = [DEMO_BUNDLE] if old_input == "image" else [renamed(nodes.folder), "--form=logits"]
+    for model in [old, [SECOND]]:
+        nodes.run("deploy", *model)
     (server := nodes.server("--inject-median-ms=300", lanes=1)).ready()
     fleet, has_ended, codes = nodes.frontend(), threading.Event(), []
-    for row in range(20):
-        answer(fleet, images[row : row + 1])
-    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+    for image in images[:20]:
+        request(fleet, INFER, json_request(image[None], name=old_input))
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual", "--new-tensors")
 
     def fill(image):
         body = json_request(image[None])
@@ -334,7 +337,12 @@ def test_a_sound_canary_stays_though_its_clients_fill_the_servers(nodes, images)
     nodes.run("rollout", "promote")
 
 
-@open_bug("a pause lengthens the mean of its few runs, so it may be the canary that fills them")
+def test_so_does_one_with_another_input(nodes, images):
+    with filled_by_a_sound_canary(nodes, images, runs=64, old_input="renamed") as (_, fleet):
+        ask_with_no_time_to_queue(fleet, images)
+    nodes.run("rollout", "promote")
+
+
 def test_so_it_does_if_the_machine_pauses_in_its_first_runs(nodes, images):
     with filled_by_a_sound_canary(nodes, images, runs=3) as (server, fleet):
         for _ in range(4):
@@ -343,7 +351,7 @@ def test_so_it_does_if_the_machine_pauses_in_its_first_runs(nodes, images):
             time.sleep(0.5)
             ask_with_no_time_to_queue(fleet, images)
     promotion = nodes.run("rollout", "promote", check=False)
-    final_check(promotion.returncode == 0, promotion.stderr)
+    assert promotion.returncode == 0, promotion.stderr
 
 
 def test_an_answer_that_is_refused_as_it_leaves_does_not_speak_for_the_canary(nodes, images):

@@ -40,7 +40,7 @@ pub use api::{
 };
 use checks::Case;
 pub use config::Config;
-pub use plan::{Policy, UnknownPolicy};
+pub use plan::{MeanRun, Policy, UnknownPolicy};
 use servers::Witness;
 pub use servers::{
     Accused, Capacity, Culprit, Disconnect, FailedRecheck, FencedServer, Fences, Health, Ring,
@@ -237,8 +237,10 @@ impl<C: Code, T> Frontend<C, T> {
         self.least_times(bundle).or(median.map(|exact| LeastTimes { exact, any: exact }))
     }
 
-    /// The mean of the times that servers have lately reported for its queries, and their number.
-    pub fn mean_run(&self, bundle: Digest) -> Option<(Duration, usize)> {
+    /// The mean of the times that servers have lately reported for its queries. To ask makes us watch
+    /// for the pauses that would spoil the next answer.
+    pub fn mean_run(&mut self, bundle: Digest) -> Option<MeanRun> {
+        self.tasks.pauses.watch();
         self.tasks.cx.versions.get(bundle)?.latency.mean_run()
     }
 

@@ -25,8 +25,8 @@ use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::{
-    Cause, Claim, Config, Event, FailedRecheck, LeastTimes, Priority, Query, Ring, ServerId,
-    Shares, Suspect, Tenant,
+    Cause, Claim, Config, Event, FailedRecheck, LeastTimes, MeanRun, Priority, Query, Ring,
+    ServerId, Shares, Suspect, Tenant,
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
 use tailcut_core::{Digest, Fingerprint, Point};
@@ -202,7 +202,7 @@ impl Dispatcher {
         self.ask(move |it| it.core.best_guess_of_times(bundle)).await?
     }
 
-    pub async fn mean_run(&self, bundle: Digest) -> Option<(Duration, usize)> {
+    pub async fn mean_run(&self, bundle: Digest) -> Option<MeanRun> {
         self.ask(move |it| it.core.mean_run(bundle)).await?
     }
 
@@ -213,7 +213,7 @@ impl Dispatcher {
 
     /// All that has been counted so far, unless the task has failed.
     pub async fn snapshot(&self) -> Option<FrontendSnapshot> {
-        let mut snapshot = self.ask(Driver::snapshot).await?;
+        let mut snapshot = self.ask(|it| it.snapshot()).await?;
         self.meter.add_to(&mut snapshot);
         Some(snapshot)
     }
@@ -277,7 +277,7 @@ impl Dispatcher {
     /// Gives `None` if the task has failed.
     async fn ask<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&Driver) -> T + Send + 'static,
+        look: impl FnOnce(&mut Driver) -> T + Send + 'static,
     ) -> Option<T> {
         let (reply, response) = oneshot::channel();
         self.tell(|it| _ = reply.send(look(it)));

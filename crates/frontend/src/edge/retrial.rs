@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::join_all;
 use tailcut_bundle::{Bundle, Input};
-use tailcut_core::frontend::{Cause, Miss, Priority, Refusal, Tenant};
+use tailcut_core::frontend::{Cause, MeanRun, Miss, Priority, Refusal, Tenant};
 use tailcut_core::{Code, Digest};
 use tailcut_fleet::rollout::Trial;
 
@@ -27,10 +27,19 @@ const HOPELESS: f64 = 1.0 / 3.0;
 const TO_BE_TIMED: Duration = Duration::from_secs(5);
 /// An input that the canary's servers have not answered this long after its miss may have hung them.
 const TO_BE_CLEARED: Duration = Duration::from_secs(2);
+/// Waits are counted in looks, so that a pause of ours does not end them.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 const ROWS_TO_TIME: usize = 32;
 /// The canary costs the servers no more than the old version, if its mean time is within this factor.
 const AS_COSTLY: f64 = 1.1;
+/// It may be above that by chance, by so many standard errors.
+const BY_CHANCE: f64 = 3.0;
+/// If the canary has always been this much slower, the old version's times may be out of date.
+const NEVER_AS_QUICK: f64 = 1.25;
+/// So many blanks time it again. The second lot goes only if the first has raised its mean by [`RISE`].
+const ROWS_TO_RETIME: [usize; 2] = [8, 56];
+const RISE: f64 = 1.02;
+const RETIME_EVERY: Duration = Duration::from_secs(60);
 /// Fewer runs of the old version, of which the first may be cold, could pass for a slow one's.
 const RUNS_TO_COMPARE: usize = 16;
 /// Times are alike to within one of this many steps in each doubling.
@@ -81,8 +90,9 @@ pub struct Retrials {
     dispatcher: Dispatcher,
     /// For each that is under way, where its misses are to be counted.
     open: Arc<Mutex<HashMap<Likeness, Vec<Arc<Trial>>>>>,
-    /// Held while the old version is being timed, which one retrial can do for all.
-    timing: Arc<tokio::sync::Mutex<()>>,
+    /// Held while the old version is being timed, which one retrial can do for all. It has when
+    /// each was last timed again.
+    timing: Arc<tokio::sync::Mutex<HashMap<Digest, Instant>>>,
     runtime: tokio::runtime::Handle,
 }
 
@@ -120,8 +130,10 @@ impl Retrials {
         }
         let this = self.clone();
         self.runtime.spawn(async move {
-            let is_harmless = !case.is_stand_in && this.turns_out_harmless(&case).await;
-            if !is_harmless {
+            // Larger inputs take more of the network, which no run's time shows.
+            let [old, new] = [&case.old, &case.new].map(|it| it.manifest().input.row_bytes());
+            let is_harmless = new <= old && this.turns_out_harmless(&case).await;
+            if !is_harmless || case.is_stand_in {
                 case.disarm();
             }
             let verdict = this.hear(&case, refusal, is_harmless).await;
@@ -140,14 +152,15 @@ impl Retrials {
 
     /// Waits for the jobs that the request left running. Both versions may hang on the same input.
     async fn turns_out_harmless(&self, case: &Case) -> bool {
-        let (mut inputs, began) = (Vec::new(), Instant::now());
+        let (mut inputs, mut waited) = (Vec::new(), Duration::ZERO);
         for row in &case.rows {
             inputs.push(case.new.fingerprint(&row.clone().into()));
             tokio::task::yield_now().await;
         }
         let inputs = Arc::<[_]>::from(inputs);
         while self.dispatcher.may_be_harmful(case.new.digest(), inputs.clone()).await {
-            if began.elapsed() > TO_BE_CLEARED {
+            waited += LOOK_EVERY;
+            if waited > TO_BE_CLEARED {
                 return false;
             }
             // Later, the canary may have taken the cores that the old version is to be timed on.
@@ -196,20 +209,49 @@ impl Retrials {
     }
 
     /// What a query has lately cost a server, with the old version and with the canary.
-    async fn costs(&self, case: &Case) -> Option<[Duration; 2]> {
-        let (old, runs) = self.dispatcher.mean_run(case.old.digest()).await?;
-        let (new, _) = self.dispatcher.mean_run(case.new.digest()).await?;
-        (runs >= RUNS_TO_COMPARE).then_some([old, new])
+    async fn costs(&self, case: &Case) -> Option<[MeanRun; 2]> {
+        let old = self.dispatcher.mean_run(case.old.digest()).await?;
+        let new = self.dispatcher.mean_run(case.new.digest()).await?;
+        (old.runs >= RUNS_TO_COMPARE).then_some([old, new])
+    }
+
+    /// The servers may have slowed down between the old version's last query and the canary's first.
+    async fn retime(&self, case: &Case) -> Option<()> {
+        let mut retimed = self.timing.lock().await;
+        retimed.retain(|_, at| at.elapsed() < RETIME_EVERY);
+        let best = self.dispatcher.best_guess_of_times(case.new.digest()).await?.exact;
+        let [mut old, new] = self.costs(case).await?;
+        if is_as_cheap(new, old)
+            || best <= old.mean.mul_f64(NEVER_AS_QUICK)
+            || retimed.contains_key(&case.old.digest())
+        {
+            return None;
+        }
+        retimed.insert(case.old.digest(), Instant::now());
+        for rows in ROWS_TO_RETIME {
+            self.time_old_version(case, rows).await;
+            [old, _] = self.costs(case).await.filter(|[it, _]| it.mean > old.mean.mul_f64(RISE))?;
+        }
+        Some(())
+    }
+
+    async fn time_old_version(&self, case: &Case, rows: usize) {
+        let rows = vec![case.rows[0].clone(); rows];
+        let mut blanks = Case { rows, allowed: TO_BE_TIMED, ..case.clone() };
+        blanks.disarm();
+        self.ask(&blanks).await;
     }
 
     /// Whether the servers would be as busy without the canary. A job that hangs is in no mean, so the
     /// costs must have moved since `before`.
-    async fn costs_no_more(&self, case: &Case, before: Option<[Duration; 2]>) -> bool {
-        let began = Instant::now();
+    async fn costs_no_more(&self, case: &Case, before: Option<[MeanRun; 2]>) -> bool {
+        self.retime(case).await;
+        let mut waited = Duration::ZERO;
         while let Some([old, new]) = self.costs(case).await
-            && new <= old.mul_f64(AS_COSTLY)
-            && began.elapsed() < TO_BE_CLEARED + old
+            && is_as_cheap(new, old)
+            && waited < TO_BE_CLEARED + old.mean
         {
+            waited += LOOK_EVERY;
             if before != Some([old, new]) {
                 return true;
             }
@@ -230,10 +272,7 @@ impl Retrials {
         let runs = || self.runs_of(case.old.digest(), case);
         let _turn = self.timing.lock().await;
         if runs().await.is_none() {
-            let rows = vec![case.rows[0].clone(); ROWS_TO_TIME];
-            let mut blanks = Case { rows, allowed: TO_BE_TIMED, ..case.clone() };
-            blanks.disarm();
-            self.ask(&blanks).await;
+            self.time_old_version(case, ROWS_TO_TIME).await;
         }
         runs().await.unwrap_or(AMPLE)
     }
@@ -246,4 +285,10 @@ impl Retrials {
         let rows = join_all(asked).await;
         rows.into_iter().find_map(Result::err).map(|Miss { cause, .. }| cause)
     }
+}
+
+/// Chance goes by the old version's spread alone, or a canary's slow inputs would excuse themselves.
+fn is_as_cheap(new: MeanRun, old: MeanRun) -> bool {
+    let error = old.deviation.mul_f64((1.0 / old.runs as f64 + 1.0 / new.runs as f64).sqrt());
+    new.mean <= old.mean.mul_f64(AS_COSTLY) + error.mul_f64(BY_CHANCE)
 }

@@ -127,8 +127,9 @@ impl<C: Code, T> Tasks<C, T> {
         if flight.extra && flight.priority.yields() {
             return;
         }
-        if flight.role == Role::Model {
-            version.latency.note(sample);
+        // The server may share our machine, and so our pause.
+        if flight.role == Role::Model && !self.pauses.was_long_within(sample.ran, now) {
+            version.latency.note(sample, now);
         }
         if flight.sent_at < self.pauses.woke_at {
             return;

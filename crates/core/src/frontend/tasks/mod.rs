@@ -72,7 +72,7 @@ pub struct Tasks<C: Code, T> {
     /// The request whose rows are coming, and when the last is taken to have come.
     arriving: Option<(u64, Time)>,
     timers: Timers,
-    pauses: Pauses,
+    pub(super) pauses: Pauses,
     congestion: Congestion,
 }
 
@@ -243,10 +243,16 @@ impl<C: Code, T> Tasks<C, T> {
             && self.copies.is_empty()
             && self.backlog.is_empty();
         let upkeep = (!is_settled).then(|| self.cx.servers.next_upkeep());
-        [timer, self.cx.servers.next_alarm(), self.backlog.next_ping, upkeep]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            timer,
+            self.cx.servers.next_alarm(),
+            self.backlog.next_ping,
+            upkeep,
+            self.pauses.next_look(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// With a long deadline the first timer is far off, and only an alarm shows a short pause.

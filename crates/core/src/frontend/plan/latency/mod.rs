@@ -4,16 +4,19 @@
 //! one gives the [`Shape`] around it. Parity queries are timed as multiples of a query, since some
 //! sizes run too rarely to follow the drift by themselves.
 
+mod runs;
 mod schedule;
 mod shape;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+pub use runs::MeanRun;
+use runs::Runs;
 pub use schedule::{Schedule, Timing};
 use shape::{EXPECTED, Shape};
 
-use crate::{ParitySize, Role, SMALLER};
+use crate::{ParitySize, Role, SMALLER, Time};
 
 /// The samples that a median is taken from.
 const WINDOW: usize = 64;
@@ -113,8 +116,7 @@ pub struct Latency {
     network: Window,
     timing: Option<Timing>,
     best_median: Option<Duration>,
-    /// Servers' own times for queries, in seconds.
-    runs: Window,
+    runs: Runs,
     trips: Gauge,
     quickest_trip: Option<Duration>,
     sizes: Vec<Size>,
@@ -152,7 +154,7 @@ impl Latency {
             network: Window::default(),
             timing: None,
             best_median: None,
-            runs: Window::default(),
+            runs: Runs::default(),
             trips: Gauge::default(),
             quickest_trip: None,
             sizes: sizes
@@ -215,10 +217,10 @@ impl Latency {
         self.best_median
     }
 
-    /// The run and the quickest trip hold even if a stall or a pause of ours has spoilt the sample.
-    pub fn note(&mut self, sample: Sample) {
+    /// The run and the quickest trip hold even if a stall or a short pause of ours has spoilt the sample.
+    pub fn note(&mut self, sample: Sample, now: Time) {
         let trip = sample.service().saturating_sub(sample.ran);
-        self.runs.push(sample.ran.as_secs_f32());
+        self.runs.push(sample.ran, now);
         self.quickest_trip = Some(self.quickest_trip.map_or(trip, |it| trip.min(it + TRIP_AGEING)));
     }
 
@@ -234,13 +236,12 @@ impl Latency {
     }
 
     pub fn median_run(&self) -> Option<Duration> {
-        (!self.runs.0.is_empty()).then(|| Duration::from_secs_f32(self.runs.quantile(0.5)))
+        self.runs.median()
     }
 
     /// What a query has lately cost a server, and how many runs that is the mean of.
-    pub fn mean_run(&self) -> Option<(Duration, usize)> {
-        let (sum, runs) = (self.runs.0.iter().sum::<f32>(), self.runs.0.len());
-        (runs > 0).then(|| (Duration::from_secs_f32(sum / runs as f32), runs))
+    pub fn mean_run(&self) -> Option<MeanRun> {
+        self.runs.mean()
     }
 
     /// Whether enough has been seen to tell one plan's odds from another's.
@@ -391,7 +392,7 @@ mod tests {
         let mut latency = Latency::new(&[]);
         for ms in [500, 60, 900, 500] {
             let ran = Duration::from_millis(ms);
-            latency.note(Sample { total: ran, queued: Duration::ZERO, ran });
+            latency.note(Sample { total: ran, queued: Duration::ZERO, ran }, Time::default());
         }
         assert_eq!(latency.median_run(), Some(Duration::from_millis(500)));
     }
