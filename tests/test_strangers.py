@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import signal
 import socket
 import struct
 import threading
@@ -379,3 +380,20 @@ def test_one_tenants_spellings_do_not_make_a_proxy_forget_anothers_token(start_f
         before = counter(proxy.http, REQUESTS)
         ask(ANN)
         assert counter(proxy.http, REQUESTS) == before + 1
+
+
+def test_a_request_with_a_timeout_does_not_wait_for_word_of_the_models(start_fleet, tokens, images):
+    fleet, shown = start_fleet(tokens=tokens), {"authorization": f"Bearer {ANN}"}
+    query = json_request(images[:1], {"timeout": 30_000_000})
+    with running_proxy([fleet.http]) as proxy:
+        wait_until(lambda: request(proxy, "/v2", method="GET")[0] == 401, "the frontend")
+
+        def calls_for_a_query() -> float:
+            before = counter(proxy.http, REQUESTS)
+            request(proxy, INFER, query, shown)
+            return counter(proxy.http, REQUESTS) - before
+
+        wait_until(lambda: calls_for_a_query() == 1, "the token to be known")
+        os.kill(*fleet.pids("frontends"), signal.SIGKILL)
+        wait_until(lambda: request(proxy, INFER, query, shown)[0] == 503, "the link to end")
+        assert calls_for_a_query() == 1

@@ -76,6 +76,9 @@ impl Proxy {
             Protocol::Http => self.peek_http(head, body, due).await?,
             Protocol::Grpc => self.peek_grpc(head, body, due).await?,
         };
+        if peeked.timeout.is_none() && !body.is_empty() {
+            self.tokens.learn_of_models(&head.headers).await;
+        }
         let method = head.uri.path().trim_end_matches('/').rsplit('/').next();
         let usual = || match method? {
             "infer" | "classify" | "embed" | "ModelInfer" | grpc::stream::METHOD => {

@@ -45,9 +45,7 @@ impl Tokens {
     ) -> Result<impl Future<Output = Error> + use<>, Error> {
         let (this, token) = (self.clone(), headers.get(AUTHORIZATION).cloned());
         let mut awaited = None;
-        // New links hear of the models, and so of this request's deadline, only after a token.
-        let is_due = || self.taken_at(token.as_ref()).is_none() || !self.client.hears_of_models();
-        if self.client.needs_tokens() && is_due() {
+        if self.client.needs_tokens() && !self.was_taken(headers) {
             let mut verdict = Box::pin(self.clone().show(token.clone()));
             match timeout(PATIENCE, &mut verdict).await {
                 Ok(verdict) => verdict?,
@@ -69,6 +67,14 @@ impl Tokens {
                 }
             }
         })
+    }
+
+    /// For a request that has its model's deadline. New links hear of that only after a token.
+    pub async fn learn_of_models(self: &Arc<Self>, headers: &HeaderMap) {
+        if self.client.needs_tokens() && !self.client.hears_of_models() && self.was_taken(headers) {
+            let shown = self.clone().show(headers.get(AUTHORIZATION).cloned());
+            _ = Box::pin(timeout(PATIENCE, shown)).await;
+        }
     }
 
     /// For a request that no frontend will see. While none answers, the last verdict holds.
