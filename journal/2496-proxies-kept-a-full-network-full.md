@@ -19,7 +19,7 @@ These are the shares missed in 2300's simulation, for one seed. **The gain was n
 
 The third row would take a long link for a full one. The fifth was a regression that an independent test found: on a real link it refused half of the live queries beside four background uploaders, and 75% for 7 s once the round trip had grown by 8 ms. Those queues were not theirs, and made nothing late. Both cases now lose none.
 
-**Tests.** `a_queue_on_the_way_gets_calls_shed_and_neither_a_long_way_nor_a_freeze_does`, and `test_so_does_one_that_proxies_fill`. As an expected failure that asked for 480 answers a second, and **we reach only about 440.** Without shedding, the best of four lighter loads gets 385 from that network, so the test now asks for more than that.
+**Tests.** `a_queue_on_the_way_gets_calls_shed_and_neither_a_long_way_nor_a_freeze_does`, and `test_so_does_one_that_proxies_fill`. As an expected failure that asked for 480 answers a second, and **we reach only about 440.** Without shedding, the best of four lighter loads gets 385 from that network, so the test now asks for more than that. The old limit stays as an expected failure, over five seeds: `test_a_tenth_is_answered_there`.
 
 **What is left.** At 3,000 everything is still missed: `test_so_does_one_that_is_sent_five_times_what_it_carries`.
 

@@ -36,11 +36,11 @@ def test_a_hasty_models_outcome_does_not_wait_for_a_patient_ones(nodes, tmp_path
     final_check(took < 0.05, took)
 
 
-def missed_on_a_full_network(nodes, client: str, packet_us=900, qps=4800) -> float:
+def missed_on_a_full_network(nodes, client: str, packet_us=900, qps=4800, seed=1) -> float:
     changes = ["duration_s=6", "warmup_s=2", "fleet.frontends=8", "fleet.servers=30"]
     changes += [f"traffic.qps=[[0,{qps}]]", f"network.packet_us={packet_us}"]
     workload = ROOT / "workloads/kestrel-shared.toml"
-    flags = [f"--client={client}", *(f"--set={it}" for it in changes)]
+    flags = [f"--client={client}", f"--seed={seed}", *(f"--set={it}" for it in changes)]
     run = nodes.run("sim", workload, "--json", *flags)
     return json.loads(run.stdout)["missed"]
 
@@ -57,6 +57,12 @@ def test_so_does_one_that_proxies_fill(nodes):
     )
     assert full > max(385, 0.9 * max(lighter))
     assert missed_on_a_full_network(nodes, "tailcut", packet_us=400) < 0.8
+
+
+@open_bug("a proxy sheds only while most of its calls fail, and each takes many messages")
+def test_a_tenth_is_answered_there(nodes):
+    missed = [missed_on_a_full_network(nodes, "tailcut", seed=seed) for seed in range(1, 6)]
+    final_check(max(missed) < 0.9, missed)
 
 
 @open_bug("links are given up before any window begins")
