@@ -1,7 +1,7 @@
 """A server answers from its CPU while its backend is down or unsteady."""
 
 import json
-from itertools import count
+from itertools import count, takewhile
 
 import numpy as np
 
@@ -107,6 +107,54 @@ def test_nor_do_they_pass_a_canary_that_crashes_the_backend(nodes, images):
 
     wait_until(is_rolled_back, "a verdict")
     assert request(fleet, INFER, json_request(images[100:101]))[1]["model_version"] == "1"
+
+
+def canary_behind(nodes, kind, count: int):
+    class Both(kind):
+        def __init__(self):
+            super().__init__(DEMO_BUNDLE)
+            self.flags[1:] = [
+                "--backend-model=model-{version}",
+                "--backend-parity=parity-{version}",
+            ]
+            self.sessions = {
+                f"{name}-{version}": session
+                for version in "12"
+                for name, session in nodes.enter_context(
+                    StandIn(DEMO_BUNDLE.with_name(version))
+                ).sessions.items()
+            }
+
+    for version in "12":
+        nodes.run("deploy", DEMO_BUNDLE.with_name(version))
+    start_behind(nodes, backends := [Both() for _ in range(count)])
+    wait_for_links(fleet := nodes.frontend(policy="resend"), count)
+    nodes.run("rollout", "start", "2", "--canary=0.5", "--manual")
+    return backends, fleet
+
+
+def test_a_server_whose_backend_is_down_does_not_count_towards_a_promotion(nodes):
+    backends, _ = canary_behind(nodes, StandIn, 2)
+    backends[0].crash()
+    wait_until(lambda: "servers 1/2" in nodes.run("status").stdout, "its report")
+
+
+@open_bug("a job that is lost and then answered elsewhere is no miss")
+def test_a_canary_is_not_promoted_though_the_backends_that_it_crashed_are_back(nodes, images):
+    class Restarting(StandIn):
+        def scores(self, name, inputs):
+            if name == "model-2" and any(is_in(inputs, it) for it in list(fatal)):
+                losses.append(fatal.pop())
+                raise Status(502)
+            return super().scores(name, inputs)
+
+    fatal, losses = [], []
+    _, fleet = canary_behind(nodes, Restarting, 3)
+    for image in takewhile(lambda _: len(losses) < 10, images):
+        fatal[:] = [image]
+        assert answered_by(fleet, image[None])
+    promotion = nodes.run("rollout", "promote", check=False)
+    final_check(promotion.returncode != 0, promotion.stdout)
 
 
 def test_a_backend_that_fails_now_and_then_gets_no_more_queries(nodes, images):

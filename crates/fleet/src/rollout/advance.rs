@@ -6,7 +6,9 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::orders::ON_REQUEST;
-use crate::records::{Counts, Defaults, Kind, Model, Outcome, Phase, Plan, Report, Rollout};
+use crate::records::{
+    Counts, Defaults, Findings, Kind, Model, Outcome, Phase, Plan, Report, Rollout,
+};
 
 /// How long a step waits for the last few nodes. It is longer than a lease, so the dead have gone
 /// by then, and only nodes that are alive but stuck are left behind. That is safe: frontends send
@@ -62,12 +64,18 @@ impl Progress {
             _ => &model.versions[&rollout.to],
         }
         .digest;
+        // The canary may be what has crashed its backend.
+        let is_down = |node: &Report| {
+            let Findings { withdrawn, on_cpu, .. } = &node.findings;
+            !on_cpu.is_empty() && withdrawn.contains_key(digest) && !on_cpu.contains(digest)
+        };
         let count = |kind, epoch| {
             let nodes = fleet.iter().filter(|node| node.member.kind == kind);
             let nodes = nodes.filter(|node| !node.elsewhere.contains(&model.name));
             let nodes = nodes.filter(|node| !only_heard || node.has_seen(&model.name, epoch));
-            let done =
-                |node: &&Report| node.loaded.contains(digest) && node.has_seen(&model.name, epoch);
+            let done = |node: &&Report| {
+                node.loaded.contains(digest) && node.has_seen(&model.name, epoch) && !is_down(node)
+            };
             Count { done: nodes.clone().filter(done).count(), of: nodes.count() }
         };
         // Servers only have to load. Frontends must also be routing as the latest state says.
