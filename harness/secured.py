@@ -124,7 +124,9 @@ class Secured:
         return done.stdout
 
     def status(self) -> dict:
-        return json.loads(self.run(TAILCUT, "status", "--json", "--cluster-tls=operator").stdout)
+        """A pause of the machine can end one call to etcd."""
+        command = [TAILCUT, "status", "--json", "--cluster-tls=operator"]
+        return json.loads(wait_until(lambda: self.run(*command).stdout, "the fleet's status"))
 
     def trust(self, authority="ca.crt") -> ssl.SSLContext:
         return ssl.create_default_context(cafile=self.folder / authority)
