@@ -70,14 +70,14 @@ def test_so_does_a_stream_though_its_connection_has_other_calls(nodes, images):
     (client := nodes.enter_context(BareGrpc(fleet.grpc))).h2.increment_flow_control_window(1 << 30)
     call = client.call(f"{INFERENCE}/ModelStreamInfer", message, is_last=False)
 
-    def is_full() -> bool:
-        client.h2.send_data(call, b"\0" + len(message).to_bytes(4) + message)
-        client.flush()
-        return not has_room_for_a_large_body(fleet)
-
     def has_room() -> bool:
         client.ending(client.call(f"{INFERENCE}/ServerLive"))
         return has_room_for_a_large_body(fleet)
+
+    def is_full() -> bool:
+        if client.h2.local_flow_control_window(call) >= 5 + len(message):
+            client.h2.send_data(call, b"\0" + len(message).to_bytes(4) + message)
+        return not has_room()
 
     wait_until(lambda: all(is_full() for _ in range(10)), "the memory to fill")
     wait_until(has_room, "room for a large body")
