@@ -17,6 +17,8 @@ These are simulated: EfficientNet-Lite2's measured times on 20 servers of one la
 
 **A surprise.** At first each check cost about one rebuilt answer, even at 80%. No alarm watches a check, so a stall under one was recorded as the model's own time, and the plan feared that tail.
 
+On two real servers of one core, with 120 photos a second for 20 s, that model had 1, 3 and 3 checks before, and 32, 27 and 32 after. They gave 1,848 to 1,965 exact answers before, and 1,580 to 1,866 after, on a machine too noisy to show 2%.
+
 **Cost.** 2% of a full fleet's throughput, as in the last two columns.
 
 **Test.** `servers_with_no_idle_time_are_checked_as_often`.

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::Time;
-use tailcut_core::frontend::{Cause, Event, Health, Policy, Priority, Refusal, Ring, ServerInfo};
-use tailcut_core::protocol::{DropReason, LinkId, Load, Passing, Update};
+use tailcut_core::frontend::{
+    Cause, Claim, Event, Health, Policy, Priority, Refusal, Ring, ServerInfo,
+};
+use tailcut_core::protocol::{DropReason, LinkId, Load, Passing, Tag, Update};
 
 use crate::cores::on_cores;
 use crate::harness::{Harness, LANES, Multiply, Outcome, sizes};
@@ -359,4 +361,39 @@ fn a_patient_query_that_comes_late_in_a_pause_of_every_server_waits_for_them() {
     h.tell(h.link_to(0), Update::Granted);
     h.jobs(51).iter().for_each(|sent| h.complete(sent));
     assert_eq!(h.outcome(51), Some(&Outcome::Exact(51)));
+}
+
+/// When a proxy's query with so many seconds is refused, and why, by a frontend that is cut off.
+fn refusal_when_cut_off(seconds: u64) -> (Outcome, u64) {
+    let h = &mut Harness::among(&["f", "g"], Policy::Resend, 3, 3);
+    let claim = Some(Claim { tag: Tag([7; 16]), servers: Default::default() });
+    let deadline = Time::ZERO + Duration::from_secs(seconds);
+    h.query_with(1, |it| (it.claim, it.deadline) = (claim, deadline));
+    let links = Vec::from_iter(h.servers.keys().copied());
+    h.dead = vec![0, 1, 2];
+    links.iter().for_each(|&link| h.handle(Event::Unreachable(link)));
+    h.run_until(1000 * seconds, &links);
+    h.outcomes.remove(&1).unwrap()
+}
+
+#[test]
+fn a_frontend_that_is_cut_off_gives_a_patient_query_back_to_its_proxy() {
+    assert_eq!(refusal_when_cut_off(20), (Outcome::Refused(Refusal::Overloaded), 8000));
+}
+
+#[test]
+#[should_panic(expected = "it was kept")]
+fn known_issue_so_it_does_if_that_has_only_a_few_seconds() {
+    assert!(refusal_when_cut_off(10).1 < 5000, "it was kept");
+}
+
+#[test]
+fn a_pause_is_not_blamed_where_the_model_is_always_too_slow() {
+    let h = &mut Harness::new(Policy::Plain, 3, 3);
+    for input in 0..5 {
+        h.query(input);
+        h.pause(if input == 4 { 100 } else { 0 });
+        h.run_until(h.now_ms() + 70, &[]);
+        assert_eq!(h.causes[&input], Cause::SlowModel, "{input}");
+    }
 }

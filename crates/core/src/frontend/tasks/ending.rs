@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::Tasks;
 use super::task::{Setback, Task, Why};
 use super::timers::Timer;
+use super::{MAY_WAKE_WITHIN, MOST_SERVERS, Tasks};
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
 use crate::frontend::checks::Unchecked;
 use crate::frontend::context::CHECK_TIME;
@@ -185,6 +185,13 @@ impl<C: Code, T> Tasks<C, T> {
                 return;
             }
             _ if self.waits_for_copy(id) || self.may_share_an_output(id, now) => return,
+            _ if self.is_better_off_elsewhere(id, now) => {
+                return self.finish(
+                    id,
+                    Err(Refusal::Overloaded.because(Cause::StalledServer)),
+                    now,
+                );
+            }
             _ if self.may_await_renewal(id, now) => return self.await_renewal(id, now),
             _ if task.is_owed_a_job
                 && (servers.holding(bundle) == 0 || servers.silent_share(bundle) == 1.0) =>
@@ -194,6 +201,18 @@ impl<C: Code, T> Tasks<C, T> {
             _ => {}
         }
         self.refuse(id, refusal, now);
+    }
+
+    /// We have been without a server for so long that we may be the one who is cut off. A proxy takes an
+    /// `overloaded` call to another frontend, in the first half of its time. So it must have harmed no server.
+    fn is_better_off_elsewhere(&self, id: JobId, now: Time) -> bool {
+        let task @ Task { schedule: Schedule { began, expires, .. }, .. } = &self.table[&id];
+        task.is_owed_a_job
+            && task.is_from_a_proxy()
+            && task.servers_left == MOST_SERVERS
+            && self.cx.servers.have_other_frontends()
+            && self.cx.servers.holding(task.code.digest()) == 0
+            && (MAY_WAKE_WITHIN..(*expires - *began) / 2).contains(&(now - *began))
     }
 
     /// Whether it has no server, and its client would still have time to go elsewhere after the wait.

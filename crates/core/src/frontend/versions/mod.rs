@@ -86,17 +86,17 @@ impl<C: Code> Version<C> {
     }
 
     /// A model that never ends in time also fills the servers, and more of them would not help.
+    /// Nor would a frontend that never paused.
     pub fn review(&mut self, outcome: &mut Result<Answer<C>, Miss>) {
         match outcome {
             Ok(Answer { reconstruction: None, .. }) => self.overruns = 0,
             Err(Miss { cause: Cause::SlowModel, .. }) => {
                 self.overruns = ALWAYS.min(self.overruns + 1)
             }
-            Err(Miss { cause: cause @ (Cause::NoRoom | Cause::ServerQueue), .. })
-                if self.overruns == ALWAYS =>
-            {
-                *cause = Cause::SlowModel
-            }
+            Err(Miss {
+                cause: cause @ (Cause::NoRoom | Cause::ServerQueue | Cause::OwnPause),
+                ..
+            }) if self.overruns == ALWAYS => *cause = Cause::SlowModel,
             _ => {}
         }
     }
