@@ -397,3 +397,14 @@ fn a_pause_is_not_blamed_where_the_model_is_always_too_slow() {
         assert_eq!(h.causes[&input], Cause::SlowModel, "{input}");
     }
 }
+
+#[test]
+fn a_frontend_that_wakes_before_its_servers_keeps_its_links() {
+    let h = &mut Harness::new(Policy::Plain, 1, 1);
+    h.query(1);
+    h.pause(2500);
+    h.run_until(3000, &[h.link_to(0)]);
+    assert!(h.disconnected.is_empty());
+    h.run_until(4000, &[h.link_to(0)]);
+    assert_eq!(h.disconnected.len(), 1);
+}

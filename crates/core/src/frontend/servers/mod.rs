@@ -50,6 +50,8 @@ const MOST_STAND_INS: usize = 64;
 const SEARCH: (usize, Duration) = (128, Duration::from_secs(2));
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
+/// Servers may have shared a pause of ours that was this long, so they get twice that to speak.
+const LONG_PAUSE: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The share of jobs that meet a stall is measured over about this many jobs.
 const STALL_WINDOW: f32 = 8192.0;
@@ -79,6 +81,7 @@ pub struct Servers {
     has_met_backends: bool,
     last_link: u64,
     next_upkeep: Time,
+    woke_at: Time,
     /// Within our zone, and to others.
     pub jobs_sent: [u64; 2],
     suspicions: u64,
@@ -131,6 +134,10 @@ impl Servers {
     /// Follows the ring and the load, and says which links to open, retry and close to match.
     pub fn upkeep(&mut self, now: Time) -> Vec<LinkAction> {
         self.compare_lags(self.upkeeps_missed(now), now);
+        if now - self.next_upkeep > LONG_PAUSE {
+            self.woke_at = now;
+        }
+        let may_close = now - self.woke_at > 2 * LONG_PAUSE;
         self.next_upkeep = now + UPKEEP_EVERY;
         if !self.ring.homes.is_empty() {
             self.prefer_homes();
@@ -146,7 +153,8 @@ impl Servers {
             State::Connecting { give_up_at } if now >= give_up_at => {
                 Some(LinkAction::Close(link.id, Disconnect::NoGreeting))
             }
-            _ => link.is_stuck(now).then_some(LinkAction::Close(link.id, Disconnect::Stuck)),
+            _ => (may_close && link.is_stuck(now))
+                .then_some(LinkAction::Close(link.id, Disconnect::Stuck)),
         });
         actions.chain(pings).collect()
     }

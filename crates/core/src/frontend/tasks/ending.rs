@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::task::{Setback, Task, Why};
 use super::timers::Timer;
-use super::{MAY_WAKE_WITHIN, MOST_SERVERS, Tasks};
+use super::{MAY_WAKE_WITHIN, Tasks};
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
 use crate::frontend::checks::Unchecked;
 use crate::frontend::context::CHECK_TIME;
@@ -204,12 +204,12 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// We have been without a server for so long that we may be the one who is cut off. A proxy takes an
-    /// `overloaded` call to another frontend, in the first half of its time. So it must have harmed no server.
+    /// `overloaded` call to another frontend, in the first half of its time. So no server must have reported it.
     fn is_better_off_elsewhere(&self, id: JobId, now: Time) -> bool {
         let task @ Task { schedule: Schedule { began, expires, .. }, .. } = &self.table[&id];
         task.is_owed_a_job
             && task.is_from_a_proxy()
-            && task.servers_left == MOST_SERVERS
+            && self.limit_of(id, now) < Limit::OneServer
             && self.cx.servers.have_other_frontends()
             && self.cx.servers.holding(task.code.digest()) == 0
             && (MAY_WAKE_WITHIN..(*expires - *began) / 2).contains(&(now - *began))
