@@ -9,7 +9,7 @@
 | A steady slow reader got a fifth of another tenant's large photos refused | 256 responses could wait, whatever their size | A stream stops reading at a fifth of the memory. None of 332 photos is refused now | `unread_responses_take_a_part_of_the_memory_until_their_client_seems_only_to_write` |
 | Stalled streams kept the memory for good beside a health check | Progress was judged for the whole connection | Each is reset after 20 s of standing still, in a shortage | `test_so_does_a_stream_though_its_connection_has_other_calls` |
 
-The script for the room for decoding could not tell on our busy machine, since its control had refusals too.
+The script for the room for decoding could not tell on our busy machine, since its control had refusals too. At under half of its rate, none of 15 photos was refused beside the slow reader. We did not run the old build at that rate.
 
 **What failed.** The bound on bytes hung a client that writes all of its requests before it reads. It is now lifted once nothing has been taken for half a second.
 
