@@ -11,6 +11,7 @@ from contextlib import contextmanager
 
 from .fleet import Fleet, Frontend, Proxy
 from .plan import DRAIN_MS, PATIENCE_S, Plan
+from .processes import wait_for
 from .record import Span, Trouble
 
 LONGER_THAN_A_LEASE_S = 14
@@ -112,7 +113,15 @@ class Faults:
             shutil.rmtree(member.disk)
         for member in self.fleet.etcd if snapshot else []:
             self.fleet.restore(member, snapshot)
-        self._start(self.fleet.etcd)
+
+        def is_up() -> bool:
+            # A slow relay can bring a member the old leader's last message, on which etcd panics.
+            for member in self.fleet.etcd:
+                if member.process.poll() is not None:
+                    member.start()
+            return self.fleet.etcdctl("endpoint", "health")[0]
+
+        wait_for(is_up, "every member of etcd")
         if not snapshot:
             self.fleet.set_up_roles()
 
