@@ -33,7 +33,7 @@ from variants import constant, ending_in, node, run
 
 # A library with bugs, which an image's brightest pixel brings out. No probe's is that dark.
 CRASHES, HANGS, WAITS, READS_A_TABLE, IS_SLOW = 7, 9, 11, 13, 15
-LOST_AT_THE_DOOR = {"deadline (frontend_pause)", "deadline (client)", "overloaded (socket)"}
+LOST_AT_THE_DOOR = {"deadline (frontend_pause)", "overloaded (socket)"}
 BUGGY = f"""
     #define _GNU_SOURCE
     #include <dlfcn.h>
