@@ -243,6 +243,87 @@ Entries from 1800 go here, in order.
 - [2362](2362-what-the-later-fixes-cost-the-real-job.md) What the later fixes cost the real job
 - [2363](2363-the-changed-tests-checked-again.md) The changed tests, checked again
 - [2380](2380-tests-that-were-looser-or-left-to-chance.md) Tests that were looser, or left to chance
+- [2400](2400-full-servers-were-seldom-checked.md) Servers with no idle time were checked once in 1,000 jobs
+- [2401](2401-two-wrong-answers-that-no-rule-prevents.md) A flipped bit, a rare fault, and an input whose failure is not yet known
+- [2402](2402-live-queries-beside-a-batch-on-a-device.md) A patient batch got live queries refused on devices that batch
+- [2403](2403-two-frontends-took-the-last-two-lanes.md) Two frontends gave the last two lanes to a slow model
+- [2404](2404-a-stopped-job-that-hung-was-free.md) A hanging input cost many workers as background work
+- [2405](2405-copies-of-an-answered-input.md) Copies of an input that had just been answered reached every backend
+- [2406](2406-one-request-ended-every-backend.md) One request ended every backend
+- [2407](2407-a-hasty-query-left-its-blame.md) Restarts still confined a tenant whose queries had no time for a second job
+- [2408](2408-crowding-was-taken-for-none.md) Redundancy did harm until crowding had been measured
+- [2409](2409-the-first-misses-of-a-freeze.md) The first misses of a freeze counted as `slow_model`
+- [2410](2410-a-cap-on-others-word.md) A cap on other frontends' word let wrong servers back
+- [2411](2411-copies-at-several-frontends-again.md) Copies at several frontends, by preference
+- [2412](2412-a-refusal-during-a-vote.md) A query was refused while a third server settled a tie
+- [2413](2413-patient-queries-late-in-a-pause.md) Patient queries were refused late in a pause of every server
+- [2414](2414-four-leads-in-the-core.md) Four leads in the core
+- [2415](2415-a-cut-off-frontend-kept-patient-queries.md) A frontend that was cut off kept its proxy's patient queries
+- [2416](2416-a-pause-was-blamed-for-a-slow-model.md) A pause was blamed for misses that were certain
+- [2417](2417-a-frontend-woke-and-closed-its-links.md) A frontend woke and closed its links
+- [2430](2430-int8-on-every-processor.md) The same int8 scores on every processor
+- [2431](2431-a-crashed-backend-was-an-outage.md) Crashed backends were an outage
+- [2432](2432-no-answers-held-a-wrong-machine.md) Without exact known answers, a wrong machine served
+- [2433](2433-a-lone-server-could-be-slightly-off.md) A lone server could be slightly off
+- [2434](2434-a-quick-job-outran-its-watch.md) A job could take all memory between two looks
+- [2435](2435-the-order-of-deploys-did-not-fit.md) The order of first deploys did not always fit
+- [2436](2436-a-replay-drew-another-lot.md) A replay drew another lot
+- [2437](2437-near-ties-are-no-worse.md) Near ties are no worse than in 0.4
+- [2438](2438-five-more-ways-against-steering.md) Five more ways against steering
+- [2439](2439-a-soak-under-freezes.md) A soak under freezes
+- [2440](2440-a-kept-lane-outlasted-a-deadline.md) A kept lane outlasted a deadline
+- [2441](2441-two-backends-quirks.md) Triton's refusal was waited for, and MLServer's scalars
+- [2442](2442-a-canary-crashed-some-backends.md) A canary that crashed some backends was promoted
+- [2460](2460-a-reused-name-was-refused-for-good.md) A reused name was refused for good
+- [2461](2461-a-slow-etcd-was-never-reached.md) A slow etcd was never reached
+- [2462](2462-a-nodes-key-could-replay-an-order.md) A node's key could replay an order that a restore had undone
+- [2463](2463-restores-are-counted.md) An etcd that was once restored hid a loss
+- [2464](2464-what-nodes-did-not-pass-on.md) What nodes did not pass on after a loss
+- [2465](2465-three-ways-to-undo-a-withdrawal.md) Three ways in which a withdrawal went wrong
+- [2466](2466-a-rollout-that-nobody-drove.md) A rollout that nobody drove went unseen
+- [2467](2467-another-fleets-server-stopped-a-frontend.md) Another fleet's server stopped a frontend
+- [2468](2468-drained-frontends-left-the-cells-unkept.md) Drained frontends left the cells unkept
+- [2469](2469-status-blamed-idle-servers.md) `status` blamed the servers of another kind
+- [2470](2470-a-rollout-overlooked-cut-off-servers.md) A rollout overlooked servers that were cut off
+- [2471](2471-three-small-faults-of-the-tools.md) Three small faults of the operator's tools
+- [2472](2472-autoscaling-under-helm-template.md) Autoscaling under `helm template`, on a real API server
+- [2473](2473-what-only-release-0.3-needed.md) What only nodes of release 0.3 needed
+- [2474](2474-two-attempts-on-a-secured-store.md) Two attempts on a secured store, both undone
+- [2490](2490-the-audit-timed-pipelines-by-its-own-stalls.md) The audit timed pipelines by its own stalls
+- [2491](2491-accepting-only-what-can-be-refused.md) Accepting only what can be refused in time
+- [2492](2492-compressed-bodies-that-hide-their-timeout.md) Compressed bodies that hide their timeout
+- [2493](2493-two-rules-for-pipelines.md) Two rules for pipelines
+- [2494](2494-the-last-look-came-too-soon.md) The last look at the clock came too soon
+- [2495](2495-cutting-a-slow-model-off.md) Cutting a slow model off for a quick one
+- [2496](2496-proxies-kept-a-full-network-full.md) Proxies kept a full network full
+- [2497](2497-slow-readers.md) Slow readers
+- [2498](2498-long-messages-behind-a-proxy.md) Long messages behind a proxy
+- [2499](2499-what-a-proxy-was-not-told.md) What a proxy was not told
+- [2500](2500-strangers-take-turns-by-size.md) Strangers take turns by size
+- [2501](2501-a-list-passed-for-a-batchs-rows.md) A list passed for a batch's rows
+- [2502](2502-a-batch-for-an-absent-model-counted-once.md) A batch for an absent model counted once
+- [2503](2503-two-tests-at-their-limits.md) Two tests at their limits
+- [2504](2504-a-proxy-waited-for-word-of-the-models.md) A proxy waited for word of the models
+- [2520](2520-logits-in-doubt-stop-the-command.md) Logits that are in doubt stop the command
+- [2521](2521-a-phones-first-jpeg-was-late.md) A phone's first JPEG was late
+- [2522](2522-crops-and-mirrors-that-libheif-refused.md) Crops and mirrors that libheif refused
+- [2523](2523-sound-heics-were-refused-by-chance.md) Sound HEICs were refused by chance
+- [2524](2524-photos-were-refused-with-time-left.md) Photos were refused with time left
+- [2525](2525-cancelled-calls-kept-their-connections.md) Cancelled background calls kept their connections
+- [2526](2526-clip-as-it-is-published.md) CLIP could not be exported as it is published
+- [2527](2527-classes-that-no-photo-showed.md) Classes that no photo showed
+- [2528](2528-arithmetic-jpegs.md) Arithmetic JPEGs can show that they are whole
+- [2529](2529-a-flip-that-leaves-a-valid-photo.md) No frontend can notice a flip that leaves a valid photo
+- [2530](2530-int8-ranges-came-from-one-size.md) Int8 ranges came from one size of tile
+- [2531](2531-a-deploy-could-not-be-repeated.md) A deploy from release 0.4 could not be repeated
+- [2532](2532-files-as-people-save-them.md) Files as people save them
+- [2533](2533-the-client-failed-on-uvloop.md) The Python client failed on uvloop
+- [2550](2550-old-tags-were-only-sampled.md) Lines of release 0.4 were only sampled
+- [2551](2551-tag-ignored-what-it-was-asked.md) A second run of `tag` ignored what it was asked
+- [2552](2552-a-log-in-a-closed-folder-had-no-backup.md) An audit log in a closed folder had no backup
+- [2553](2553-the-audits-etcd-heard-its-old-leader.md) The audit's etcd heard its old leader
+- [2554](2554-what-the-third-fixes-cost.md) What the fixes up to 697d140a cost the real job
+- [2555](2555-the-changed-tests-checked-a-third-time.md) The changed tests, checked a third time
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
