@@ -247,17 +247,19 @@ def test_a_canary_goes_if_the_servers_are_too_slow_for_most_of_its_time(nodes, i
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
 
 
-def test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary(nodes, images):
+@pytest.mark.parametrize("median_ms, sigma, timeout_ms", [(400, 0.2, 340), (1000, 0.1, 920)])
+def test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary(
+    nodes, images, median_ms, sigma, timeout_ms
+):
     """The old version's best time would do, but it has since run on a slower server, as both do."""
     quick, fleet = timed_on_a_quick_server(nodes, images)
-    # Two means of 64 runs must stay within a tenth: over five sigma, or a pause of a second.
-    slow_down(nodes, quick, "--inject-median-ms=1000", "--inject-sigma=0.1")
+    slow_down(nodes, quick, f"--inject-median-ms={median_ms}", f"--inject-sigma={sigma}")
     wait_until(lambda: answer(fleet, images[:1]) == "1", "the slower server")
     send_many(fleet, images[200:300])
     trials = []
     for version in "21" * 2:
         nodes.run("rollout", "start", version, "--canary=1", "--manual")
-        send_many(fleet, images[:400], timeout=920_000)
+        send_many(fleet, images[:400], timeout=1000 * timeout_ms)
         trials.append(models(nodes)[0]["trial"])
         nodes.run("rollout", "promote")
     # A canary may also be spared by chance, with nearly enough doubts to condemn it.
