@@ -149,10 +149,7 @@ def test_a_model_cannot_take_the_name_of_the_statistics(nodes, tmp_path):
 def test_no_row_is_taken_that_a_server_would_not_take(nodes, tmp_path):
     logits = np.float32([1, 2])
     huge = model_giving(tmp_path / "huge.onnx", logits, (3, 2400, 2400))
-    assert (
-        "smaller images"
-        in nodes.run("deploy", huge, "--resize=squeeze", "--form=logits", check=False).stderr
-    )
+    assert "smaller images" in nodes.run("deploy", huge, "--resize=squeeze", check=False).stderr
 
     # This one's photos fit, and so do floats that were made from pixels. Other floats do not.
     shape = (1, 2100, 2100)

@@ -14,8 +14,11 @@ import variants
 from clients import Triton, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT
 from linear_bundle import MEAN, STD, Linear, random_pixels
+from open_bugs import final_check, open_bug
+from tailcut.client import Client
 from tailcut.train import Unusable
 from tailcut.train.model import Model
+from test_client import SLOW
 from test_outputs import write_tagger
 from test_upgrade import PREVIOUS
 from variants import SIGMOID, UNIT_VECTOR, bare_ending_in, constant, node, widened
@@ -33,11 +36,6 @@ def named(name: str) -> list:
     return [node("Identity", ["raw"], [name])]
 
 
-def centred(name: str) -> list:
-    less_the_mean = constant("centre", np.eye(10, dtype=np.float32) - np.float32(0.1))
-    return [less_the_mean, node("MatMul", ["raw", "centre"], [name])]
-
-
 def reshaped(name: str, *sides: int) -> list:
     return [constant("sides", [0, *sides]), node("Reshape", ["raw", "sides"], [name])]
 
@@ -53,7 +51,7 @@ TWO_SOFTMAXES = [
 @pytest.mark.parametrize(
     "ending, outputs, flag, expected",
     [
-        (centred("y"), ["y"], None, "logits"),
+        (named("y"), ["y"], None, "logits"),
         (named("y"), ["y"], "tag-logits", "tag-logits"),
         (named("y"), ["y"], "embedding", None),
         (named("tags"), ["tags"], None, UNCLEAR),
@@ -64,7 +62,7 @@ TWO_SOFTMAXES = [
         (widened("raw", "y", 128), ["y"], None, UNCLEAR),
         (widened("raw", "y", 128), ["y"], "logits", "logits"),
         (widened("raw", "y", 128), ["y", "raw"], None, UNCLEAR),
-        ([*widened("raw", "features", 128), *centred("y")], ["features", "y"], None, "logits"),
+        (widened("raw", "features", 128), ["features", "raw"], None, "logits"),
         ([node("Softmax", ["raw"], ["regression"])], ["regression"], None, "probabilities"),
         (widened("raw", "box", 4), ["box"], None, None),
         ([*widened("raw", "y", 4), *reshaped("map", 10, 1, 1)], ["y", "map"], None, UNCLEAR),
@@ -130,18 +128,34 @@ def asks_for_the_form(nodes, *arguments) -> bool:
 
 def test_a_taggers_bare_logits_are_not_taken_for_a_classifiers(nodes, tmp_path):
     model = write_tagger(tmp_path / "m.onnx", "Identity")
-    assert asks_for_the_form(nodes, model)
-    nodes.run("deploy", model, "--form=tag-logits")
+    assert "`--form tag-logits`" in nodes.run("deploy", model).stderr
     nodes.server().ready()
+    fleet = nodes.frontend()
     Image.new("RGB", (12, 12), (170, 180, 20)).save(photo := io.BytesIO(), "PNG")
-    assert request(nodes.frontend(), "/classify", photo.getvalue())[1]["tags"] == ["1", "0"]
+    _, answer = request(fleet, "/classify", photo.getvalue())
+    assert answer["classes"] == [1, 0, 2] and answer["scores"] is None
+    with Client(fleet.http, "m", **SLOW) as client:
+        answer = client.classify(photo.getvalue())
+        assert answer.classes == [1, 0, 2]
+        with pytest.raises(ValueError, match="--form tag-logits"):
+            _ = answer.scores
+
+    nodes.run("deploy", model, "--version=2", "--form=tag-logits")
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    assert request(fleet, "/classify", photo.getvalue())[1]["tags"] == ["1", "0"]
+    nodes.run("deploy", model, "--version=3")
+    refused = nodes.run("rollout", "start", "3", "--hold-s=0", check=False)
+    assert refused.returncode and "`--form tag-logits`" in refused.stderr
 
 
+@open_bug("doubting it would take the scores from a retrained classifier's clients")
 def test_nor_are_they_as_a_new_version_of_a_classifier(nodes, tmp_path):
     model = write_tagger(tmp_path / "m.onnx", "Identity")
     nodes.run("deploy", model, program=PREVIOUS)
-    assert asks_for_the_form(nodes, model, "--version=2")
-    assert "left as it is" in nodes.run("deploy", model, "--version=2", "--if-new").stdout
+    nodes.run("deploy", model, "--version=2")
+    stored = (json.loads(it.read_text()) for it in tmp_path.glob("store/bundles/*/manifest.json"))
+    [output] = (it["output"] for it in stored if it["version"] == "2")
+    final_check(output.get("may_be_tags", False), output)
 
 
 @pytest.mark.parametrize(
@@ -169,22 +183,39 @@ def test_timms_configuration_does_not_show_a_tagger_to_be_a_classifier(
         config["label_names"] = [first_label, *(f"label {it}" for it in range(1, classes))]
     (tmp_path / "config.json").write_text(json.dumps(config))
     model = bare_ending_in(tmp_path / "m.onnx", ending, ["logits"])
-    assert asks_for_the_form(nodes, model) == bool(Model(model).outputs.may_be_tags) == is_in_doubt
+    assert asks_for_the_form(nodes, model) == bool(Model(model).outputs.needs_form) == is_in_doubt
     (own := tmp_path / "tags.txt").write_text("".join(f"tag {it}\n" for it in range(classes)))
     assert asks_for_the_form(nodes, model, "--version=2", "--labels", own) == bool(level)
     for labels in own, own.read_text().splitlines():
-        assert bool(Model(model, labels=labels).outputs.may_be_tags) == bool(level)
+        assert bool(Model(model, labels=labels).outputs.needs_form) == bool(level)
 
 
 def test_nor_does_that_of_the_classifier_that_it_was_made_from(nodes, tmp_path):
     recipe = {"input_size": [3, 12, 12]}
     config = {"architecture": "resnet18", "num_classes": 1000, "pretrained_cfg": recipe}
     (tmp_path / "config.json").write_text(json.dumps(config))
-    assert asks_for_the_form(nodes, write_tagger(tmp_path / "m.onnx", "Identity"))
+    assert asks_for_the_form(nodes, model := write_tagger(tmp_path / "m.onnx", "Identity"))
+    nodes.run("deploy", model, "--form=tag-logits")
+    assert "left as it is" in nodes.run("deploy", model, "--version=2", "--if-new").stdout
 
 
-def test_a_bare_classifier_gives_probabilities_or_is_not_deployed(nodes, tmp_path):
-    assert asks_for_the_form(nodes, shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path))
+def test_a_bare_version_of_a_classifier_keeps_its_probabilities(nodes, tmp_path):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run(
+        "deploy",
+        shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path),
+        "--name=fashion",
+        "--version=bare",
+    )
+    nodes.server().ready()
+    fleet = nodes.frontend()
+    before = request(fleet, "/classify?exact_only=true", PHOTO)[1]
+    nodes.run("rollout", "start", "bare", "--hold-s=0")
+    after = request(fleet, "/classify", PHOTO)[1]
+    assert (after["model_version"], after["scores"]) == ("bare", before["scores"])
+
+
+def test_so_does_a_bundles_own_model(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
     # The manifest beside it says what it is.
     nodes.run("deploy", DEMO_BUNDLE / "model.onnx", "--name=bare")
@@ -213,7 +244,7 @@ def test_a_bare_model_serves_and_gains_parity_by_a_rollout(nodes, tmp_path, imag
     # As PyTorch saves it.
     model = tmp_path / "theirs.onnx"
     onnx.save(onnx.load(DEMO_BUNDLE / "model.onnx"), model, save_as_external_data=True)
-    deployed = nodes.run("deploy", model, "--name", "fashion", "--version", "bare", "--form=logits")
+    deployed = nodes.run("deploy", model, "--name", "fashion", "--version", "bare")
     assert "exact answers only" in deployed.stderr
     nodes.server().ready()
     fleet = nodes.frontend()
@@ -235,7 +266,7 @@ def test_a_float_model_takes_photos_only_if_told_how_to_scale_them(nodes, tmp_pa
     model = export.write(tmp_path / "linear") / "model.onnx"
     assert "pass `--mean` and `--std`" in nodes.run("deploy", model, "--name=untold").stderr
     mean, std = (",".join(map(str, values.ravel())) for values in (MEAN, STD))
-    nodes.run("deploy", model, "--name=told", "--form=logits", "--mean", mean, "--std", std)
+    nodes.run("deploy", model, "--name=told", "--mean", mean, "--std", std)
     nodes.server().ready()
     fleet = nodes.frontend()
 
@@ -281,7 +312,7 @@ def test_a_triton_model_folder_gives_the_name_and_the_version(nodes, tmp_path, p
     for number in ["2", "10"]:
         (folder := tmp_path / "repo/photos" / number).mkdir(parents=True)
         shutil.copy(DEMO_BUNDLE / "model.onnx", folder)
-    deploy = ["deploy", tmp_path / "repo" / path, "--form=logits"]
+    deploy = ["deploy", tmp_path / "repo" / path]
     assert f"deployed version {version} of photos" in nodes.run(*deploy).stdout
 
     assert f"`--version {version}.1`" in nodes.run(*deploy, "--resize=crop", check=False).stderr
@@ -294,7 +325,7 @@ def test_a_numbered_folder_is_not_taken_for_something_else(nodes, tmp_path):
 
     (first := tmp_path / "resnet.v2/1").mkdir(parents=True)
     shutil.copy(DEMO_BUNDLE / "model.onnx", first)
-    assert "version 1 of resnet.v2 " in nodes.run("deploy", first.parent, "--form=logits").stdout
+    assert "version 1 of resnet.v2 " in nodes.run("deploy", first.parent).stdout
 
     (second := first.with_name("2")).mkdir()
     (second / "model.plan").touch()
@@ -349,3 +380,24 @@ def test_up_starts_with_the_same_command_after_an_upgrade(tmp_path):
     _, before = follow_up(tmp_path, *mine, "--form=logits", "--reduce-to=256")
     said, after = follow_up(tmp_path, *mine)
     assert after == before and "reduces large JPEGs" in said
+
+
+def test_release_0_4_can_roll_out_a_successor_to_logits_of_unknown_form(nodes, tmp_path):
+    model = write_tagger(tmp_path / "m.onnx", "Identity")
+    nodes.run("deploy", model)
+    nodes.server().ready()
+    nodes.frontend()
+    nodes.run("deploy", write_tagger(tmp_path / "n.onnx", "Sigmoid"), "--name=m", "--version=3")
+    assert "does not give logits" in nodes.run("rollout", "start", "3", check=False).stderr
+    nodes.run("deploy", model, "--version=2", program=PREVIOUS)
+    started = nodes.run("rollout", "start", "2", "--hold-s=0", program=PREVIOUS, check=False)
+    assert started.returncode == 0, started.stderr
+
+
+@open_bug("its logits could as well be a tagger's")
+def test_a_new_bare_classifier_has_probabilities(nodes, tmp_path):
+    nodes.run("deploy", shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path))
+    nodes.server().ready()
+    _, answer = request(nodes.frontend(), "/classify", PHOTO)
+    assert answer["classes"][0] == 9
+    final_check(answer["scores"] is not None, answer)

@@ -45,17 +45,14 @@ def green(tmp_path) -> bytes:
 
 @pytest.mark.parametrize(("element", "ones"), [(HALF, ()), (FLOAT, (1, 1)), (HALF, (1, 1))])
 def test_fp16_and_scores_with_sides_of_one_give_labels(nodes, tmp_path, green, element, ones):
-    nodes.run(
-        "deploy",
-        colours(tmp_path / "m.onnx", element, ones),
-        "--mean=0",
-        "--std=255",
-        "--form=logits",
-    )
+    deploy = "deploy", colours(tmp_path / "m.onnx", element, ones), "--mean=0", "--std=255"
+    nodes.run(*deploy)
+    nodes.run(*deploy, "--name=told", "--form=logits")
     nodes.server().ready()
-    _, answer = request(nodes.frontend(), "/classify", green)
+    fleet = nodes.frontend()
+    _, answer = request(fleet, "/v2/models/told/classify", green)
     odds = np.exp([3, 0.6, 0])
-    assert answer["classes"] == [1, 2, 0]
+    assert answer["classes"] == request(fleet, "/classify", green)[1]["classes"] == [1, 2, 0]
     np.testing.assert_allclose(answer["scores"], odds / odds.sum(), atol=1e-3)
 
 
@@ -64,9 +61,7 @@ def test_such_a_model_is_trained_too(nodes, tmp_path, green):
     for number, colour in enumerate(np.random.default_rng(0).integers(0, 256, (120, 3))):
         Image.new("RGB", (8, 8), tuple(colour)).save(data / f"{number}.png")
     model = colours(tmp_path / "m.onnx", HALF, (1, 1))
-    report = train(
-        model, data, tmp_path / "out", form="logits", mean=0, std=255, k=2, steps=0, threads=2
-    )
+    report = train(model, data, tmp_path / "out", mean=0, std=255, k=2, steps=0, threads=2)
     nodes.run("deploy", report.bundle)
     nodes.server().ready()
     assert request(nodes.frontend(), "/classify", green)[1]["classes"] == [1, 2, 0]
@@ -109,7 +104,6 @@ def test_up_takes_optimums_folder_and_suggests_the_route_that_suits_it(tmp_path)
     folder = tmp_path / "my model"
     colours(folder / "onnx/model.onnx", shape=("channels", "height", "width"))
     files = processor("ViT", size=80)
-    files["config.json"]["architectures"] = ["ViTForImageClassification"]
     files["config.json"]["id2label"] = dict(enumerate(["red", "green", "blue"]))
     for name, content in files.items():
         (folder / name).write_text(json.dumps(content))

@@ -34,7 +34,7 @@ def deploy_a_sum(nodes, program=TAILCUT):
     graph = helper.make_graph(constants + steps, "sum", [image], [scores])
     model = helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", 17)])
     onnx.save(model, path := nodes.folder / "fashion.onnx")
-    nodes.run("deploy", path, "--mean=0", "--std=255", "--form=logits", program=program)
+    nodes.run("deploy", path, "--mean=0", "--std=255", program=program)
     return path
 
 

@@ -183,7 +183,7 @@ def test_sums_that_saturate_on_avx2_for_no_probe_give_the_runtimes_bits(nodes):
     """A server with two threads leaves everything to the runtime."""
     net, scores = Network(33, 31), []
     path = net.save(nodes.folder / "net.onnx", residual_in_int8(net, channels=3))
-    nodes.run("deploy", path, "--mean=128", "--std=1000", "--form=logits", "--no-known-answers")
+    nodes.run("deploy", path, "--mean=128", "--std=1000", "--no-known-answers")
     images = np.float32(net.random.choice([-2, 2], [5, *net.shape]))
     for threads in (1, 2):
         (server := server_on(nodes, processors.AVX2, f"--inference-threads={threads}")).ready()
@@ -210,13 +210,7 @@ def test_a_head_that_hides_a_difference_from_the_probes_gets_the_right_features(
     most = net.add("ReduceMax", features)
     is_strong = net.add("Greater", most, np.float32(1.3))
     net.channels[x := net.add("Where", is_strong, features, most)] = 4 * 4 * 32
-    nodes.run(
-        "deploy",
-        path := net.save(nodes.folder / "net.onnx", x),
-        "--mean=0",
-        "--std=1000",
-        "--form=logits",
-    )
+    nodes.run("deploy", path := net.save(nodes.folder / "net.onnx", x), "--mean=0", "--std=1000")
     nodes.server(lanes=1).ready()
     images = np.float32(net.random.choice([-1, 1], [5, *net.shape]))
     with Triton(nodes.frontend(), "http") as client:

@@ -23,7 +23,6 @@ from tailcut.train.forms import Form
 from tailcut.train.measure import Rebuilt
 from tailcut.train.model import Model
 from tailcut.train.scratch.networks import to_onnx
-from variants import as_classifier
 
 COLOURS = {"blue": (40, 40, 160), "green": (40, 160, 40), "red": (160, 40, 40)}
 QUICK = {"steps": 2, "threads": 1}
@@ -51,7 +50,7 @@ class Colours(nn.Module):
 def export(folder: Path, network: nn.Module, shape=(3, 12, 12), dtype=np.uint8) -> Path:
     path = folder / "their model.onnx"
     path.write_bytes(to_onnx(network, {"x": np.zeros((1, *shape), dtype)}, "y"))
-    return as_classifier(path)
+    return path
 
 
 def evaluate(bundle: Path, data: Path) -> dict:

@@ -191,20 +191,24 @@ def bare(folder, finish):
     return model
 
 
-def test_logits_that_add_up_to_0_need_no_flag(photos, tmp_path):  # noqa: F811
-    report = build(bare(tmp_path, lambda x: x - x.mean(1, keepdim=True)), photos)
+@pytest.mark.parametrize(("level", "code"), [(0, "parity"), (-5, "slots")])
+def test_a_bare_classifiers_logits_need_no_flag(photos, tmp_path, level, code):  # noqa: F811
+    report = build(bare(tmp_path, lambda x: x - x.mean(1, keepdim=True) + level), photos)
     manifest = json.loads((report.bundle / "manifest.json").read_text())
-    assert manifest["code"]["name"] == "parity" and report.agreement > 0.9
+    assert manifest["code"]["name"] == code and report.agreement > 0.9
+    assert manifest["output"].get("may_be_tags", False) == ("--form" in str(report)) == bool(level)
 
 
-@pytest.mark.parametrize("how", [{}, {"weights": "new", "steps": 150, "code": "slots"}])
+@pytest.mark.parametrize("how", [{}, {"weights": "new", "steps": 150}])
 def test_a_bare_taggers_logits_are_rebuilt_with_their_tags(photos, tmp_path, how):  # noqa: F811
     model = Model(bare(tmp_path, lambda x: 4 * x - 3), **SCALING)
-    for untold in how, {"weights": "none"}:
-        with pytest.raises(Unusable, match="--form tag-logits"):
-            build(model.path, photos, **untold)
-    assert not (tmp_path / "bundle").exists()
-    bundle = build(model.path, photos, form="tag-logits", **how).bundle
+    with pytest.raises(Unusable, match="--form tag-logits"):
+        build(model.path, photos, code="parity")
+    bundle = build(model.path, photos, **how).bundle
+    # The same parity model, judged as a tagger's by the decoder that serves.
+    manifest = json.loads((bundle / "manifest.json").read_text())
+    manifest["output"] |= {"form": "tag-logits", "may_be_tags": False}
+    (bundle / "manifest.json").write_text(json.dumps(manifest))
     measured = subprocess.check_output([TAILCUT, "eval", bundle, "--data", photos, "--json"])
     pixels, _ = Images(photos, model.image_shape).read(np.arange(120))
     assert (model.run(pixels) > 0).any(1).mean() > 0.5

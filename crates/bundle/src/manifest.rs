@@ -101,6 +101,10 @@ pub struct OutputSpec {
     pub name: String,
     pub classes: usize,
     pub form: Form,
+    /// Nothing says whether these logits are a classifier's or a tagger's, so their probabilities
+    /// are unknown. Their order holds for both.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_tags: bool,
     /// For a tagger: see [`OutputSpec::tag_threshold`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub threshold: Option<f32>,

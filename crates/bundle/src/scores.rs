@@ -15,6 +15,11 @@ pub fn top_class(scores: &[f32]) -> usize {
 }
 
 impl OutputSpec {
+    /// What a user is told of logits that [may be tags](Self::may_be_tags).
+    pub const UNKNOWN_FORM: &str = "nothing shows whether the model is a classifier or a tagger, so \
+        its labels have no probabilities; for those, make its version with `--form logits` (one \
+        class a photo) or `--form tag-logits` (any number of tags)";
+
     /// The least probability at which a photo has a tag.
     pub fn tag_threshold(&self) -> f32 {
         self.threshold.unwrap_or(DEFAULT_THRESHOLD)
@@ -33,10 +38,13 @@ impl OutputSpec {
         }
     }
 
-    /// The probabilities that a client is shown. If the model gives them they stay as they are,
-    /// though rounding may keep them from adding up to 1.
-    pub fn shown(&self, scores: &[f32]) -> Vec<f32> {
-        if self.form.is_logits() { self.probabilities(scores) } else { scores.to_vec() }
+    /// The probabilities that a client is shown, if they are known. If the model gives them they stay
+    /// as they are, though rounding may keep them from adding up to 1.
+    pub fn shown(&self, scores: &[f32]) -> Option<Vec<f32>> {
+        (!self.may_be_tags).then(|| match self.form.is_logits() {
+            true => self.probabilities(scores),
+            false => scores.to_vec(),
+        })
     }
 
     /// Estimated probabilities, which may be out of range, as the model would give them.

@@ -19,7 +19,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut is_left_alone = false;
     let opened = bare::open(&args.deploy.bundle, &args.bare, scratch.path(), |manifest| {
         is_left_alone = args.deploy.leaves_alone(&manifest.model)?;
-        args.deploy.stored_digest(manifest)
+        args.deploy.stored(manifest)
     });
     if is_left_alone {
         return Ok(());

@@ -38,6 +38,13 @@ class Classified(Answer):
     tags: list[str] | None
     """From a tagger: every class that reaches its threshold."""
 
+    @property
+    def scores(self) -> np.ndarray:
+        """Raises `ValueError` if the version does not know how its logits become probabilities."""
+        if not self.outputs:
+            raise ValueError(self.parameters["why_no_scores"])
+        return super().scores
+
 
 class Embedded(Answer):
     @property

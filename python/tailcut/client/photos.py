@@ -134,7 +134,8 @@ def results(response: Response, frontend: str) -> Results:
 
 def _answer(marks: dict[str, Any], frontend: str) -> Classified | Embedded:
     name = "embedding" if "embedding" in marks else "scores"
-    outputs = {name: np.array(marks.pop(name), np.float32)}
+    values = marks.pop(name)
+    outputs = {} if values is None else {name: np.array(values, np.float32)}
     common = outputs, marks["kind"], marks["model_version"], marks, frontend
     if name == "embedding":
         return Embedded(*common)

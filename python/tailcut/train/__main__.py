@@ -32,7 +32,7 @@ add("--data", required=True, metavar="DIR", help="images like those you serve; n
 add("--out", required=True, metavar="BUNDLE", help="the folder to write")
 # On `storm`, `slots` missed 0.005% where `parity` missed 0.018%. It is off, as it is no erasure
 # code and its output is twice the size. Choose it if your servers stall together (journal 029).
-add("--code", choices=CODES, help="see docs/training.md (default: parity)")
+add("--code", choices=CODES, help="see docs/training.md (default: parity, if the form is known)")
 add("--k", type=int, choices=GRIDS, help="queries in a group (default: 4)")
 # `none` leaves only the quantising of `--serve int8`, which saves minutes. It is off, as a stalled
 # query can then only be sent again. Use it if the model runs twice in its deadline (journal 1701).

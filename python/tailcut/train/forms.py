@@ -28,6 +28,9 @@ class Form:
     name: str
     threshold: float = 0.5
     """The least probability at which a photo has a tag."""
+    may_be_tags: bool = False
+    """The logits may be a classifier's or a tagger's. Their answer is the top class, and an
+    estimate of them must keep both their order and their level."""
 
     def __str__(self) -> str:
         return self.name
@@ -51,6 +54,8 @@ class Form:
 
     def spec(self) -> dict:
         """Its fields in the manifest's `output`."""
+        if self.may_be_tags:
+            return {"form": self.name, "may_be_tags": True}
         return {"form": self.name} | ({"threshold": self.threshold} if self.is_tags else {})
 
     def probabilities(self, scores: ArrayLike) -> np.ndarray:
@@ -114,9 +119,9 @@ class Form:
 
         A classifier's answer goes by the order of its logits, and a tagger's by their level.
         """
-        if not self.is_tags:
+        if not (self.is_tags or self.may_be_tags):
             return np.zeros_like(temperatures)
-        untagged = 1 - self.answer(exact).mean()
+        untagged = 1 - (TAG_LOGITS if self.may_be_tags else self).answer(exact).mean()
         ours, theirs = (np.quantile(x, untagged) for x in (logits, self.logits(exact)))
         return theirs - ours / temperatures
 
@@ -156,4 +161,10 @@ class Form:
 
         target = torch.from_numpy(self.logits(exact.cpu())).to(logits)
         estimate, target = log_shares(logits), log_shares(target)
-        return F.kl_div(estimate, target, reduction="batchmean", log_target=True)
+        loss = F.kl_div(estimate, target, reduction="batchmean", log_target=True)
+        return (
+            (loss + TAG_LOGITS.loss(logits, exact, temperature)) / 2 if self.may_be_tags else loss
+        )
+
+
+TAG_LOGITS = Form("tag-logits")

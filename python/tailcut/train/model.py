@@ -3,6 +3,7 @@
 import copy
 import tempfile
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -78,6 +79,10 @@ class Model:
         other = copy.copy(self)
         other.bytes, other.session = content, open_session(content)
         return other
+
+    def take_as_classifier(self) -> None:
+        self.form = Form("logits")
+        self.outputs = replace(self.outputs, form=self.form)
 
     def with_embedding_as_scores(self) -> "Model":
         """A model that gives only an embedding, as if that were logits: a row of plain numbers."""

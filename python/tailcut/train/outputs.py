@@ -23,7 +23,7 @@ class Outputs:
     """The manifest's `other_outputs`."""
     notes: list[str]
     """What the user should know of how they were read."""
-    may_be_tags: Unusable | None = None
+    needs_form: Unusable | None = None
     """The error, unless the photos show that these logits are a classifier's."""
 
     def spec(self, labels: list[str] | None) -> dict:
@@ -54,9 +54,9 @@ def read(path: Path, model: bytes, spec: Fields, flags: Fields) -> Outputs:
     if others:
         notes.append(f"only `{name}` can be rebuilt: {listed} will be in exact answers only")
     threshold = scores.get("threshold", Form.threshold)
-    may_be_tags = found["may_be_tags"] and _unusable(path, found["may_be_tags"])
-    form = Form(scores["form"], threshold)
-    return Outputs(name, scores["classes"], form, others, notes, may_be_tags)
+    needs_form = found["needs_form"] and _unusable(path, found["needs_form"])
+    form = Form(scores["form"], threshold, scores.get("may_be_tags", False))
+    return Outputs(name, scores["classes"], form, others, notes, needs_form)
 
 
 def _unusable(path: Path, doubt: str) -> Unusable:

@@ -41,13 +41,20 @@ MOST_ADDED = 1e30
 SERVE = ("original", "int8")
 WEIGHTS = ("best", "own", "new", "none")
 
+WHICH_FORM = "pass `--form logits` for one class a photo, or `--form tag-logits` for any tags"
+UNKNOWN_FORM = (
+    "warning: nothing shows whether the model is a classifier or a tagger, so its logits are "
+    "rebuilt as they are, which the code `parity` cannot do, and its labels have no "
+    f"probabilities\nhint: {WHICH_FORM}"
+)
+
 
 def train(
     model: str | Path,
     data: str | Path,
     out: str | Path,
     *,
-    code: str = "parity",
+    code: str | None = None,
     k: int = 4,
     mean: float | Sequence[float] | None = None,
     std: float | Sequence[float] | None = None,
@@ -122,7 +129,7 @@ def train(
                 "leave them out, or name its scores with `--output` and `--form`",
             )
         for_parity = {
-            "--code": code != "parity",
+            "--code": code not in (None, "parity"),
             "--k": k != 4,
             "--weights": weights not in ("best", "none"),
             "--no-quantise": not quantise,
@@ -149,14 +156,17 @@ def train(
     held_out, training = hold_out(model, images, threads, seconds=3 * minutes)
     if model.form.same_answer(held_out.exact, held_out.exact[0]).all():
         say("warning: the model gives every image the same answer; check `--mean` and `--std`")
-    if code not in ("parity", "slots") and np.abs(held_out.exact).max() > MOST_ADDED:
+    if code not in (None, "parity", "slots") and np.abs(held_out.exact).max() > MOST_ADDED:
         raise Unusable(
             f"the code `{code}` adds scores up, and the model gives some too large for that",
             "leave out `--code`",
         )
-    if model.outputs.may_be_tags and not held_out.shows_classes():
-        raise model.outputs.may_be_tags
-    doubts = []
+    if model.outputs.needs_form and not held_out.shows_classes():
+        raise model.outputs.needs_form
+    if model.form.may_be_tags and held_out.shows_classes():
+        model.take_as_classifier()
+    code = _choose_code(None if weights == "none" else code, model)
+    doubts = [UNKNOWN_FORM] if model.form.may_be_tags else []
     if held_out.truth is not None and images.class_names:
         could_name_them = labels is None and len(images.class_names) == model.classes
         if misnamed := first_misnamed(model, images, threads):
@@ -213,6 +223,18 @@ def train(
         if weights != "own":
             contest.try_new_weights()
         return _conclude(contest, name, version, labels, doubts, served)
+
+
+def _choose_code(wanted: str | None, model: Model) -> str:
+    if not model.form.may_be_tags:
+        return wanted or "parity"
+    if wanted == "parity":
+        raise Unusable(
+            f"the code `parity` adds up probabilities, and nothing shows whether those of "
+            f"`{model.output_name}` come from a softmax or from sigmoids",
+            f"{WHICH_FORM}, or leave out `--code`",
+        )
+    return wanted or "slots"
 
 
 def _without_parity(
@@ -376,8 +398,8 @@ def _erasure(rebuilt: Rebuilt, labels: list[str] | None) -> str:
     )
 
 
-def _check_settings(code: str, k: int, weights: str, serve: str, **counts: int) -> None:
-    if code not in CODES:
+def _check_settings(code: str | None, k: int, weights: str, serve: str, **counts: int) -> None:
+    if code is not None and code not in CODES:
         raise Unusable(f"there is no code `{code}`", f"pass one of {', '.join(CODES)}")
     if k not in GRIDS:
         raise Unusable(f"groups of {k} are not supported", f"pass `--k` from {list(GRIDS)}")

@@ -46,10 +46,10 @@ pub struct Args {
 }
 
 impl Args {
-    /// The digest that the store has for this manifest's version.
-    pub fn stored_digest(&self, manifest: &Manifest) -> Result<Option<String>> {
+    /// See [`stored_among`].
+    pub fn stored(&self, manifest: &Manifest) -> Result<(Option<String>, bool)> {
         let models = block_on(async { Model::list(&*self.store.address().open()?).await })?;
-        Ok(digest_among(&models, manifest))
+        Ok(stored_among(&models, manifest))
     }
 
     /// Whether `--if-new` leaves nothing to do for this model. It says so too.
@@ -65,9 +65,11 @@ impl Args {
     }
 }
 
-pub fn digest_among(models: &[Model], manifest: &Manifest) -> Option<String> {
-    let model = models.iter().find(|model| model.name == manifest.model)?;
-    Some(model.versions.get(&manifest.version)?.digest.clone())
+/// The digest of this manifest's version, and whether its model is a classifier that gives logits.
+pub fn stored_among(models: &[Model], manifest: &Manifest) -> (Option<String>, bool) {
+    let model = models.iter().find(|model| model.name == manifest.model);
+    let version = model.and_then(|it| it.versions.get(&manifest.version));
+    (version.map(|it| it.digest.clone()), model.is_some_and(|it| it.is_classifier(manifest)))
 }
 
 /// Stores the `bundle` that was made of what the arguments name. One inference `took` that long here.

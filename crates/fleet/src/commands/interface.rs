@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use tailcut_bundle::Manifest;
-use tailcut_bundle::manifest::{Datatype, InputSpec};
+use tailcut_bundle::manifest::{Datatype, InputSpec, OutputSpec};
+use tailcut_bundle::{Form, Manifest};
 
 use crate::bundles;
 use crate::bundles::BundleStore;
@@ -17,6 +17,10 @@ use crate::store::Address;
 
 /// The machine that gives an order need not be able to reach the bundle store.
 const FETCH_WITHIN: Duration = Duration::from_secs(3);
+const CLASS_SCORES: &str = "give class scores";
+/// A classifier's logits will do, and so will a tagger's. It is never stored, since release 0.4 would
+/// ask those very words of the next version.
+const ANY_LOGITS: &str = "give logits";
 
 /// What clients may rely on besides [`Version::tensors`], in words.
 pub fn offers(manifest: &Manifest) -> BTreeSet<String> {
@@ -25,10 +29,36 @@ pub fn offers(manifest: &Manifest) -> BTreeSet<String> {
         format!("give the output {} {} {row:?}", output.name, output.datatype)
     });
     let photos = (!manifest.input.tensors_only).then(|| "take photos".to_owned());
-    let scores = (!manifest.output.is_absent()).then(|| "give class scores".to_owned());
-    let form =
-        scores.as_ref().map(|_| format!("give its scores as {}", word(&manifest.output.form)));
+    let scores = (!manifest.output.is_absent()).then(|| CLASS_SCORES.to_owned());
+    let has_form = scores.is_some() && !manifest.output.may_be_tags;
+    let form = has_form.then(|| scores_as(manifest.output.form));
     outputs.chain(photos).chain(scores).chain(form).chain(pixels(&manifest.input)).collect()
+}
+
+fn scores_as(form: Form) -> String {
+    format!("give its scores as {}", word(&form))
+}
+
+/// Scores that name no form are logits of some kind.
+fn with_implied(offers: &BTreeSet<String>) -> BTreeSet<String> {
+    let has_form = Form::value_variants().iter().any(|&it| offers.contains(&scores_as(it)));
+    let implied = (offers.contains(CLASS_SCORES) && !has_form).then(|| ANY_LOGITS.to_owned());
+    offers.iter().cloned().chain(implied).collect()
+}
+
+fn is_offered(offer: &str, by: &BTreeSet<String>) -> bool {
+    let has = |form| by.contains(&scores_as(form));
+    by.contains(offer) || offer == ANY_LOGITS && (has(Form::Logits) || has(Form::TagLogits))
+}
+
+impl Model {
+    /// Whether it is this manifest's model, and gives a classifier's logits in that version, or else
+    /// in the serving one. If the record does not say, a rollout compares the two bundles' forms.
+    pub fn is_classifier(&self, manifest: &Manifest) -> bool {
+        let version = self.versions.get(&manifest.version).unwrap_or(self.default_version());
+        self.name == manifest.model
+            && version.offers.as_ref().is_none_or(|it| it.contains(&scores_as(Form::Logits)))
+    }
 }
 
 /// What the numbers in a client's tensor mean, if that is known.
@@ -86,9 +116,12 @@ impl Interfaces {
             old.tensors
         );
         let [old, new] = [old, new].map(|it| it.offers.as_ref().or(self.0.get(&it.digest)));
-        let lost = Vec::from_iter(
-            old.zip(new).into_iter().flat_map(|(old, new)| old.difference(new)).cloned(),
-        );
+        let Some((old, new)) = old.zip(new) else { return Ok(()) };
+        let (old, new) = (&with_implied(old), &with_implied(new));
+        let lost = Vec::from_iter(old.iter().filter(|it| !is_offered(it, new)).cloned());
+        let loses_form =
+            new.contains(ANY_LOGITS) && !old.contains(ANY_LOGITS) && is_offered(ANY_LOGITS, old);
+        let hint = if loses_form && lost.len() == 1 { OutputSpec::UNKNOWN_FORM } else { hint };
         ensure!(
             lost.is_empty(),
             "version `{to}` does not {}, as `{}` does\nhint: {hint}",

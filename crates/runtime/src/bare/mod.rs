@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use prost::Message;
+use tailcut_bundle::manifest::OutputSpec;
 use tailcut_bundle::{Bundle, Form, MANIFEST_FILE, MODEL_FILE, Manifest};
 use tailcut_bundle::{MAX_INPUT_BYTES, onnx, sha256, weights};
 
@@ -60,19 +61,25 @@ impl FormFlag {
     }
 }
 
+/// The digest that the fleet has for a version, and whether it knows the model as a classifier.
+type Stored = (Option<String>, bool);
+
 /// Opens a bundle, or makes one in the folder `scratch` of an ONNX file, a Triton model folder, a
 /// name on the hub or a folder with a configuration.
 /// Also returns what the user should know of how the model was read.
 ///
-/// `stored` gives the digest that the fleet has for a manifest's version. The command that stored that
-/// can be run again, whichever release it ran under.
+/// `stored` is asked about the new manifest, since all versions of a model have one form, and the
+/// command that stored one can be run again, whichever release it ran under.
 pub fn open(
     path: &Path,
     args: &Args,
     scratch: &Path,
-    stored: impl FnOnce(&Manifest) -> Result<Option<String>>,
+    stored: impl FnOnce(&Manifest) -> Result<Stored>,
 ) -> Result<(Bundle, Vec<String>)> {
-    let (bundle, notes) = open_or_make(path, args, scratch, stored)?;
+    let (bundle, mut notes) = open_or_make(path, args, scratch, stored)?;
+    if bundle.manifest().output.may_be_tags {
+        notes.push(OutputSpec::UNKNOWN_FORM.into());
+    }
     check_servable(&bundle).with_context(|| format!("cannot serve `{}`", path.display()))?;
     Ok((bundle, notes))
 }
@@ -98,7 +105,7 @@ fn open_or_make(
     path: &Path,
     args: &Args,
     scratch: &Path,
-    stored: impl FnOnce(&Manifest) -> Result<Option<String>>,
+    stored: impl FnOnce(&Manifest) -> Result<Stored>,
 ) -> Result<(Bundle, Vec<String>)> {
     if path.is_file() || path.extension().is_some_and(|kind| kind == "onnx") && !path.is_dir() {
         return write(path, None, args, scratch, stored);
@@ -136,7 +143,7 @@ fn write(
     name: Option<String>,
     args: &Args,
     out: &Path,
-    stored: impl FnOnce(&Manifest) -> Result<Option<String>>,
+    stored: impl FnOnce(&Manifest) -> Result<Stored>,
 ) -> Result<(Bundle, Vec<String>)> {
     let write = || {
         let (model, mut notes) =
@@ -179,7 +186,7 @@ fn describe(
     name: Option<String>,
     model: &[u8],
     args: &Args,
-    stored: impl FnOnce(&Manifest) -> Result<Option<String>>,
+    stored: impl FnOnce(&Manifest) -> Result<Stored>,
     notes: &mut Vec<String>,
 ) -> Result<Manifest> {
     let (mut session, graph) = load(model)?;
@@ -188,7 +195,7 @@ fn describe(
     if input.tensors_only {
         notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
     }
-    let outputs::Outputs { scores: mut output, others: other_outputs, doubt, may_be_tags } =
+    let outputs::Outputs { scores: mut output, others: other_outputs, doubt, needs_form } =
         outputs::read(
             &mut session,
             &graph,
@@ -208,7 +215,7 @@ fn describe(
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let (name, version) =
         triton::names(path).unwrap_or_else(|| (name.unwrap_or(stem.into()), "1".into()));
-    let manifest = Manifest {
+    let mut manifest = Manifest {
         format: input.format(),
         model: args.name.clone().unwrap_or_else(|| model_name(&name)),
         version: args.version.clone().unwrap_or(version),
@@ -219,7 +226,16 @@ fn describe(
         files: [(MODEL_FILE.into(), sha256(model).to_string())].into(),
         measured: Default::default(),
     };
-    if let Some(digest) = stored(&manifest)? {
+    let (digest, is_classifier) = stored(&manifest)?;
+    if manifest.output.may_be_tags && is_classifier {
+        manifest.output.may_be_tags = false;
+        notes.push(format!(
+            "taking its logits as a classifier's, since `{}` is deployed as one; if a photo can \
+             have several tags, pass `--form tag-logits`",
+            manifest.model
+        ));
+    }
+    if let Some(digest) = digest {
         let is_stored = |it: &Manifest| sha256(&to_json(it)).to_string() == digest;
         let mut earlier = manifest.clone();
         earlier.input.reduce_to = args.input.recipe.reduction_in_0_4(&manifest.input);
@@ -234,7 +250,7 @@ fn describe(
             return Ok(earlier);
         }
     }
-    may_be_tags.map_or(Ok(manifest), |problem| Err(anyhow!(problem)))
+    needs_form.map_or(Ok(manifest), |problem| Err(anyhow!(problem)))
 }
 
 fn to_json(manifest: &Manifest) -> Vec<u8> {

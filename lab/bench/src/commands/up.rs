@@ -9,7 +9,7 @@ use tailcut_bundle::{Bundle, demo_dir};
 use tailcut_core::Role;
 use tailcut_core::frontend::Policy;
 use tailcut_fleet::Model;
-use tailcut_fleet::commands::deploy::digest_among;
+use tailcut_fleet::commands::deploy::stored_among;
 use tailcut_fleet::store::Address;
 use tailcut_fleet::timing::{Timing, in_int8};
 use tailcut_runtime::{Runtime, bare};
@@ -64,8 +64,8 @@ pub fn run(args: Args) -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let open = |path: &PathBuf| {
         let stored = |manifest: &_| match args.state.join("store").is_dir() {
-            true => Ok(digest_among(&stored_models(&args.state)?.0, manifest)),
-            false => Ok(None),
+            true => Ok(stored_among(&stored_models(&args.state)?.0, manifest)),
+            false => Ok((None, false)),
         };
         let (bundle, notes) =
             bare::open(path, &args.bare, &tempfile::tempdir_in(&scratch)?.keep(), stored)?;

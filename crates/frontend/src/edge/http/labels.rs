@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use serde::Serialize;
 use tailcut_bundle::Manifest;
+use tailcut_bundle::manifest::OutputSpec;
 use tailcut_transport::error::Error;
 
 use crate::edge::reply::Reply;
@@ -17,8 +18,10 @@ pub struct Labels<'a> {
     tags: Option<Vec<Cow<'a, str>>>,
     /// These three run in step, best first.
     labels: Vec<Cow<'a, str>>,
-    scores: Vec<f32>,
+    scores: Option<Vec<f32>>,
     classes: Vec<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    why_no_scores: Option<&'static str>,
 }
 
 pub fn select(manifest: &Manifest) -> Result<Selection, Error> {
@@ -48,7 +51,8 @@ impl<'a> Labels<'a> {
         Self {
             tags,
             labels: classes.iter().map(|&class| label(class)).collect(),
-            scores: classes.iter().map(|&class| probabilities[class]).collect(),
+            why_no_scores: probabilities.is_none().then_some(OutputSpec::UNKNOWN_FORM),
+            scores: probabilities.map(|all| classes.iter().map(|&class| all[class]).collect()),
             classes,
         }
     }
