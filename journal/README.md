@@ -324,6 +324,7 @@ Entries from 1800 go here, in order.
 - [2553](2553-the-audits-etcd-heard-its-old-leader.md) The audit's etcd heard its old leader
 - [2554](2554-what-the-third-fixes-cost.md) What the fixes up to 697d140a cost the real job
 - [2555](2555-the-changed-tests-checked-a-third-time.md) The changed tests, checked a third time
+- [2475](2475-stale-times-and-pauses-condemned-a-canary.md) Stale times and pauses condemned a sound canary
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
