@@ -325,6 +325,7 @@ Entries from 1800 go here, in order.
 - [2554](2554-what-the-third-fixes-cost.md) What the fixes up to 697d140a cost the real job
 - [2555](2555-the-changed-tests-checked-a-third-time.md) The changed tests, checked a third time
 - [2475](2475-stale-times-and-pauses-condemned-a-canary.md) Stale times and pauses condemned a sound canary
+- [2556](2556-dead-channels-stopped-fine-tuning.md) Dead channels stopped fine-tuning
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system

@@ -161,6 +161,15 @@ def test_a_killed_worker_ends_the_run_and_the_next_one_carries_on(
     assert "resuming from step" in capfd.readouterr().err
 
 
+def test_a_layer_learns_though_most_of_its_inputs_are_dead():
+    torch.manual_seed(0)
+    for _ in range(20):
+        weights = torch.zeros(16, 144)
+        weights.grad = torch.randn(16, 2) @ torch.randn(2, 144) * (torch.rand(144) < 0.1)
+        learning.Soap._move(weights, {}, rate=0.1)
+        assert (weights * weights.grad).sum() < 0
+
+
 @pytest.mark.parametrize("has_stem", [False, True])
 def test_a_resumed_run_keeps_its_choice_of_stem(photos, tmp_path, monkeypatch, has_stem):  # noqa: F811
     def run(stem_is_better: bool):

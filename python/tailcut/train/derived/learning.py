@@ -201,7 +201,11 @@ class Soap(torch.optim.Optimizer):
         sides = {"rows": gradient, "columns": gradient.T} if is_matrix else {}
         moments = {side: x @ x.T for side, x in sides.items() if len(x) <= MOST_AXES}
         if not state:
-            axes = {side: torch.linalg.eigh(x)[1].flip(1) for side, x in moments.items()}
+            # In single precision this often fails if many channels are dead.
+            axes = {
+                side: torch.linalg.eigh(x.double())[1].flip(1).float()
+                for side, x in moments.items()
+            }
             mean, square = torch.zeros(2, *gradient.shape)
             state.update(count=0, moments=moments, axes=axes, mean=mean, square=square)
         count = state["count"] = state["count"] + 1
