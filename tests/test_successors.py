@@ -95,6 +95,26 @@ def test_so_does_a_rollout_with_no_canary_whose_own_rollback_then_skips_that_ver
     assert models(nodes)[0]["current"] == "1"
 
 
+@pytest.mark.parametrize("is_stuck", [False, True])
+def test_it_goes_ahead_if_the_rollback_cannot_load(nodes, is_stuck):
+    """A file that is missing stops a rollback, and one that cannot be read is tried again."""
+    deploy(nodes, "1")
+    [stored] = nodes.folder.glob("store/bundles/*/model.onnx")
+    deploy(nodes, "23")
+    (first := nodes.server()).ready()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    first.process.terminate()
+    first.process.wait()
+    stored.unlink()
+    if is_stuck:
+        stored.symlink_to(stored)
+    nodes.server(f"--cache={nodes.folder}/empty").ready()
+    nodes.run("rollout", "rollback", "--detach")
+    start = nodes.run("rollout", "start", "3", "--hold-s=0")
+    assert models(nodes)[0]["current"] == "3"
+    assert not is_stuck or "going back was stuck" in start.stderr
+
+
 def test_the_operator_chooses_among_untried_versions_even_with_no_servers(nodes):
     deploy(nodes, "123")
     assert_stays(nodes, "1")
