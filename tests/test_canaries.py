@@ -14,6 +14,7 @@ import pytest
 
 from clients import INFER, connect, json_request, request
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
+from open_bugs import final_check, open_bug
 from processes import named, with_descendants
 from test_commands import models
 from test_gone_clients import post
@@ -196,6 +197,18 @@ def watch_a_load_on_a_busy_core(nodes, server):
     assert start.returncode == 0
 
 
+def with_a_larger_input(folder):
+    """The demo's model, on the brightest of three channels."""
+    model = onnx.load(DEMO_BUNDLE / "model.onnx")
+    for step in model.graph.node:
+        step.input[:] = ["channel" if it == "image" else it for it in step.input]
+    model.graph.input[0].type.tensor_type.shape.dim[1].dim_value = 3
+    model.graph.node.insert(0, node("ReduceMax", ["image", "channels"], ["channel"]))
+    model.graph.node.insert(0, constant("channels", [1]))
+    onnx.save(model, folder / "fashion.onnx")
+    return folder / "fashion.onnx"
+
+
 def renamed(folder):
     model = onnx.load(DEMO_BUNDLE / "model.onnx")
     old_name, model.graph.input[0].name = model.graph.input[0].name, "renamed"
@@ -245,6 +258,19 @@ def test_a_canary_goes_if_the_servers_are_too_slow_for_most_of_its_time(nodes, i
     send_many(fleet, images[:240], timeout=380_000)
     nodes.run("rollout", "promote", check=False)
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
+
+
+@open_bug("it looks like a canary that slows the servers itself, which must go")
+def test_a_sound_canary_stays_though_all_servers_slow_down(nodes, images):
+    """The old version is as slow when the canary has nothing to do."""
+    quick, fleet = timed_on_a_quick_server(nodes, images)
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
+    send_many(fleet, images[:48])
+    slow_down(nodes, quick, "--inject-median-ms=3000", "--inject-sigma=0")
+    wait_until(lambda: answer(fleet, images[:1]) == "2", "the slower server")
+    send_many(fleet, images[:240], timeout=1_500_000)
+    promotion = nodes.run("rollout", "promote", check=False)
+    final_check("rolled back" not in nodes.run("status").stdout, promotion.stderr)
 
 
 @pytest.mark.parametrize("median_ms, sigma, timeout_ms", [(400, 0.2, 340), (1000, 0.1, 920)])
@@ -304,14 +330,14 @@ def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_
 
 
 @contextmanager
-def filled_by_a_sound_canary(nodes, images, runs: int, old_input="image"):
+def filled_by_a_sound_canary(nodes, images, runs: int, old_input="image", new=(SECOND,)):
     old = [DEMO_BUNDLE] if old_input == "image" else [renamed(nodes.folder), "--form=logits"]
-    for model in [old, [SECOND]]:
+    for model in [old, new]:
         nodes.run("deploy", *model)
     (server := nodes.server("--inject-median-ms=300", lanes=1)).ready()
     fleet, has_ended, codes = nodes.frontend(), threading.Event(), []
     for image in images[:20]:
-        request(fleet, INFER, json_request(image[None], name=old_input))
+        request(fleet, INFER, json_request(image[None, :1], name=old_input))
     nodes.run("rollout", "start", "2", "--canary=1", "--manual", "--new-tensors")
 
     def fill(image):
@@ -343,6 +369,16 @@ def test_so_does_one_with_another_input(nodes, images):
     with filled_by_a_sound_canary(nodes, images, runs=64, old_input="renamed") as (_, fleet):
         ask_with_no_time_to_queue(fleet, images)
     nodes.run("rollout", "promote")
+
+
+@open_bug("a larger input may fill the network, which no run's time shows")
+def test_so_does_one_with_a_larger_input(nodes, images):
+    new = [with_a_larger_input(nodes.folder), "--version=2", "--form=logits"]
+    coloured = images.repeat(3, axis=1)
+    with filled_by_a_sound_canary(nodes, coloured, runs=64, new=new) as (_, fleet):
+        ask_with_no_time_to_queue(fleet, coloured)
+    promotion = nodes.run("rollout", "promote", check=False)
+    final_check("rolled back" not in nodes.run("status").stdout, promotion.stderr)
 
 
 def test_so_it_does_if_the_machine_pauses_in_its_first_runs(nodes, images):
