@@ -3,9 +3,10 @@
 import json
 import os
 import signal
+import struct
 import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
@@ -16,8 +17,9 @@ from tritonclient.utils import InferenceServerException
 from clients import INFER, TRANSPORTS, Triton, json_request, request
 from etcd import own_host
 from fleets import DEMO_BUNDLE, SECOND, TAILCUT, copy_of, frozen, wait_until
-from proxies import counter, running_proxy
+from proxies import counted, counter, relay_frame, running_proxy, split_varint, varint
 from secured import Secured
+from test_damaged_frames import Flipper, Link
 from test_withdrawals import name_of
 
 
@@ -202,3 +204,38 @@ def test_a_model_is_not_called_unknown_if_only_background_work_has_heard_of_it(
         wait_until(lambda: request(proxy, INFER, query, shown)[0] == 200, "an answer")
         os.kill(*current.pids("frontends"), signal.SIGKILL)
         assert 404 not in [status() for _ in range(20)]
+
+
+def test_a_request_that_is_retried_after_a_refusal_keeps_its_version(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server(lanes=2).ready()
+    frontends, chosen = [nodes.frontend(), nodes.frontend()], []
+    nodes.run("deploy", SECOND)
+    nodes.run("rollout", "start", "2", "--canary=0.5", "--manual")
+
+    class Refuser(Link):
+        """Notes each answer's version, and turns every other answer into a refusal."""
+
+        def pass_on(self, source, sink):
+            if source is self.request:
+                return super().pass_on(source, sink)
+            with suppress(OSError, struct.error), source.makefile("rb") as stream:
+                sink.sendall(b"".join(iter(stream.readline, b"\r\n")) + b"\r\n")
+                while True:
+                    head, body = map(stream.read, struct.unpack("<II8x", stream.read(16)))
+                    if head[0] == 2:
+                        chosen.append(json.loads(body)["model_version"])
+                    if head[0] == 2 and len(chosen) % 2:
+                        start = b"\2" + varint(split_varint(head[1:])[0]) + varint(429)
+                        head = start + counted(b"reason:overloaded\n") + b"\0"
+                    sink.sendall(relay_frame(head, body))
+
+    links = [nodes.enter_context(Flipper(it.http, Refuser)) for it in frontends]
+    addresses = [f"127.0.0.1:{it.server_address[1]}" for it in links]
+    with running_proxy(addresses, "--patience=0") as proxy:
+        wait_until(lambda: counter(proxy.http, "tailcut_proxy_frontends_ready") == 2, "both")
+        for image in images[:40, None]:
+            assert request(proxy, INFER, json_request(image))[0] == 200
+            # Or the two would choose in step.
+            request(frontends[0], INFER, json_request(image))
+    assert chosen[::2] == chosen[1::2]

@@ -253,6 +253,15 @@ fn a_rare_refusal_is_asked_once_more_and_lasting_overload_is_not() {
     assert!(scene.outcomes.iter().all(|outcome| *outcome == Ok("full")));
 }
 
+#[test]
+fn a_call_that_is_asked_once_more_keeps_its_receipt_and_so_its_version() {
+    let mut scene = Scene::new(3);
+    scene.call(None);
+    scene.acknowledge("the canary");
+    scene.respond(0, "full", Some(Refusal::Overloaded));
+    assert_eq!(scene.sent[1].receipt, Some("the canary"));
+}
+
 /// A busy frontend says `overloaded` of a query that it gives up on early, even one that hangs servers.
 #[test]
 fn a_call_that_servers_have_had_for_most_of_its_time_is_taken_to_no_more_of_them() {

@@ -79,7 +79,7 @@ pub enum FromClient<C: Payload> {
     Call {
         id: CallId,
         request: C::Request,
-        /// From a frontend that has since fallen silent.
+        /// From a frontend that has since fallen silent, or refused. It holds the call's version.
         receipt: Option<C::Receipt>,
         arrived: Time,
         sent_at: Time,

@@ -264,7 +264,7 @@ impl<C: Payload> Client<C> {
         }
         // A busy frontend gives up early, as `overloaded`, even on an input that has hung its servers.
         // If its servers were lost under it, it may have crashed them, and would crash the rest.
-        let was_sent = call.receipt.take().is_some();
+        let was_sent = call.receipt.is_some();
         let is_final = match refusal {
             Refusal::Overloaded => was_sent && now - call.arrived > timeout / 2,
             Refusal::Unavailable => was_sent,
