@@ -12,6 +12,7 @@ mod command;
 mod deadlines;
 mod driver;
 mod link;
+mod look_ahead;
 mod names;
 mod peek;
 mod requests;

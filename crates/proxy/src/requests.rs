@@ -1,7 +1,9 @@
 //! From a caller's request to its response.
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -27,6 +29,8 @@ use tailcut_transport::{Due, HiddenTimeouts, Limits, Origin, Protocol, Service, 
 use crate::clients::{Clients, Kind};
 use crate::driver::Driver;
 use crate::link::Response;
+use crate::look_ahead::LookAhead;
+use crate::peek;
 use crate::tokens::Tokens;
 
 /// The address of the frontend that responded.
@@ -84,7 +88,7 @@ impl Service for Proxy {
         }
         let outcome = async {
             // Each step is boxed, so that a request that waits for its frontend keeps no room for it.
-            let body = Box::pin(self.read(head, body, origin)).await?;
+            let body = Box::pin(self.read(Protocol::Http, head, body, origin)).await?;
             origin.add_trailers_to(&mut head.headers);
             tokio::select! {
                 biased;
@@ -138,8 +142,9 @@ impl Service for Proxy {
 impl Proxy {
     async fn read(
         &self,
+        protocol: Protocol,
         head: &Parts,
-        body: impl Body<Data = Bytes, Error: Into<Box<dyn std::error::Error + Send + Sync>>>,
+        body: impl Body<Data = Bytes, Error: std::error::Error + Send + Sync + 'static> + Send,
         origin: &mut Origin,
     ) -> Result<Bytes, Error> {
         let (limits, lease) = (&self.limits, self.memory.lease());
@@ -148,7 +153,20 @@ impl Proxy {
         if body.is_end_stream() || (self.client.needs_tokens() && is_probe) {
             return body::read(Limited::new(body, PROBE_BYTES), limits, lease, origin).await;
         }
-        let refused = self.tokens.check(&head.headers).await?;
+        let (body, mut is_late) = (pin!(body), false);
+        let mut body = LookAhead::new(body);
+        let time_is_up = async {
+            Box::pin(peek::run_out(protocol, head, &mut body, origin)).await;
+            is_late = true;
+        };
+        let refused = self.tokens.check(&head.headers, pin!(time_is_up)).await?;
+        if is_late {
+            // Other requests may be behind this one.
+            return Err(tokio::select! {
+                () = body::discard(body, limits) => origin.due.explain(Error::too_late("authorized")),
+                refusal = refused => refusal,
+            });
+        }
         self.check_token_again(head, origin);
         tokio::select! {
             biased;
@@ -163,7 +181,7 @@ impl Proxy {
         body: CallBody,
         mut origin: Origin,
     ) -> Result<grpc::Response, Error> {
-        let body = self.read(&head, body, &mut origin).await?;
+        let body = self.read(Protocol::Grpc, &head, body, &mut origin).await?;
         origin.take_turn_for(&head.headers, &body).await;
         let Response { headers, body, trailers, .. } =
             self.call(Protocol::Grpc, &head, body, &origin).await?;
@@ -183,7 +201,7 @@ impl Proxy {
         body: CallBody,
         origin: Origin,
     ) -> Result<grpc::Response, Error> {
-        let revoked = self.tokens.check(&head.headers).await?;
+        let revoked = self.tokens.check(&head.headers, pin!(pending())).await?;
         self.check_token_again(&head, &origin);
         // It is for the whole stream, and the caller's library keeps it.
         head.headers.remove("grpc-timeout");

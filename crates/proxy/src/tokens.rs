@@ -5,10 +5,12 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
+use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::{Either, select};
 use hyper::header::{AUTHORIZATION, HeaderValue};
 use hyper::{HeaderMap, Request, StatusCode, Uri};
 use tailcut_secure::token_in;
@@ -19,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::driver::Driver;
 
-/// The longest that a body waits for its token's verdict, since its deadline cannot be seen yet.
+/// The longest that a body waits for its token's verdict, since its deadline may not show.
 const PATIENCE: Duration = Duration::from_millis(20);
 /// How often the token of a stream, or of a slow upload, is shown again.
 const RECHECK_EVERY: Duration = Duration::from_secs(1);
@@ -38,18 +40,20 @@ impl Tokens {
         Arc::new(Self { client, hasher: RandomState::new(), known: Mutex::default() })
     }
 
-    /// Ends when a body may be read. What it returns ends if the token is refused after that.
+    /// Ends when a body may be read, or its request's `time_is_up`. What it returns ends if the token
+    /// is refused after that.
     pub async fn check(
         self: &Arc<Self>,
         headers: &HeaderMap,
+        time_is_up: Pin<&mut (dyn Future<Output = ()> + Send + '_)>,
     ) -> Result<impl Future<Output = Error> + use<>, Error> {
         let (this, token) = (self.clone(), headers.get(AUTHORIZATION).cloned());
         let mut awaited = None;
         if self.client.needs_tokens() && !self.was_taken(headers) {
             let mut verdict = Box::pin(self.clone().show(token.clone()));
-            match timeout(PATIENCE, &mut verdict).await {
-                Ok(verdict) => verdict?,
-                Err(_) => awaited = Some(verdict),
+            match timeout(PATIENCE, select(&mut verdict, time_is_up)).await {
+                Ok(Either::Left((verdict, _))) => verdict?,
+                _ => awaited = Some(verdict),
             }
         }
         Ok(async move {

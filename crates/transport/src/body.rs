@@ -67,6 +67,17 @@ pub async fn read(
     Ok(body)
 }
 
+/// Keeps none of it, and leaves its connection fit for the next request.
+pub async fn discard(mut body: impl Body + Unpin, limits: &Limits) {
+    let discard = async {
+        while matches!(body.frame().await, Some(Ok(_))) && !body.is_end_stream() {
+            // A fast uploader must not keep the thread from other queries.
+            tokio::task::yield_now().await;
+        }
+    };
+    within(limits.read_timeout(), discard).await;
+}
+
 /// Gives a body more `patience` each time that enough of it `came` in the last. A trickle gets none,
 /// since it would hold its memory for nothing.
 async fn while_it_comes<F: Future>(

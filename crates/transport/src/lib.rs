@@ -56,6 +56,7 @@ pub use origin::Origin;
 pub use service::Service;
 pub use socket::Io;
 pub use socket::listener::{Listener, Reserved};
+pub use timeout::TIMER_SLACK;
 
 #[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Protocol {

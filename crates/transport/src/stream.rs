@@ -120,8 +120,11 @@ impl<S: ClientIo> Stream<S> {
     }
 
     /// Takes at least one byte and at most `length`: all of them in one piece, if they have come.
+    /// A stranger's pieces are small, since a proxy keeps the first while it checks the token.
     pub fn poll_up_to(&self, cx: &mut Context, length: usize) -> Poll<io::Result<Bytes>> {
         let state = &mut *self.0.lock().unwrap();
+        let is_too_long = length > BUFFER_BYTES && !state.connection.is_authorized();
+        let length = if is_too_long { BUFFER_BYTES } else { length };
         if state.buffer.is_empty() && length < BUFFER_BYTES {
             ready!(state.poll_fill(cx))?;
         }

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use tokio::time::{sleep_until, timeout};
 
+/// A timer may fire this late: tokio rounds it up to a millisecond, and then its sleep as well.
+pub const TIMER_SLACK: Duration = Duration::from_millis(2);
 const STEPS: u32 = 8;
 
 /// A timeout that is taken in steps, so that a pause of any length uses up only one of them.

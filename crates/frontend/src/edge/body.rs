@@ -11,9 +11,9 @@ use tailcut_transport::digest::ContentDigest;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::memory::Memory;
 use tailcut_transport::triage::wait_turn;
-use tailcut_transport::{HiddenTimeouts, MAX_TIMEOUT, Origin};
+use tailcut_transport::{HiddenTimeouts, MAX_TIMEOUT, Origin, TIMER_SLACK};
 
-use super::workers::{TIMER_SLACK, Work, busy};
+use super::workers::{Work, busy};
 use super::{Caller, Edge};
 
 /// Hashing this much takes tens of microseconds, and stays on the runtime's thread.

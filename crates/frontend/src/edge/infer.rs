@@ -7,6 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tailcut_bundle::Input;
 use tailcut_core::frontend::{Cause, Miss};
+use tailcut_transport::TIMER_SLACK;
 use tailcut_transport::error::Error;
 use tokio::time::timeout_at;
 
@@ -15,7 +16,7 @@ use super::reply::Reply;
 use super::request::{Request, Target};
 use super::selection::Sizes;
 use super::trial::TrialEntry;
-use super::workers::{TIMER_SLACK, Work};
+use super::workers::Work;
 use super::{Caller, Edge};
 use crate::dispatch::{self, Prediction, RowCounts};
 

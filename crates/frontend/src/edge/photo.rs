@@ -14,13 +14,14 @@ use tailcut_core::Digest;
 use tailcut_core::frontend::{Cause, LeastTimes, Priority, Refusal, Tenant};
 use tailcut_photo::{Photo, PhotoError};
 use tailcut_transport::MAX_TIMEOUT;
+use tailcut_transport::TIMER_SLACK;
 use tailcut_transport::error::{Error, Reason};
 use tokio::sync::OnceCell;
 use tokio::time::timeout_at;
 
 use super::pixels::Need;
 use super::request::Request;
-use super::workers::{TIMER_SLACK, Work, busy};
+use super::workers::{Work, busy};
 use super::{Caller, Edge, Settings};
 
 /// Photos that take longer than these have queues of their own. The first is above a 1080p

@@ -19,6 +19,7 @@ use tailcut_core::frontend::{Cause, Tenant};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
+use tailcut_transport::TIMER_SLACK;
 use tailcut_transport::error::Error;
 use tailcut_transport::triage::wait_turn;
 
@@ -29,8 +30,6 @@ const LINGER: (Duration, Duration) = (Duration::from_millis(50), Duration::from_
 const SMALL_NICENESS: i32 = 5;
 /// Each waiting job also holds a connection's buffers, which `--max-buffered-mb` does not count.
 const MOST_WAITING: usize = 256;
-/// A timer may fire this late: tokio rounds it up to a millisecond, and then its sleep as well.
-pub const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 /// Starts the workers. That takes locks which one of low priority holds while it ends, so the runtime's
 /// thread must not do it.

@@ -150,6 +150,12 @@ pub fn peek(message: &[u8]) -> Peeked {
     Peeked { model: request.model_name, version: request.model_version, id: request.id, timeout }
 }
 
+/// The same for the start of a [`framed`] message, which has this `encoding` if it is compressed.
+pub fn peek_start(framed: &Bytes, encoding: Encoding) -> Peeked {
+    let encoding = if framed.first() == Some(&0) { Encoding::Identity } else { encoding };
+    peek(&encoding.start_of(&framed.slice(PREFIX_BYTES.min(framed.len())..)))
+}
+
 /// The `timeout` of a [`framed`] message, or that it has none, unless it is compressed.
 pub(crate) fn timeout_in(framed: &[u8]) -> Option<Option<Duration>> {
     let is_plain = framed.len() > PREFIX_BYTES && framed[0] == 0;

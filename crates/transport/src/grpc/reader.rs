@@ -10,7 +10,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::task::AtomicWaker;
 use hyper::HeaderMap;
 
-use super::{PREFIX_BYTES, RequestBody, peek, timeout_in};
+use super::{PREFIX_BYTES, RequestBody, peek_start, timeout_in};
 use crate::body::{Encoding, too_large};
 use crate::connection::Connection;
 use crate::error::Error;
@@ -144,8 +144,7 @@ impl<B: RequestBody> Reader<B> {
 
     /// Encoders put the `id` before the tensors, so the start of a compressed message will do.
     fn id_of(&self, framed: &Bytes) -> String {
-        let encoding = if framed[0] == 0 { Encoding::Identity } else { self.encoding };
-        peek(&encoding.start_of(&framed.slice(PREFIX_BYTES..))).id
+        peek_start(framed, self.encoding).id
     }
 
     fn next_length(&self) -> usize {

@@ -11,14 +11,13 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http_body_util::BodyExt;
-use hyper::body::Body as _;
 use hyper::{Method, StatusCode, Version};
 use memchr::memmem;
 use tailcut_core::frontend::Cause;
 
 use self::body::{Body, Progress};
 use self::head::Head;
+use crate::body::discard;
 use crate::connection::{Activity, Connection};
 use crate::error::{Error, Reason};
 use crate::gate::Turn;
@@ -167,15 +166,9 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
         written.map_or(After::Close, |()| after)
     }
 
-    async fn refuse(&self, mut body: Body<'_, T>, refusal: Error) -> Response {
+    async fn refuse(&self, body: Body<'_, T>, refusal: Error) -> Response {
         self.service.turned_away(&refusal);
-        let discard = async {
-            while matches!(body.frame().await, Some(Ok(_))) && !body.is_end_stream() {
-                // A fast uploader must not keep the thread from other queries.
-                tokio::task::yield_now().await;
-            }
-        };
-        within(self.limits.read_timeout(), discard).await;
+        discard(body, self.limits).await;
         describe(&refusal)
     }
 
