@@ -15,6 +15,7 @@ from open_bugs import final_check, open_bug
 from processes import with_descendants
 from secured import Secured
 from test_trials import failing_on_trousers
+from test_upgrade import previous  # noqa: F401
 
 
 def test_a_rollout_ends_though_its_command_is_killed_or_detaches(tmp_path):
@@ -135,6 +136,21 @@ def test_a_rollout_whose_token_is_replaced_says_so_and_can_be_carried_on(tmp_pat
         assert "rolled out" in fleet.admin(*start) and not is_reported()
 
 
+@open_bug("no process is left whose token may change a version")
+def test_a_rollout_ends_though_its_token_is_replaced(tmp_path):
+    def has_ended_or_stopped():
+        return not rollout_of(fleet) or "run its command again" in str(fleet.status()["warnings"])
+
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        fleet.admin("deploy", SECOND)
+        with frozen(*(it["process"].pid for it in fleet.servers)):
+            fleet.admin("rollout", "start", "2", "--hold-s=0", "--detach")
+            replace_the_token(fleet)
+        wait_until(has_ended_or_stopped, "the rollout")
+        final_check(not rollout_of(fleet), rollout_of(fleet))
+
+
 def test_a_nodes_key_makes_no_version_serve_by_replaying_an_order(tmp_path, images):
     """An old disk with no old node left is what a restore looks like, once etcd's log has grown."""
     with ExitStack() as stack:
@@ -213,12 +229,20 @@ def test_a_command_that_never_reached_the_store_leaves_no_process(tmp_path):
         assert "cannot use etcd" in failed.stderr and not fleet.standbys()
 
 
+def serving(fleet) -> dict:
+    memories = {it["name"]: it.get("memories") for it in fleet.status()["nodes"]}
+    return {name: it["fashion"]["serving"] for name, it in memories.items() if it}
+
+
+def version_of_a_new_server_after_a_loss(fleet) -> str:
+    put_the_backup_back(fleet)
+    wait_until(lambda: "has lost orders" in str(fleet.status()["warnings"]), "the nodes")
+    fleet.start_server("--name=new")
+    return wait_until(lambda: serving(fleet).get("new"), "its report")
+
+
 @open_bug("a node's word must not change a version, and nobody signs a rollout's steps")
 def test_the_lost_steps_of_a_rollout_hold_for_later_nodes(tmp_path):
-    def serving() -> dict:
-        memories = {it["name"]: it.get("memories") for it in fleet.status()["nodes"]}
-        return {name: it["fashion"]["serving"] for name, it in memories.items() if it}
-
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
         fleet.admin("deploy", SECOND)
@@ -226,26 +250,41 @@ def test_the_lost_steps_of_a_rollout_hold_for_later_nodes(tmp_path):
             fleet.admin("rollout", "start", "2", "--hold-s=0", "--detach")
             with frozen(fleet.etcd.pid):
                 fleet.shell("cp -R default.etcd backup")
-        wait_until(lambda: set(serving().values()) == {"2"}, "the rollout")
+        wait_until(lambda: set(serving(fleet).values()) == {"2"}, "the rollout")
         fleet.kill_standbys()
-        put_the_backup_back(fleet)
-        wait_until(lambda: "has lost orders" in str(fleet.status()["warnings"]), "the nodes")
-        fleet.start_server("--name=new")
-        seen = wait_until(lambda: serving().get("new"), "its report")
+        seen = version_of_a_new_server_after_a_loss(fleet)
+        final_check(seen == "2", seen)
+
+
+@open_bug("a node's word must not change a version, and release 0.4 signs no order")
+def test_so_does_a_lost_order_of_the_previous_release(tmp_path, previous):  # noqa: F811
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        fleet.admin("deploy", SECOND)
+        with frozen(fleet.etcd.pid):
+            fleet.shell("cp -R default.etcd backup")
+        order = [previous, "rollout", "start", "2", "--hold-s=0", "--cluster-tls=operator"]
+        fleet.run(*order, TAILCUT_ADMIN_TOKEN=fleet.admin_token).check_returncode()
+        wait_until(lambda: set(serving(fleet).values()) == {"2"}, "the rollout")
+        seen = version_of_a_new_server_after_a_loss(fleet)
         final_check(seen == "2", seen)
 
 
 @open_bug("etcd's roles are by kind of node")
-@pytest.mark.parametrize("erased", [None, "server", "frontend"])
-def test_a_nodes_key_cannot_make_a_withdrawal_pass_for_done(tmp_path, erased):
-    """It reports the frontend as ended, or erases the records of its own kind."""
+@pytest.mark.parametrize(
+    "kind, steps",
+    [("server", "end"), ("server", "erase"), ("frontend", "erase"), ("server", "erase end")],
+)
+def test_a_nodes_key_cannot_make_a_withdrawal_pass_for_done(tmp_path, kind, steps):
+    """It reports the frontend as ended, erases the records of its own kind, or does both."""
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
         [frontend] = [it for it in fleet.status()["nodes"] if it["kind"] == "frontend"]
         with frozen(*(it["process"].pid for it in [*fleet.servers, fleet.frontend])):
             end = ["put", f"/tailcut/reports/server-[ended]{frontend['process']}", "{}"]
-            erasure = ["del", "--prefix", f"/tailcut/reports/{erased}-"]
-            assert fleet.etcdctl(erased or "server", *(erasure if erased else end)).returncode == 0
+            erasure = ["del", "--prefix", f"/tailcut/reports/{kind}-"]
+            for step in steps.split():
+                assert fleet.etcdctl(kind, *{"end": end, "erase": erasure}[step]).returncode == 0
             order = [TAILCUT, "undeploy", "fashion", "--force", "--cluster-tls=operator"]
             done = fleet.run(*order, TAILCUT_ADMIN_TOKEN=fleet.admin_token)
         assert done.returncode == 0 or "may go on answering" in done.stderr
