@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
@@ -15,11 +15,16 @@ use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::relay::{Inventory, Versions};
 use tokio::sync::watch;
 
+/// A version that takes longer than this to replace a lost one is not waited for.
+const LONGEST_RELOAD: Duration = Duration::from_secs(3);
+
 /// The models that a frontend offers. Clones share one list, which is replaced as a whole, so a
 /// request never sees half of a change.
 #[derive(Clone, Default)]
 pub struct Catalog {
     contents: Arc<ArcSwap<Contents>>,
+    /// By the same names as the `deadlines`.
+    pub reloads: Arc<watch::Sender<BTreeMap<String, Reload>>>,
     /// The default deadlines that have been configured, by model. Proxies must hear of a change.
     pub deadlines: Arc<watch::Sender<BTreeMap<String, Option<Duration>>>>,
     /// Likewise.
@@ -31,6 +36,14 @@ struct Contents {
     models: BTreeMap<String, Arc<Model>>,
     /// Deployed, but with no version loaded here.
     missing: Vec<String>,
+}
+
+/// A model whose version has just gone, as in a restore, before the next has been loaded.
+#[derive(Clone, Copy)]
+pub struct Reload {
+    pub expected_by: Instant,
+    /// The default that it had, if one was configured.
+    pub deadline: Option<Duration>,
 }
 
 /// The versions of one model.
@@ -115,10 +128,21 @@ impl Catalog {
         let oldest = models.iter().filter(|it| it.is_oldest).map(|it| (String::new(), it));
         let all = models.iter().map(|it| (name(it), it)).chain(oldest);
         let new = BTreeMap::from_iter(all.map(|(name, it)| (name, it.defaults.deadline())));
+        let before = self.deadlines.borrow().clone();
         self.deadlines.send_if_modified(|old| std::mem::replace(old, new) != *old);
+        let expected_by = Instant::now() + LONGEST_RELOAD;
+        let mut reloads = self.reloads.borrow().clone();
+        reloads.extend(
+            before.into_iter().map(|(it, deadline)| (it, Reload { expected_by, deadline })),
+        );
+        let lacks_oldest = !missing.is_empty() && !models.iter().any(|it| it.is_oldest);
+        reloads.retain(|name, _| missing.contains(name) || name.is_empty() && lacks_oldest);
+        // A reload begins before its model goes, and ends after that is back.
+        self.reloads.send_modify(|it| it.extend(reloads.clone()));
         let named = |served: &Served| (name(served), Arc::new(Model::new(served)));
         let (models, missing) = (models.iter().map(named).collect(), missing.to_vec());
         self.contents.store(Arc::new(Contents { models, missing }));
+        self.reloads.send_replace(reloads);
     }
 
     /// Follows [`replace`](Self::replace), with the settings of the models that there are or were.

@@ -28,6 +28,7 @@ mod photo;
 mod pixels;
 mod receipt;
 mod relay;
+mod reload;
 mod reply;
 mod request;
 mod retrial;

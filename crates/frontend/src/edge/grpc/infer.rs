@@ -36,6 +36,11 @@ pub(super) async fn answer(
     caller: &mut Caller,
     encode: Encode,
 ) -> Result<Bytes, Error> {
+    let named = || {
+        let Peeked { model, timeout, .. } = peek(&message);
+        (model, timeout)
+    };
+    edge.wait_for_reload(caller, named).await;
     let size = if message.len() <= SMALL_BYTES { Work::Tensor } else { Work::LargeTensor };
     let work = (message.len() > LIGHT_BYTES).then_some(size);
     let (catalog, whole, entry) =

@@ -28,7 +28,8 @@ use tailcut_transport::body::Encoding;
 use tailcut_transport::digest::ContentDigest;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::http::{
-    JSON_LENGTH, Response, describe, has_all_json, longest_timeout, peek_timeout, to_json,
+    JSON_LENGTH, Response, describe, has_all_json, listed_models, longest_timeout, peek_timeout,
+    to_json,
 };
 use tailcut_transport::{Origin, Service};
 
@@ -161,6 +162,13 @@ async fn answer(
     if route.infers() {
         check_headers(&head.headers)?;
         encoding = Encoding::from_header(head.headers.get(CONTENT_ENCODING))?;
+        let peek = || {
+            let model = route.model.map(Into::into).or(listed_models(head)).unwrap_or_default();
+            // For all that we know, a `timeout` that does not show is short.
+            let hidden = (encoding != Encoding::Identity).then_some(Duration::ZERO);
+            (model.into(), peek_timeout(head, &encoding.start_of(&body)).or(hidden))
+        };
+        edge.wait_for_reload(caller, peek).await;
         if let (Action::Infer, Some(model)) = (route.action, route.model) {
             head.uri.query().map_or(Ok(()), check_query)?;
             let found = edge.target(model, route.version, caller.earlier_bundle(0));

@@ -1,0 +1,50 @@
+"""A frontend that has lost a model's version, and has yet to load the next."""
+
+import itertools
+import json
+import shutil
+import time
+
+from bare_grpc import INFERENCE, BareGrpc, infer_message
+from clients import INFER, connect, json_request, post_head, read_response, request
+from fleets import DEMO_BUNDLE, copy_of, frozen, wait_until
+from test_catching_up import etcd  # noqa: F401
+
+
+def test_a_malformed_request_is_told_so_during_a_short_reload(nodes, etcd, images):  # noqa: F811
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.server(lanes=2)).ready()
+    etcd.back_up()
+    cache, versions = nodes.folder / "frontend-cache", map(str, itertools.count(2))
+    usual = nodes.environment
+    nodes.environment = usual | {"TAILCUT_CACHE": str(cache)}
+    fleet = nodes.frontend()
+    nodes.environment = usual
+    cropped = images[:1, :, :27]
+    body = json.dumps(json_request(cropped)).encode()
+
+    def is_unloaded() -> bool:
+        hasty = json_request(cropped, {"timeout": 1})
+        return "has not loaded" in request(fleet, INFER, hasty)[1]["error"]
+
+    def reasons_in_a_restore() -> set[str]:
+        wait_until(lambda: request(fleet, INFER, json_request(images[:1]))[0] == 200, "an answer")
+        # After one rollout, the first version would stay loaded for a rollback.
+        for version in itertools.islice(versions, 2):
+            nodes.run("deploy", copy_of(DEMO_BUNDLE, nodes.folder / version, version=version))
+            nodes.run("rollout", "start", version, "--hold-s=0")
+        with frozen(*fleet.pids("frontends"), server.process.pid):
+            shutil.rmtree(cache)
+            cache.touch()
+            etcd.lose_data()
+        wait_until(is_unloaded, "the restore")
+        with connect(fleet.http) as connection, BareGrpc(fleet.grpc) as client:
+            connection.sendall(post_head(len(body)) + body)
+            call = client.call(f"{INFERENCE}/ModelInfer", infer_message(cropped))
+            time.sleep(0.05)
+            assert is_unloaded()
+            cache.unlink()
+            return {read_response(connection)[1]["reason"], client.ending(call)["reason"]}
+
+    # On a busy machine, a load may take longer than requests wait for it.
+    assert any(reasons_in_a_restore() == {"bad_input"} for _ in range(4))
