@@ -196,7 +196,7 @@ def test_a_model_is_not_called_unknown_if_only_background_work_has_heard_of_it(
             return request(proxy, "/v2/models/fashion", None, shown, "GET")[0]
 
         with frozen(*current.pids("frontends")):
-            wait_until(lambda: status() == 404, "the frontend that is behind")
+            wait_until(lambda: status() == 503, "the frontend that is behind")
             ready = "tailcut_proxy_frontends_ready"
             wait_until(lambda: status() and counter(proxy.http, ready) == 1, "the silence")
             # Its link is given up, and the next has shown no token.
@@ -239,3 +239,25 @@ def test_a_request_that_is_retried_after_a_refusal_keeps_its_version(nodes, imag
             # Or the two would choose in step.
             request(frontends[0], INFER, json_request(image))
     assert chosen[::2] == chosen[1::2]
+
+
+def test_a_model_is_not_called_unknown_while_a_frontend_has_been_frozen_from_the_start(
+    start_fleet, tmp_path
+):
+    current = start_fleet(policy="plain")
+    behind = start_fleet(bundle=copy_of(DEMO_BUNDLE, tmp_path / "old", model="old"))
+
+    def status(name: str) -> int:
+        return request(proxy, f"/v2/models/{name}", method="GET")[0]
+
+    with ExitStack() as stack:
+        with frozen(*current.pids("frontends")):
+            proxy = stack.enter_context(running_proxy([current.http, behind.http]))
+            wait_until(lambda: status("old") == 200, "the frontend that is behind")
+            assert 404 not in [status(it) for it in ["fashion", "old/versions/2"] * 15]
+        wait_until(lambda: (status("fashion"), status("absent")) == (200, 404), "its word")
+
+
+def test_a_name_is_unknown_though_nothing_listens_at_a_listed_address(fleet):
+    with running_proxy([fleet.http, f"{own_host()}:8000"]) as proxy:
+        wait_until(lambda: request(proxy, "/v2/models/absent", method="GET")[0] == 404, "a 404")

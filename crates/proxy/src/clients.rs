@@ -10,7 +10,7 @@ use std::time::Duration;
 use tailcut_core::client::Stats;
 use tailcut_transport::MAX_TIMEOUT;
 
-use crate::driver::Driver;
+use crate::driver::{Driver, wait_for_frontends};
 use crate::names::Found;
 
 /// The bounds between classes of requests and responses. Above the first, none waits behind another
@@ -59,6 +59,17 @@ impl Clients {
     /// A frontend that has this model, and this `version` unless that is empty, as it last told any of them.
     pub fn holder_of(&self, model: &str, version: &str) -> Option<Arc<str>> {
         self.in_use().find_map(|it| it.holder_of(model, version))
+    }
+
+    /// A silent frontend that may have this model, since it has never said which it has. A silence may
+    /// be a hiccup, so this spends a little of the time that is `left` on it.
+    pub async fn unheard(&self, model: &str, left: Duration) -> Option<Arc<str>> {
+        let find = || {
+            let mut silent = self.in_use().flat_map(|it| it.silent());
+            silent.find(|address| !self.in_use().any(|it| it.can_tell(address, model)))
+        };
+        wait_for_frontends(left / 8, || find().is_some()).await;
+        find()
     }
 
     pub fn set_frontends(&self, found: Found) {

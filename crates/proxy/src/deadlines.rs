@@ -34,13 +34,21 @@ impl KnownDeadlines {
 
     /// The address of a frontend that has this model, or this version of it, for all we know.
     pub fn holder_of(&self, model: &str, version: &str) -> Option<Arc<str>> {
-        let stocks = self.had.values().filter_map(|(_, stocks)| stocks.get(model));
-        let undeployed_at = stocks.filter(|it| it.versions.is_empty()).map(|it| it.epoch).max();
-        let name = (model.into(), version.into());
+        let (name, undeployed_at) = ((model.into(), version.into()), self.undeployed_at(model));
         let mut holders = self.had.iter().filter(|(_, (names, stocks))| {
             names.contains(&name) && stocks.get(model).map(|it| it.epoch) >= undeployed_at
         });
         holders.next().map(|(address, _)| address.clone())
+    }
+
+    /// Whether this frontend has ever named its models, or any has said that this one was undeployed.
+    pub fn can_tell(&self, address: &str, model: &str) -> bool {
+        self.had.contains_key(address) || self.undeployed_at(model).is_some()
+    }
+
+    fn undeployed_at(&self, model: &str) -> Option<u64> {
+        let stocks = self.had.values().filter_map(|(_, stocks)| stocks.get(model));
+        stocks.filter(|it| it.versions.is_empty()).map(|it| it.epoch).max()
     }
 
     pub fn hear(&mut self, link: LinkId, address: &str, said: (Deadlines, Inventory)) {

@@ -27,6 +27,14 @@ use crate::names::Found;
 /// How long to wait for frontends that neither answer nor refuse.
 const CONNECT_PATIENCE: Duration = Duration::from_millis(250);
 
+/// Waits while they `owe_word`, and this long at `most`.
+pub async fn wait_for_frontends(most: Duration, owe_word: impl Fn() -> bool) {
+    let until = now() + most.min(CONNECT_PATIENCE);
+    while owe_word() && now() < until {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}
+
 /// What the core's client carries for us, and never looks into.
 pub struct Relayed;
 
@@ -143,6 +151,17 @@ impl Driver {
         self.state.lock().unwrap().deadlines.holder_of(model, version)
     }
 
+    /// Whether we have had word of what this frontend has of this model.
+    pub fn can_tell(&self, address: &str, model: &str) -> bool {
+        self.state.lock().unwrap().deadlines.can_tell(address, model)
+    }
+
+    /// The frontends that neither speak nor fail a connection, and so may be paused or cut off.
+    pub fn silent(&self) -> Vec<Arc<str>> {
+        let State { core, troubles, .. } = &*self.state.lock().unwrap();
+        core.out_of_reach().filter(|it| !troubles.contains_key(*it)).cloned().collect()
+    }
+
     /// Whether the frontends ask for tokens.
     pub fn needs_tokens(&self) -> bool {
         self.dialing.needs_tokens || self.dialing.heard_of_tokens.load(Relaxed)
@@ -160,10 +179,7 @@ impl Driver {
 
     /// Ends once every frontend has answered or refused, or it has waited this long at `most`.
     pub async fn connected(&self, most: Duration) {
-        let until = now() + most.min(CONNECT_PATIENCE);
-        while self.status().is_connecting && now() < until {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
+        wait_for_frontends(most, || self.status().is_connecting).await;
     }
 
     pub fn status(&self) -> Status {

@@ -24,7 +24,9 @@ use tailcut_transport::grpc::stream::{Reader, Received};
 use tailcut_transport::grpc::{CallBody, Peeked};
 use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::RequestHead;
-use tailcut_transport::{Due, HiddenTimeouts, Limits, Origin, Protocol, Service, grpc, http};
+use tailcut_transport::{
+    Due, HiddenTimeouts, Limits, Origin, Protocol, Service, TIMER_SLACK, grpc, http,
+};
 
 use crate::clients::{Clients, Kind};
 use crate::driver::Driver;
@@ -271,11 +273,10 @@ impl Proxy {
         if let Some((_, version)) =
             unknown.iter().find(|(why, _)| reason.is_some_and(|it| it == why.word()))
             && !model.is_empty()
-            && let Some(holder) = self.clients.holder_of(&model, version)
         {
-            let name = if version.is_empty() { model } else { format!("{model}/{version}") };
-            let advice = format!("frontend {holder} has `{name}`, but has not answered; retry");
-            return Err(Error::unavailable(advice));
+            let left =
+                timeout.unwrap_or(usual).saturating_sub(origin.arrived.elapsed() + TIMER_SLACK);
+            Box::pin(self.confirm_unknown(&model, version, left)).await?;
         }
         response.body = self.memory.hold_response(response.body)?;
         if reason.is_none() {
@@ -286,6 +287,25 @@ impl Proxy {
         let frontend = HeaderValue::from_str(&frontend).expect("an address is plain text");
         response.headers.insert(&FRONTEND, frontend);
         Ok(*response)
+    }
+
+    /// Fails if a frontend that has not answered may have this model, or this `version` unless that is empty.
+    async fn confirm_unknown(
+        &self,
+        model: &str,
+        version: &str,
+        left: Duration,
+    ) -> Result<(), Error> {
+        let unheard = self.clients.unheard(model, left).await;
+        let name = if version.is_empty() { model.into() } else { format!("{model}/{version}") };
+        Err(Error::unavailable(match (self.clients.holder_of(model, version), unheard) {
+            (Some(it), _) => format!("frontend {it} has `{name}`, but has not answered; retry"),
+            (None, Some(it)) => format!(
+                "the frontends that answered have no `{name:.128}`, but {it} is silent and may have \
+                 it; check the name, or retry"
+            ),
+            (None, None) => return Ok(()),
+        }))
     }
 
     /// A frontend may have taken its token since the acceptor looked.

@@ -224,6 +224,11 @@ impl Frontends {
         self.connected.iter().map(move |frontend| frontend.health(now))
     }
 
+    pub fn out_of_reach(&self) -> impl Iterator<Item = &Arc<str>> {
+        let is_out = |it: &&Frontend| it.wanted && !matches!(it.state, State::Up { .. });
+        self.connected.iter().filter(is_out).map(|it| &it.address)
+    }
+
     /// The calls that are on the network, for all we know. Those for a frozen frontend are not.
     pub fn calls_in_transit(&self, now: Time) -> usize {
         let heard = self

@@ -15,6 +15,7 @@ mod round_trip;
 mod window;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use api::{Action, CallId, Event, FromClient, FromFrontend, Payload, Reply, Stats, Status};
@@ -171,6 +172,11 @@ impl<C: Payload> Client<C> {
             is_connecting: healths().any(|health| health == Health::Connecting),
             stats: self.stats,
         }
+    }
+
+    /// The listed frontends that are silent, or have no connection yet.
+    pub fn out_of_reach(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.frontends.out_of_reach()
     }
 
     fn hear(&mut self, link: LinkId, message: FromFrontend<C>, now: Time) {
