@@ -126,6 +126,15 @@ def asks_for_the_form(nodes, *arguments) -> bool:
     return bool(result.returncode)
 
 
+def leaves_the_form_open(nodes, *arguments) -> bool:
+    stored = set(nodes.folder.glob("store/bundles/*/manifest.json"))
+    said = nodes.run("deploy", *arguments).stderr
+    [new] = set(nodes.folder.glob("store/bundles/*/manifest.json")) - stored
+    is_open = json.loads(new.read_text())["output"].get("may_be_tags", False)
+    assert is_open == ("`--form tag-logits`" in said)
+    return is_open
+
+
 def test_a_taggers_bare_logits_are_not_taken_for_a_classifiers(nodes, tmp_path):
     model = write_tagger(tmp_path / "m.onnx", "Identity")
     assert "`--form tag-logits`" in nodes.run("deploy", model).stderr
@@ -148,14 +157,12 @@ def test_a_taggers_bare_logits_are_not_taken_for_a_classifiers(nodes, tmp_path):
     assert refused.returncode and "`--form tag-logits`" in refused.stderr
 
 
-@open_bug("doubting it would take the scores from a retrained classifier's clients")
 def test_nor_are_they_as_a_new_version_of_a_classifier(nodes, tmp_path):
     model = write_tagger(tmp_path / "m.onnx", "Identity")
     nodes.run("deploy", model, program=PREVIOUS)
-    nodes.run("deploy", model, "--version=2")
-    stored = (json.loads(it.read_text()) for it in tmp_path.glob("store/bundles/*/manifest.json"))
-    [output] = (it["output"] for it in stored if it["version"] == "2")
-    final_check(output.get("may_be_tags", False), output)
+    assert asks_for_the_form(nodes, model, "--version=2")
+    assert "left as it is" in nodes.run("deploy", model, "--version=2", "--if-new").stdout
+    nodes.run("deploy", model, "--version=2", "--form=tag-logits")
 
 
 @pytest.mark.parametrize(
@@ -183,30 +190,25 @@ def test_timms_configuration_does_not_show_a_tagger_to_be_a_classifier(
         config["label_names"] = [first_label, *(f"label {it}" for it in range(1, classes))]
     (tmp_path / "config.json").write_text(json.dumps(config))
     model = bare_ending_in(tmp_path / "m.onnx", ending, ["logits"])
-    assert asks_for_the_form(nodes, model) == bool(Model(model).outputs.needs_form) == is_in_doubt
+    assert leaves_the_form_open(nodes, model) == Model(model).form.may_be_tags == is_in_doubt
     (own := tmp_path / "tags.txt").write_text("".join(f"tag {it}\n" for it in range(classes)))
-    assert asks_for_the_form(nodes, model, "--version=2", "--labels", own) == bool(level)
+    assert leaves_the_form_open(nodes, model, "--name=own", "--labels", own) == bool(level)
     for labels in own, own.read_text().splitlines():
-        assert bool(Model(model, labels=labels).outputs.needs_form) == bool(level)
+        assert Model(model, labels=labels).form.may_be_tags == bool(level)
 
 
 def test_nor_does_that_of_the_classifier_that_it_was_made_from(nodes, tmp_path):
     recipe = {"input_size": [3, 12, 12]}
     config = {"architecture": "resnet18", "num_classes": 1000, "pretrained_cfg": recipe}
     (tmp_path / "config.json").write_text(json.dumps(config))
-    assert asks_for_the_form(nodes, model := write_tagger(tmp_path / "m.onnx", "Identity"))
-    nodes.run("deploy", model, "--form=tag-logits")
-    assert "left as it is" in nodes.run("deploy", model, "--version=2", "--if-new").stdout
+    assert leaves_the_form_open(nodes, write_tagger(tmp_path / "m.onnx", "Identity"))
 
 
 def test_a_bare_version_of_a_classifier_keeps_its_probabilities(nodes, tmp_path):
     nodes.run("deploy", DEMO_BUNDLE)
-    nodes.run(
-        "deploy",
-        shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path),
-        "--name=fashion",
-        "--version=bare",
-    )
+    bare = shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path), "--name=fashion", "--version=bare"
+    assert asks_for_the_form(nodes, *bare)
+    nodes.run("deploy", *bare, "--form=logits")
     nodes.server().ready()
     fleet = nodes.frontend()
     before = request(fleet, "/classify?exact_only=true", PHOTO)[1]
@@ -226,6 +228,13 @@ def test_so_does_a_bundles_own_model(nodes):
         for name in ["fashion", "bare"]
     )
     assert bare == bundled
+
+
+def test_a_bundle_of_unknown_form_does_not_vouch_for_its_model(nodes, tmp_path):
+    assert leaves_the_form_open(nodes, write_tagger(tmp_path / "m.onnx", "Identity"))
+    [model] = nodes.folder.glob("store/bundles/*/model.onnx")
+    assert leaves_the_form_open(nodes, model, "--name=again")
+    assert Model(model).form.may_be_tags
 
 
 def test_an_embedding_that_is_named_is_the_only_output_served(nodes, tmp_path, images):

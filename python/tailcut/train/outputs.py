@@ -23,8 +23,6 @@ class Outputs:
     """The manifest's `other_outputs`."""
     notes: list[str]
     """What the user should know of how they were read."""
-    needs_form: Unusable | None = None
-    """The error, unless the photos show that these logits are a classifier's."""
 
     def spec(self, labels: list[str] | None) -> dict:
         """Its part of the manifest."""
@@ -40,7 +38,8 @@ def read(path: Path, model: bytes, spec: Fields, flags: Fields) -> Outputs:
     a doubt about it is an error."""
     found, notes = executable.read_outputs(path, model, spec, flags)
     if found["doubt"]:
-        raise _unusable(path, found["doubt"])
+        problem, _, hint = found["doubt"].partition("\nhint: ")
+        raise Unusable(f"cannot train for `{path}`: {problem}", hint)
     scores, others = found["scores"], found["others"]
     name, listed = scores["name"], ", ".join(f"`{other['name']}`" for other in others)
     if not scores["classes"]:
@@ -54,11 +53,5 @@ def read(path: Path, model: bytes, spec: Fields, flags: Fields) -> Outputs:
     if others:
         notes.append(f"only `{name}` can be rebuilt: {listed} will be in exact answers only")
     threshold = scores.get("threshold", Form.threshold)
-    needs_form = found["needs_form"] and _unusable(path, found["needs_form"])
     form = Form(scores["form"], threshold, scores.get("may_be_tags", False))
-    return Outputs(name, scores["classes"], form, others, notes, needs_form)
-
-
-def _unusable(path: Path, doubt: str) -> Unusable:
-    problem, _, hint = doubt.partition("\nhint: ")
-    return Unusable(f"cannot train for `{path}`: {problem}", hint)
+    return Outputs(name, scores["classes"], form, others, notes)

@@ -161,8 +161,6 @@ def train(
             f"the code `{code}` adds scores up, and the model gives some too large for that",
             "leave out `--code`",
         )
-    if model.outputs.needs_form and not held_out.shows_classes():
-        raise model.outputs.needs_form
     if model.form.may_be_tags and held_out.shows_classes():
         model.take_as_classifier()
     code = _choose_code(None if weights == "none" else code, model)

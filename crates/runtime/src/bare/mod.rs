@@ -195,16 +195,15 @@ fn describe(
     if input.tensors_only {
         notes.push("it will take tensors only; for photos too, pass `--mean` and `--std`".into());
     }
-    let outputs::Outputs { scores: mut output, others: other_outputs, doubt, needs_form } =
-        outputs::read(
-            &mut session,
-            &graph,
-            &input,
-            &args.outputs,
-            &config,
-            args.labels.as_deref(),
-            notes,
-        )?;
+    let outputs::Outputs { scores: mut output, others: other_outputs, doubt } = outputs::read(
+        &mut session,
+        &graph,
+        &input,
+        &args.outputs,
+        &config,
+        args.labels.as_deref(),
+        notes,
+    )?;
     if output.is_absent() {
         let why = doubt.unwrap_or_else(|| outputs::NO_SCORES.into());
         ensure!(args.labels.is_none(), "{why}");
@@ -227,14 +226,10 @@ fn describe(
         measured: Default::default(),
     };
     let (digest, is_classifier) = stored(&manifest)?;
-    if manifest.output.may_be_tags && is_classifier {
-        manifest.output.may_be_tags = false;
-        notes.push(format!(
-            "taking its logits as a classifier's, since `{}` is deployed as one; if a photo can \
-             have several tags, pass `--form tag-logits`",
-            manifest.model
-        ));
-    }
+    // A classifier's clients need probabilities, so its next version cannot leave its form open.
+    // One that is stored already keeps the form that it was given.
+    let needs_form = manifest.output.may_be_tags && is_classifier;
+    manifest.output.may_be_tags &= !needs_form;
     if let Some(digest) = digest {
         let is_stored = |it: &Manifest| sha256(&to_json(it)).to_string() == digest;
         let mut earlier = manifest.clone();
@@ -250,7 +245,16 @@ fn describe(
             return Ok(earlier);
         }
     }
-    needs_form.map_or(Ok(manifest), |problem| Err(anyhow!(problem)))
+    ensure!(
+        !needs_form,
+        "nothing shows whether `{}` holds a classifier's logits or a tagger's, and the clients of \
+         `{}` may rely on its probabilities\n\
+         hint: pass `--form logits` for one class a photo, or `--form tag-logits` for any number of \
+         tags",
+        manifest.output.name,
+        manifest.model
+    );
+    Ok(manifest)
 }
 
 fn to_json(manifest: &Manifest) -> Vec<u8> {

@@ -47,9 +47,6 @@ pub struct Outputs {
     /// Why it may have class scores though none are taken, with a hint. Tensors need none, so that
     /// is an error only for those who want labels or a parity model.
     pub doubt: Option<String>,
-    /// The error if a configuration leaves open whether its logits are a tagger's. Only what the
-    /// model's files do not hold can lift it.
-    pub needs_form: Option<String>,
 }
 
 pub fn read(
@@ -83,16 +80,8 @@ pub fn read(
         || form::proven(graph, name) != Meaning::Unclear
         || form::cancel_out(&samples[name]);
     // Without photos there is neither `/classify` nor training, so nothing depends on it.
-    let may_be_tags = !is_settled && !input.tensors_only;
-    let needs_form = (may_be_tags && head.is_some()).then(|| {
-        format!(
-            "nothing shows whether `{name}` holds a classifier's logits or a tagger's\n\
-             hint: pass `--form logits` for one class a photo, `--form tag-logits` for any number \
-             of tags, or `--form embedding` for anything else"
-        )
-    });
-    scores.may_be_tags = may_be_tags && head.is_none();
-    Ok(Outputs { others: others(session, &scores, flags, notes)?, scores, doubt, needs_form })
+    scores.may_be_tags = !is_settled && !input.tensors_only;
+    Ok(Outputs { others: others(session, &scores, flags, notes)?, scores, doubt })
 }
 
 /// Fails if the model shows the form to be wrong.

@@ -148,7 +148,7 @@ fn is_bundled_classifier(file: &Path) -> bool {
     let folder = file.parent().filter(|_| file.ends_with(MODEL_FILE));
     folder.and_then(|it| Bundle::open(it).ok()).is_some_and(|bundle| {
         let output = &bundle.manifest().output;
-        !output.is_absent() && output.form == Form::Logits
+        !output.is_absent() && output.form == Form::Logits && !output.may_be_tags
     })
 }
 
