@@ -159,10 +159,29 @@ def test_every_kind_of_file_stays_close_to_pillow_decoding_in_full(tmp_path):
         assert np.abs(found - expected).max() <= (1 if "(" not in name else 4), name
 
 
+def gif_at(corner: tuple, canvas: tuple, **options) -> bytes:
+    frame = picture((61, 50)).quantize(200)
+    file, size = saved("GIF", frame, **options), struct.pack("<2H", *frame.size)
+    file = file.replace(b",\0\0\0\0" + size, b"," + struct.pack("<2H", *corner) + size, 1)
+    return file[:6] + struct.pack("<2H", *canvas) + file[10:]
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"transparency": 77}, {"transparency": 77, "include_color_table": True}]
+)
+def test_a_gifs_margins_have_the_colour_that_pillow_gives_them(tmp_path, options):
+    for corner, canvas in [((40, 30), (203, 151)), ((0, 30), (61, 80)), ((0, 0), (99, 50))]:
+        file = gif_at(corner, canvas, **options)
+        whole = saved("PNG", Image.open(io.BytesIO(file)).convert("RGB"))
+        [found], [expected] = (trained_on(it, SQUEEZE, tmp_path) for it in (file, whole))
+        np.testing.assert_array_equal(found, expected)
+
+
 def test_what_programs_disagree_on_is_refused_with_the_fix(served, tmp_path):
     grey = saved("PNG", Image.fromarray(np.full((9, 9), 30_000, np.uint16)))
     for file, fix in [
         (grey, "send it with 8 bits"),
+        (gif_at((40, 30), (61, 50)), "does not fit its picture"),
         (jpeg_with(exif(6, RATIONAL)), "turn it upright"),
         (b"\0\0\0\x18ftypisom\0\0\0\0isommp41", "send a photo"),
     ]:

@@ -10,6 +10,7 @@ mod file;
 mod fit;
 mod heif;
 mod jpeg;
+mod margins;
 mod meter;
 mod orientation;
 mod partitions;
@@ -290,7 +291,9 @@ impl<'a> Photo<'a> {
                 return jpeg::decode(self.file, self.header, &wanted, allowance, take);
             }
             Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance),
-            Encoding::Gif => self.decode_as(ImageFormat::Gif, self.file, allowance),
+            Encoding::Gif => {
+                margins::paint(self.file, self.decode_as(ImageFormat::Gif, self.file, allowance)?)
+            }
             _ => match Frame::first(self.file) {
                 Some(frame) => self.decode_frame(frame, allowance),
                 None => self.decode_webp(allowance),
