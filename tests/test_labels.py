@@ -7,6 +7,7 @@ import pytest
 from tailcut.train import Unusable
 from tailcut.train.model import Model
 from test_recipes import deployed, saved_model
+from variants import bare_ending_in, widened
 
 NAMES = ["red, scarlet", "lime's green", "bleu pâle"]
 SHAPE = (3, 8, 8)
@@ -103,6 +104,18 @@ def test_a_file_that_leaves_a_doubt_is_refused(nodes, tmp_path, content, phrase)
     assert phrase in said and str(file) in said
     with pytest.raises(Unusable, match=phrase):
         Model(model, mean=0, std=255).read_labels(file)
+
+
+@pytest.mark.parametrize(("form", "first"), [("{}. {}", 1), ("{} - {}", 1), ("{} {}", 0)])
+def test_so_are_numbered_lines_that_are_sorted_as_folders_are(nodes, tmp_path, form, first):
+    model = bare_ending_in(tmp_path / "m.onnx", widened("raw", "y", 12), ["y"])
+    names, file = list("lkjihgfedcba"), tmp_path / "labels"
+    numbered = [form.format(*it) for it in enumerate(names, first)]
+    file.write_text("\n".join(sorted(numbered)))
+    said = nodes.run("deploy", model, "--form=logits", "--labels", file, check=False).stderr
+    assert "or a part of its name" in said and "JSON list" in said
+    file.write_text("\n".join(numbered))
+    assert Model(model, form="logits").read_labels(file) == names
 
 
 @pytest.mark.parametrize(

@@ -163,16 +163,19 @@ fn numbered(lines: &[&str], classes: usize) -> Result<Option<Vec<Numbered>>> {
     // Quantities and ranks can run from 1 too, but only classes are numbered from 0.
     let has_zero = |entries: &[Numbered]| entries.iter().any(|entry| entry.0 == 0);
     let is_plain = |entries: &[Numbered]| has_zero(entries) || entries.is_sorted();
+    // Training sorts a data set's folders as text, so `10. cow` may be the class before `2. dog`.
+    let is_sorted_as_text = |entries: &[Numbered]| lines.is_sorted() && !entries.is_sorted();
     let (entries, is_clear) = if let Some(entries) = read(number_first)? {
         let has_two = lines.iter().filter_map(|line| number_last(line)).count() >= entries.len();
         let has_heading = entries.len() < lines.len();
-        let is_clear = !has_two && (!has_heading || is_plain(&entries));
+        let is_clear =
+            !has_two && (!has_heading || is_plain(&entries)) && !is_sorted_as_text(&entries);
         (entries, is_clear)
     } else if let Some(entries) = read(number_last)? {
         let is_clear = is_plain(&entries);
         (entries, is_clear)
     } else if let Some(entries) = read(spaced)? {
-        let is_clear = has_zero(&entries);
+        let is_clear = has_zero(&entries) && !is_sorted_as_text(&entries);
         (entries, is_clear)
     } else {
         return Ok(None);
