@@ -171,6 +171,9 @@ def test_a_bundle_that_refers_to_another_file_is_refused(nodes, tmp_path, place)
         "secret.bin",
         "wallet.data",
         "model.key",
+        "model.onnx.key",
+        ".onnx_key",
+        ".secrets/model",
     ],
 )
 @pytest.mark.parametrize("is_linked", [False, True])

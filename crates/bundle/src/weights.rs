@@ -21,6 +21,9 @@ const MOST_BYTES: u64 = i32::MAX as u64;
 const MOST_SNIFFED: u64 = 16 << 10;
 const FEWEST_LETTERS: usize = 9;
 const ODD_ONE_IN: usize = 12;
+/// How the names of binary keys and stores of secrets end.
+const SECRETS: [&str; 12] =
+    ["der", "key", "p8", "p12", "pfx", "pk8", "jks", "keystore", "keytab", "gpg", "kdbx", "db"];
 
 const OPERATOR: u32 = 4;
 const RAW_DATA: u32 = 9;
@@ -176,13 +179,21 @@ fn open_beside(model: &Path, name: &Path) -> Result<File> {
         "it takes {name:?} for weights, but that file is text, and may be a secret of yours\n\
          hint: if it is Git LFS's pointer, run `git lfs pull`. Otherwise distrust the model"
     );
+    let is_secret = path.strip_prefix(&folder).is_ok_and(is_named_as_secret);
     ensure!(
-        path.parent() == blobs || is_named_as_weights(&path, &model),
+        !is_secret && (path.parent() == blobs || is_named_as_weights(&path, &model)),
         "it takes {path:?} for weights, but that is not named as its weights are, and may be a \
          secret\nhint: distrust the model. If those are its weights, save it as one file with \
          `onnx.save(onnx.load(FILE), FILE)`"
     );
     Ok(file)
+}
+
+/// Whether it is hidden or named as a key. A model's own key may be named after it.
+fn is_named_as_secret(path: &Path) -> bool {
+    let ending = path.extension().unwrap_or_default();
+    SECRETS.iter().any(|secret| ending.eq_ignore_ascii_case(secret))
+        || path.iter().any(|part| part.as_encoded_bytes().starts_with(b"."))
 }
 
 /// Whether it has a name that exporters give to weights. Any bytes can pass for those, so only the
