@@ -193,6 +193,55 @@ def test_a_lost_order_can_be_given_again(nodes, images):
     assert [answer(it, images[:1]) for it in [fleet, nodes.frontend()]] == ["1", "1"]
 
 
+def test_another_order_does_not_undo_a_lost_cut_in_a_canarys_share(nodes, images):
+    _, fleet = lose_an_order(nodes, ["rollout", "canary", "0"], plan="--manual")
+    wait_until(lambda: reports_of_losses(nodes), "the reports")
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", copy_of(SECOND, nodes.folder / "shoes", model="shoes"))
+    wait_until(lambda: is_ready(fleet.http, "/v2/models/shoes/ready"), "the frontend to read it")
+    assert "2" not in {answer(fleet, it[None]) for it in images[:100]}
+    nodes.run("rollout", "rollback", "--model=fashion")
+    wait_until_noticed(nodes, count=0)
+
+
+@pytest.mark.parametrize("first", [["status"], ["deploy", SECOND], ["rollout", "start", "2"]])
+def test_a_lost_rollback_that_is_given_again_goes_no_further_back(nodes, images, first):
+    _, fleet = on_etcd(nodes)
+    nodes.run("deploy", copy_of(SECOND, nodes.folder / "3", version="3"))
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    keep_disk(nodes)
+    nodes.run("rollout", "start", "3", "--manual")
+    nodes.run("rollout", "rollback")
+    put_disk_back(nodes)
+    wait_until_noticed(nodes)
+    wait_until(lambda: reports_of_losses(nodes), "the reports")
+    nodes.run(*first)
+    wait_until_noticed(nodes, count=0 if "start" in first else 2)
+    assert "rolled back 3 -> 2" in nodes.run("rollout", "rollback").stdout
+    wait_until_noticed(nodes, count=0)
+    assert answer(fleet, images[:1]) == "2"
+
+
+@pytest.mark.parametrize("is_kept", [True, False])
+def test_the_check_fails_while_a_models_first_deploy_is_lost(nodes, is_kept):
+    deploy = ["deploy", copy_of(SECOND, nodes.folder / "shoes", model="shoes")]
+    lose_an_order(nodes, deploy)
+    wait_until_noticed(nodes)
+    assert "has lost `shoes`" in nodes.run("status", "--check", check=False).stderr
+    nodes.run(*(deploy if is_kept else ["undeploy", "shoes", "--force"]))
+    wait_until(lambda: not nodes.run("status", "--check", check=False).returncode, "the check")
+
+
+@open_bug("an order names only the live versions, so no other is seen to be missing")
+def test_another_order_does_not_hide_a_lost_deploy_of_a_further_version(nodes):
+    lose_an_order(nodes, ["deploy", copy_of(SECOND, nodes.folder / "3", version="3")])
+    wait_until(lambda: reports_of_losses(nodes), "the reports")
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.server()).ready()
+    status = nodes.run("status").stdout
+    final_check("version 3" in status or "has lost orders" in server.log.read_text(), status)
+
+
 def test_status_says_how_to_bring_back_a_model_whose_removal_the_store_has_lost(nodes, images):
     _, fleet = lose_an_order(nodes, ["undeploy", "fashion", "--force"])
     order = "rollout start 2 --model fashion --hold-s 0"

@@ -69,15 +69,17 @@ pub async fn rejoin(
         let model = transaction.existing_model()?;
         transaction.settle();
         model.version(version)?;
-        let lost = lost.as_ref().filter(|it| it.current == version);
-        Ok(match lost.and_then(|it| it.outcome.as_ref()) {
-            Some(outcome @ Outcome::Finished { from, .. }) if model.versions.contains_key(from) => {
-                model.settled(version, Some(outcome.clone()))
-            }
-            _ => model.ended_on(version),
-        })
+        Ok(ended_as(lost.as_ref(), &model, version).unwrap_or_else(|| model.ended_on(version)))
     };
     Model::transact(store, name, settle).await.map(drop)
+}
+
+/// The model on `version`, with the outcome of the `lost` rollout if that ended there too.
+fn ended_as(lost: Option<&Model>, model: &Model, version: &str) -> Option<Model> {
+    match lost.filter(|it| it.current == version)?.outcome.as_ref()? {
+        Outcome::Finished { from, .. } if !model.versions.contains_key(from) => None,
+        outcome => Some(model.settled(version, Some(outcome.clone()))),
+    }
 }
 
 /// Before a rollback, if nodes do not follow the record. Lost settings are first given again. If more was
@@ -97,7 +99,13 @@ pub async fn roll_back_again(store: &dyn Store, fleet: &[Report], model: &Model)
         }
     }
     let finish = |transaction: &mut Transaction| {
-        let model = transaction.existing_model()?.roll_back(0).ok().and_then(|it| it.rolled_back());
+        let stored = transaction.existing_model()?;
+        // If the store has lost a whole rollout, its own last one is not the one to undo.
+        let lost = transaction.lost.as_ref().and_then(|it| it.model.as_ref());
+        let lost = lost.filter(|it| it.rollout.is_none() && stored.rollout.is_none());
+        let lost = lost.filter(|it| matches!(it.outcome, Some(Outcome::RolledBack { .. })));
+        let model = ended_as(lost, &stored, &stored.current)
+            .or_else(|| stored.roll_back(0).ok()?.rolled_back());
         transaction.settle();
         model
             .filter(|it| is_theirs(fleet, name, &it.default_version().digest))

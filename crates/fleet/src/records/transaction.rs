@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use super::checksum::Checksum;
 use super::contents::{Contents, settings_of};
 use super::metadata::Metadata;
-use super::model::Model;
+use super::model::{Model, Outcome, Plan};
 use super::order::{History, LostOrder, Order, SignedOrder};
 use super::report::Report;
 use super::settings::Settings;
@@ -200,8 +200,7 @@ impl<'a> Transaction<'a> {
     ) -> Result<Option<String>> {
         let Some(election) = self.election else { return Ok(None) };
         let is_given_again = self.lost.as_ref().is_some_and(|lost| {
-            let digests = |it: &Model| Vec::from_iter(it.live().map(|it| it.digest.clone()));
-            lost.model.as_ref().map(digests) == model.map(digests)
+            lost.model.as_ref().map(effect) == model.map(effect)
                 && (lost.settings.defaults, &lost.settings.placement)
                     == (settings.defaults, &settings.placement)
         });
@@ -259,6 +258,16 @@ impl<'a> Transaction<'a> {
         writes.push((Section::Metadata, StoreKey::KEY, Some(&key)));
         self.store.write_if(&read, &writes).await
     }
+}
+
+/// What orders have made of a model: its live bundles, their shares, and where a rollback would lead.
+fn effect(model: &Model) -> (Vec<&String>, Option<Plan>, Option<&String>) {
+    let way_back = match (&model.rollout, &model.outcome) {
+        (None, Some(Outcome::Finished { from, .. })) => Some(from),
+        _ => None,
+    };
+    let digests = model.live().map(|it| &it.digest).collect();
+    (digests, model.rollout.as_ref().map(|it| it.plan), way_back)
 }
 
 impl Model {

@@ -19,7 +19,18 @@ pub fn is_serving(node: &Report, Version { digest, .. }: &Version, fences: &[Fen
 impl Status {
     /// Why some model's queries are not answered as the store says, if any are not.
     pub fn outage(&self) -> Option<String> {
-        self.models.iter().find_map(|it| self.outage_of(&it.model).or(self.lost_kind(&it.model)))
+        let mut models = self.models.iter().map(|it| &it.model);
+        models.find_map(|it| self.outage_of(it).or(self.lost_kind(it))).or(self.lost_model())
+    }
+
+    /// One that nodes have, and whose record was lost with no order or restore to remove it.
+    fn lost_model(&self) -> Option<String> {
+        let mut kept = (self.nodes.iter())
+            .flat_map(|node| node.foreign.iter().filter(|it| node.epochs.contains_key(*it)));
+        let name = kept.find(|name| self.models.iter().all(|it| it.model.name != **name))?;
+        Some(format!(
+            "the store has lost `{name}`; deploy it again, or run `tailcut undeploy {name} --force`"
+        ))
     }
 
     /// Whether accusations leave it no server, or only one while two must agree.
