@@ -399,7 +399,9 @@ def test_a_lost_canary_that_was_held_is_passed_on(nodes, images):
     lose_an_order(nodes, order)
     wait_until_noticed(nodes)
     wait_until(lambda: reports_of_losses(nodes), "the reports")
-    assert answer(nodes.frontend(), images[:1]) == "1"
+    first = nodes.frontend()
+    seen = wait_until(lambda: {answer(first, images[:1])} - {"unavailable"}, "the server's grace")
+    assert seen == {"1"} and answer(nodes.frontend(), images[:1]) == "1"
 
 
 def restart(etcd):
