@@ -546,3 +546,27 @@ fn a_query_whose_last_server_is_contradicted_goes_back_to_one_that_had_no_room()
     end_jobs(h, &mut |server, _| server == wrong);
     assert_eq!(h.outcome(7), Some(&Outcome::Exact(7)));
 }
+
+#[test]
+fn a_lone_server_that_only_rounds_otherwise_is_not_fenced_beside_a_faulty_one() {
+    const LONE: usize = 0;
+    let mut classes = [Some(CPU); 6];
+    classes[LONE] = Some(GPU);
+    let h = &mut fleet_of(Policy::Plain, &classes);
+    // Each query is at a step, which a nudge crosses too. The fault shows on the lone server's queries.
+    for input in (1..20_000).map(|it| 10 * it) {
+        h.run_until(h.now_ms() + 1, &[]);
+        h.query(input);
+        let is_faulty = h.jobs(input)[0].server == LONE || !h.contradicted.is_empty();
+        h.end_reloads();
+        while let Some(sent) = h.sent.pop() {
+            let tenths = match sent.server {
+                ODD if is_faulty => 50,
+                LONE => 11,
+                _ => 10 + sent.job.input % 2,
+            };
+            h.reply(&sent, sent.job.bundle, tenths * sent.job.input);
+        }
+    }
+    assert_eq!(Vec::from_iter(h.fenced.keys()), [&ODD]);
+}

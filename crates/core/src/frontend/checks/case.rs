@@ -49,6 +49,18 @@ impl<C: Code> Case<C> {
         class.any(|it| !self.code.is_same(self.role, &it.1, own))
     }
 
+    /// Whether the server is in the case only for differing from one of another class, which its own
+    /// class has now shown to be wrong. No nudge has shown that it is too far from the `agreed` output.
+    pub fn excuses(&self, server: ServerId, agreed: &C::Output) -> bool {
+        let [first, second, ..] = &self.answers[..] else { return false };
+        [(first, second), (second, first)].into_iter().any(|(own, other)| {
+            own.0.server == server
+                && !self.differs_from_its_class(own)
+                && self.differs_from_its_class(other)
+                && [&own.1, agreed].iter().all(|it| !self.code.is_same(self.role, &other.1, it))
+        })
+    }
+
     pub fn may_be_harmful(&self) -> bool {
         self.lost >= MOST_LOST
     }

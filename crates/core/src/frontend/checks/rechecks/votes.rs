@@ -86,8 +86,9 @@ impl<C: Code> Rechecks<C> {
             }
         }
         for mut pending in Vec::from_iter(self.pending.extract_if(.., |it| it.awaits(case))) {
-            match pending.own.as_ref().map(|own| pending.numerics.allows(&*case.code, own, agreed))
-            {
+            let is_excused = case.excuses(pending.culprit().server, agreed);
+            let is_sound = |own| is_excused || pending.numerics.allows(&*case.code, own, agreed);
+            match pending.own.as_ref().map(is_sound) {
                 Some(true) => {
                     self.clear(pending);
                     continue;
