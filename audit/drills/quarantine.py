@@ -18,8 +18,6 @@ SHADE = 251
 HARMFUL = np.full((1, 28, 28), SHADE, np.uint8)
 SENT_FOR_S = 300
 AT_FIRST_S = 10
-# From a backend's crash until its server uses it again.
-DOWN_S = 5
 FAULT_S = 150
 FORGIVEN_S = 60
 
@@ -30,7 +28,7 @@ async def crash_backend(fleet: Fleet, proxied=False):
     async def harm(backend):
         fleet.meanwhile(backend.crash())
 
-    await _harm_backends(fleet, harm, proxied, DOWN_S)
+    await _harm_backends(fleet, harm, proxied)
 
 
 async def crash_behind_a_proxy(fleet: Fleet):
@@ -73,7 +71,7 @@ async def heavy(fleet: Fleet):
     watching.cancel()
 
 
-async def _harm_backends(fleet: Fleet, harm, proxied=False, down_s=0):
+async def _harm_backends(fleet: Fleet, harm, proxied=False):
     await fleet.start(backends=True)
     harms, tile = [], fleet.version.tiles(HARMFUL[None], fleet.version.sizes[0])[0]
 
@@ -88,10 +86,10 @@ async def _harm_backends(fleet: Fleet, harm, proxied=False, down_s=0):
     for backend in fleet.backends:
         backend.flaw = flaw
     doors = [await fleet.add_proxy()] if proxied else fleet.frontends
-    await _send_every_second(fleet, doors, harms, down_s)
+    await _send_every_second(fleet, doors, harms)
 
 
-async def _send_every_second(fleet: Fleet, doors: list, harms: list[float], down_s=0):
+async def _send_every_second(fleet: Fleet, doors: list, harms: list[float]):
     traffic = fleet.meanwhile(fleet.traffic(40, doors, fleet.new_image))
     await asyncio.sleep(10)
     began, sent = time.monotonic(), []
@@ -108,14 +106,7 @@ async def _send_every_second(fleet: Fleet, doors: list, harms: list[float], down
     )
     fleet.expect(not any(server.exits for server in fleet.servers), "it must end no server")
     outcomes = await asyncio.gather(*sent)
-    exact = [each for each in outcomes if each.kind == "exact"]
-    # Only a server whose backend it has just crashed can answer it, and that answer must be right.
-    fleet.expect(
-        all(any(each.sent - down_s < at < each.ended for at in harms) for each in exact)
-        and (down_s or not exact),
-        f"it got {tally(outcomes)}",
-    )
-    fleet.outcomes += exact
+    fleet.expect(all(each.kind != "exact" for each in outcomes), f"it got {tally(outcomes)}")
     fleet.check_answers()
 
 

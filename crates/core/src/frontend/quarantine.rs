@@ -59,6 +59,8 @@ pub struct Report<'a> {
     pub flight: &'a Flight,
     /// Whether its input was held to a few jobs. Otherwise one outage can bring any number of reports.
     pub is_one_of_few: bool,
+    /// Whether the model had lately answered its input, when its query came.
+    pub was_answered: bool,
 }
 
 /// What a new query may not have, from the least to the most.
@@ -126,8 +128,18 @@ impl Quarantine {
 
     /// Once the model itself has been harmed, the parity model's reports count too.
     fn blame(&self, input: Fingerprint) -> u32 {
-        let in_parity = || self.crashed.get(&input.in_parity()).map_or(0, |it| it.blame);
-        self.crashed.get(&input).map_or(0, |it| it.blame.saturating_add(in_parity()))
+        if self.crashed.contains_key(&input) { self.all_blame(input) } else { 0 }
+    }
+
+    /// In the model and the parity model together, whichever has been harmed.
+    fn all_blame(&self, input: Fingerprint) -> u32 {
+        let records = [input, input.in_parity()].into_iter().filter_map(|it| self.crashed.get(&it));
+        records.fold(0, |sum, it| sum.saturating_add(it.blame))
+    }
+
+    /// How many lost backends all of its reports come to.
+    pub fn losses(&self, input: impl FnOnce() -> Fingerprint) -> usize {
+        if self.crashed.is_empty() { 0 } else { (self.all_blame(input()) / LOSS) as usize }
     }
 
     fn is_quarantined(&self, input: Fingerprint, now: Time) -> bool {
@@ -145,10 +157,18 @@ impl Quarantine {
     }
 
     /// Whether it would escape a quarantine, were our `jobs` of it and those that hang elsewhere all lost.
-    pub fn allows_one_more(&self, input: Fingerprint, jobs: usize, now: Time) -> bool {
+    /// Unless it `was_answered` lately, what harmed the parity model is expected to harm the model.
+    pub fn allows_one_more(
+        &self,
+        input: Fingerprint,
+        was_answered: bool,
+        jobs: usize,
+        now: Time,
+    ) -> bool {
+        let blame = if was_answered { self.blame(input) } else { self.all_blame(input) };
         let elsewhere = self.heard.get(&input).filter(|it| now < it.hanging_until);
         let jobs = jobs + elsewhere.map_or(0, |it| it.hanging as usize);
-        jobs == 0 || jobs * (LOSS as usize) < FULL_BLAME.saturating_sub(self.blame(input)) as usize
+        jobs == 0 || jobs * (LOSS as usize) < FULL_BLAME.saturating_sub(blame) as usize
     }
 
     /// Replaces the counts of our own jobs that hang.
@@ -172,7 +192,7 @@ impl Quarantine {
     }
 
     pub fn report(&mut self, input: Fingerprint, report: &Report, now: Time) {
-        let Report { why, link, flight, is_one_of_few } = *report;
+        let Report { why, link, flight, is_one_of_few, was_answered } = *report;
         if why == DropReason::Failed {
             if self.failed[0].len() >= MOST_FAILED {
                 self.failed[1] = std::mem::take(&mut self.failed[0]);
@@ -181,6 +201,12 @@ impl Quarantine {
             return;
         }
         let record = self.crashed.entry(input).or_default();
+        // Backends that pause hang every input. Jobs that follow a report have a control, and count in full.
+        let may_be_a_pause = why == DropReason::Lost
+            && was_answered
+            && now >= flight.hangs_at
+            && (record.blame == 0 || flight.sent_at < record.reported_at);
+        let why = if may_be_a_pause { DropReason::Faulty } else { why };
         // Queries that were under way together may have met the same fault.
         let is_same_fault = flight.sent_at < record.reported_at
             && record.job.is_none_or(|(_, job)| job != flight.job)

@@ -444,3 +444,176 @@ fn a_backends_errors_quarantine_an_input_only_once_a_control_backs_one_up() {
     ask_copies(h, 10..11, 1);
     assert_eq!(h.outcome(10), Some(&Outcome::Refused(Refusal::Quarantined)));
 }
+
+/// The server stays in service, as one does whose CPU stands in.
+fn lose(h: &mut Harness, sent: &Sent) {
+    h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Lost });
+}
+
+fn stand_in(h: &mut Harness, sent: &Sent) {
+    h.load.stood_in = true;
+    h.complete(sent);
+    h.load.stood_in = false;
+}
+
+/// Ends every job of the next `ms` in this way, a millisecond after it was sent.
+fn play(h: &mut Harness, ms: u64, mut end: impl FnMut(&mut Harness, &Sent)) {
+    for _ in 0..ms {
+        h.run_until(h.now_ms() + 1, &[]);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| end(h, sent));
+    }
+}
+
+#[test]
+fn backends_that_an_input_crashed_in_parity_queries_count_among_its_four() {
+    for on_cpus_for_s in 1..5 {
+        let (h, mut harmed) = (&mut Harness::with_backends(Policy::Parm, 16, 8), 0);
+        h.warm_up(10);
+        for second in 0..10 {
+            let meets_a_cpu = second < on_cpus_for_s;
+            let (copies, others) = if meets_a_cpu { (1, 3) } else { (3, 0) };
+            h.outcomes.clear();
+            ask_copies(h, 0..copies, 0);
+            ask(h, 0, 1000 * second + 1000..1000 * second + 1000 + others);
+            play(h, 1000, |h, sent| {
+                let input = sent.job.input;
+                if input == POISON && !meets_a_cpu || input == POISON + 3000 * second + 3003 {
+                    harmed += 1;
+                    lose(h, sent);
+                } else {
+                    stand_in(h, sent);
+                }
+            });
+        }
+        assert_eq!(harmed, 4, "its own jobs met CPUs for {on_cpus_for_s} s");
+    }
+}
+
+#[test]
+fn so_does_one_that_it_crashed_in_the_check_of_a_reconstruction() {
+    let h = &mut Harness::with_backends(Policy::Parm, 16, 8);
+    h.warm_up(10);
+    h.shows_checks = true;
+    let check = (1..1000).find_map(|round| {
+        ask(h, 0, 10 * round..10 * round + 4);
+        let jobs = std::mem::take(&mut h.sent);
+        jobs[1..].iter().for_each(|sent| stand_in(h, sent));
+        h.turn_away(&jobs[0]);
+        h.sent.pop()
+    });
+    lose(h, &check.expect("some are checked"));
+    h.run_until(h.now_ms() + 200, &[]);
+    assert_eq!(h.shared.len(), 1, "nothing is held against it");
+}
+
+/// It was on two lost backends, and its query has ended.
+fn after_two_losses() -> Harness {
+    let mut h = Harness::with_backends(Policy::Plain, 8, 4);
+    h.warm_up(10);
+    for client in 0..2 {
+        ask_copies(&mut h, client..client + 1, 0);
+        play(&mut h, 100, lose);
+    }
+    h
+}
+
+#[test]
+fn an_input_that_was_on_two_lost_backends_is_judged_by_a_third_and_not_by_a_cpu() {
+    let h = &mut after_two_losses();
+    ask_copies(h, 2..3, 0);
+    let first = h.sent.remove(0);
+    stand_in(h, &first);
+    assert_eq!(h.outcome(2), None);
+    h.answer(POISON);
+    assert_eq!(h.outcome(2), Some(&Outcome::Exact(POISON)));
+}
+
+#[test]
+fn it_goes_straight_to_the_last_backend_and_a_cpu_answers_if_none_is_left() {
+    for left in [0..1, 5..6, 0..0] {
+        let h = &mut after_two_losses();
+        let end = |h: &mut Harness, sent: &Sent| match left.contains(&sent.server) {
+            true => h.complete(sent),
+            false => stand_in(h, sent),
+        };
+        h.shows_checks = true;
+        ask(h, 0, 100..164);
+        play(h, 10, end);
+        ask_copies(h, 2..3, 0);
+        let only = h.sent.remove(0);
+        end(h, &only);
+        assert!(left.is_empty() || left.contains(&only.server));
+        assert_eq!(h.outcome(2), Some(&Outcome::Exact(POISON)));
+    }
+}
+
+/// Every job that it gets hangs, until its backend's timeout.
+fn hang_copies(h: &mut Harness, clients: Range<i64>) -> usize {
+    ask_copies(h, clients, 1);
+    h.load.holds_ours = true;
+    h.run_until(h.now_ms() + 5000, &[]);
+    let hung = std::mem::take(&mut h.sent);
+    hung.iter().for_each(|sent| lose(h, sent));
+    hung.len()
+}
+
+#[test]
+fn backends_that_pause_together_quarantine_no_input_that_they_have_just_answered() {
+    for policy in Policy::ALL {
+        let h = &mut Harness::with_backends(policy, 6, 6);
+        h.warm_up(10);
+        h.query(POISON);
+        play(h, 100, Harness::complete);
+        hang_copies(h, 100..110);
+        ask_copies(h, 200..201, 0);
+        play(h, 100, Harness::complete);
+        assert_eq!(h.outcome(200), Some(&Outcome::Exact(POISON)), "{policy}");
+    }
+}
+
+#[test]
+fn one_that_goes_on_hanging_them_is_quarantined_all_the_same() {
+    let h = &mut Harness::with_backends(Policy::Resend, 16, 4);
+    h.warm_up(10);
+    h.query(POISON);
+    play(h, 100, Harness::complete);
+    let jobs = [100, 101, 102, 103].map(|client| hang_copies(h, client..client + 1));
+    assert_eq!(
+        (jobs, h.outcome(103)),
+        ([3, 1, 1, 0], Some(&Outcome::Refused(Refusal::Quarantined)))
+    );
+}
+
+#[test]
+fn a_popular_input_does_not_wait_for_its_copies_in_a_patient_batch() {
+    let h = &mut Harness::with_backends(Policy::Resend, 16, 4);
+    h.query(POISON);
+    play(h, 10, Harness::complete);
+    ask_copies(h, 100..103, 30);
+    h.sent.clear();
+    ask_copies(h, 200..216, 0);
+    assert_eq!(own_jobs(h), 3);
+}
+
+#[test]
+fn nor_for_jobs_that_hang_though_their_queries_were_answered_elsewhere() {
+    let h = &mut Harness::with_backends(Policy::Resend, 6, 6);
+    h.warm_up(10);
+    h.load.holds_ours = true;
+    for round in 10..20 {
+        ask_copies(h, 3 * round..3 * round + 3, 0);
+        assert_eq!(own_jobs(h), 3, "round {round}");
+        h.answer(POISON);
+        h.sent.clear();
+    }
+}
+
+#[test]
+fn servers_that_take_their_own_pause_for_a_timeout_get_no_input_blamed() {
+    let h = &mut Harness::with_backends(Policy::Resend, 3, 3);
+    ask_copies(h, 0..3, 20);
+    h.run_until(6000, &Vec::from_iter(h.servers.keys().copied()));
+    play(h, 1, lose);
+    play(h, 300, Harness::complete);
+    assert!((0..3).all(|it| h.outcome(it) == Some(&Outcome::Exact(POISON))), "{:?}", h.outcomes);
+}

@@ -363,6 +363,30 @@ fn a_patient_query_that_comes_late_in_a_pause_of_every_server_waits_for_them() {
     assert_eq!(h.outcome(51), Some(&Outcome::Exact(51)));
 }
 
+#[test]
+fn so_does_one_that_comes_once_the_kernel_has_given_up_on_them_but_not_for_ever() {
+    let h = &mut Harness::new(Policy::Resend, 2, 2);
+    let links = Vec::from_iter(h.servers.keys().copied());
+    h.dead = vec![0, 1];
+    links.iter().for_each(|&link| h.handle(Event::Unreachable(link)));
+    patient(h, 51, Priority::BACKGROUND);
+    h.run_until(5000, &links);
+    assert_eq!(h.outcome(51), None);
+    links.iter().for_each(|&link| h.handle(Event::Unreachable(link)));
+    h.run_until(9000, &links);
+    assert_eq!(h.outcome(51), Some(&Outcome::Refused(Refusal::Unavailable)));
+}
+
+#[test]
+#[should_panic(expected = "it was refused for the order")]
+fn known_issue_it_goes_on_waiting_after_an_order_about_another_model() {
+    let (h, _) = &mut late_in_a_pause();
+    patient(h, 51, Priority::BACKGROUND);
+    assert_eq!(h.outcome(51), None);
+    h.handle(Event::NewOrder);
+    assert!(h.outcome(51).is_none(), "it was refused for the order");
+}
+
 /// When a proxy's query with so many seconds is refused, and why, by a frontend that is cut off.
 fn refusal_when_cut_off(seconds: u64) -> (Outcome, u64) {
     let h = &mut Harness::among(&["f", "g"], Policy::Resend, 3, 3);

@@ -14,7 +14,7 @@ use crate::frontend::groups::Compared;
 use crate::frontend::servers::{Flight, Needs};
 use crate::point::ServerId;
 use crate::protocol::{JobId, Priority};
-use crate::{Code, Role, Time};
+use crate::{Code, Fingerprint, Role, Time};
 
 /// A reconstruction that waits for a job to give the exact output.
 pub struct Unchecked<C: Code> {
@@ -64,6 +64,11 @@ impl<C: Code> Reconstructions<C> {
 
     pub fn expect(&mut self, job: JobId, unchecked: Unchecked<C>) {
         self.0.insert(job, unchecked);
+    }
+
+    /// The input of a job that was sent as a check.
+    pub fn checked_by(&self, job: JobId) -> Option<Fingerprint> {
+        self.0.get(&job).filter(|it| it.is_check).map(|it| it.code.fingerprint(&it.input))
     }
 
     /// Takes the end of any job, with its output if it gave one.

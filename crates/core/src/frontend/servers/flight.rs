@@ -29,6 +29,8 @@ pub struct Flight {
     pub written_off: bool,
     /// Its server fell silent, so its time says nothing about the model.
     pub stalled: bool,
+    /// We heard nothing from its server for seconds, which may take its own pause for its backend's hang.
+    pub met_a_pause: bool,
 }
 
 impl Flight {
@@ -48,6 +50,7 @@ impl Flight {
             watch: None,
             written_off: false,
             stalled: false,
+            met_a_pause: false,
         }
     }
 }

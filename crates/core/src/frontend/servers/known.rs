@@ -8,7 +8,7 @@ use super::lag::{self, Compared};
 use super::link::{Link, State};
 use super::{Flight, Health, Needs, Place, ServerInfo, Servers};
 use crate::protocol::{JobId, LinkId, Load};
-use crate::{Digest, Role, Time};
+use crate::{Digest, Time};
 
 /// Stalls are too rare to be sure of having seen one, so this share of jobs is always expected to meet one.
 const LEAST_STALL_RISK: f32 = 0.003;
@@ -66,6 +66,18 @@ impl Servers {
         self.has_met_backends && self.links.iter().any(|it| it.has_backend() && it.serves(bundle))
     }
 
+    pub fn note_backend(&mut self, link: LinkId, is_up: bool) {
+        self.link_mut(link).into_iter().for_each(|it| it.lacks_its_backend = !is_up);
+    }
+
+    pub fn without_backends(&self) -> impl Iterator<Item = LinkId> {
+        self.links.iter().filter(|it| it.lacks_its_backend).map(|it| it.id)
+    }
+
+    pub fn have_a_backend_for(&self, needs: &Needs) -> bool {
+        self.healthy(needs.bundle).any(|it| !it.lacks_its_backend && needs.allow(it))
+    }
+
     /// See [`Load::stood_in`](crate::protocol::Load::stood_in). It is of the link's last message.
     pub fn has_stood_in(&self, link: LinkId) -> bool {
         self.link(link).is_some_and(Link::has_stood_in)
@@ -80,8 +92,8 @@ impl Servers {
     }
 
     /// The jobs that [hang](Link::hanging).
-    pub fn hanging_jobs(&self) -> impl Iterator<Item = (JobId, Role)> {
-        self.links.iter().flat_map(Link::hanging).map(|it| (it.job, it.role))
+    pub fn hanging_jobs(&self) -> impl Iterator<Item = JobId> {
+        self.links.iter().flat_map(Link::hanging).map(|it| it.job)
     }
 
     /// How many a group can spread over. It stays in our zone, if that has a server for its parity.

@@ -69,6 +69,8 @@ pub struct Link {
     /// `None` if it is in our zone.
     pub remote: Option<Remote>,
     pub reserved: Reserved,
+    /// It has lost its backend or stood in for it, and given no other output since.
+    pub lacks_its_backend: bool,
     flights: Vec<Flight>,
     load: Load,
     /// The recent share of its reports in which other frontends had jobs there.
@@ -176,6 +178,7 @@ impl Link {
             lag: Lag::default(),
             remote: None,
             reserved: Reserved::default(),
+            lacks_its_backend: false,
             flights: Vec::new(),
             load: Load::default(),
             shared: 0.0,
@@ -316,6 +319,9 @@ impl Link {
     }
 
     pub fn heard(&mut self, load: Load, now: Time) {
+        if self.quiet_for(now) > STUCK_AFTER {
+            self.flights.iter_mut().for_each(|it| it.met_a_pause |= now - it.sent_at > STUCK_AFTER);
+        }
         (self.last_heard, self.load, self.reply_due) = (now, load, None);
         self.remote.iter_mut().for_each(|remote| remote.heard(now));
         self.shared += (f32::from(load.others > 0) - self.shared) / 16.0;

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Tasks;
 use super::queues::Queries;
 use super::task::{CopyKey, Task, Why};
+use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::Place;
 use crate::protocol::{JobId, LinkId};
@@ -29,7 +30,11 @@ impl<C: Code, T> Tasks<C, T> {
         }
         let Some(key) = key else { return true };
         self.copies.by_input.entry(key).or_default().unanswered.insert(id);
-        let is_allowed = self.quarantine.allows_one_more(key.input, self.jobs_with(key), now);
+        let was_answered = self.copies.was_answered(key.tenant, key.input);
+        // A far more patient job may be deep in a queue, and must not hold up an input that is in use.
+        let Schedule { began, expires, .. } = self.table[&id].schedule;
+        let jobs = self.jobs_with(key, |it| !was_answered || it <= expires + (expires - began));
+        let is_allowed = self.quarantine.allows_one_more(key.input, was_answered, jobs, now);
         if is_allowed {
             self.count_among_copies(id, key);
         }
@@ -59,10 +64,12 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// A seat counts as one. A silent server's jobs count as none, and a slow one's as one, so that no
-    /// single server can hold up an input.
-    fn jobs_with(&self, key: CopyKey) -> usize {
+    /// single server can hold up an input. A query whose input has since run counts no more.
+    fn jobs_with(&self, key: CopyKey, heeds_expiry: impl Fn(Time) -> bool) -> usize {
+        let counts = |it: &Task<C, T>| !it.has_run && heeds_expiry(it.schedule.expires);
         let (mut jobs, mut slow) = (0, BTreeSet::<LinkId>::new());
-        for &id in self.copies.by_input.get(&key).iter().flat_map(|it| &it.sent) {
+        let sent = self.copies.by_input.get(&key).into_iter().flat_map(|it| &it.sent);
+        for &id in sent.filter(|&&id| self.any_task(id).is_some_and(counts)) {
             jobs +=
                 usize::from(self.group_of(id).is_some() && self.flights_of(id).next().is_some());
             for (place, flight) in self.flights_of_any(id) {
@@ -173,11 +180,12 @@ impl<C: Code, T> Tasks<C, T> {
     /// Tells the quarantine of the jobs that hang, and has every waiting query looked at again.
     pub(super) fn review_copies(&mut self, now: Time) {
         self.copies.forget_old_answers(now);
-        let is_open = |it: &(JobId, Role)| self.any_task(it.0).is_some_and(|it| !it.has_run);
+        let is_open = |&id: &JobId| self.any_task(id).is_some_and(|it| !it.has_run);
+        let is_a_query = |&id: &JobId| self.any_task(id).is_some_and(|it| it.role == Role::Model);
         let jobs = self.cx.servers.hanging_jobs().filter(is_open).take(MOST_HANGING);
-        let (own, parity): (Vec<_>, Vec<_>) = jobs.partition(|it| it.1 == Role::Model);
+        let (own, parity): (Vec<_>, Vec<_>) = jobs.partition(is_a_query);
         let mut hanging = BTreeMap::new();
-        for (id, _) in own {
+        for id in own {
             let task = self.any_task_mut(id).expect("it was just there");
             let key = CopyKey { tenant: task.owner, input: task.fingerprint(), request: None };
             task.copy_key.get_or_insert(key);
@@ -186,7 +194,7 @@ impl<C: Code, T> Tasks<C, T> {
                 self.count_among_copies(id, key);
             }
         }
-        for task in parity.iter().filter_map(|it| self.any_task(it.0)) {
+        for task in parity.iter().filter_map(|&id| self.any_task(id)) {
             for member in task.fingerprints(Role::Model) {
                 if hanging.contains_key(&member)
                     || self.quarantine.limit(|| member, now) >= Limit::OneServer

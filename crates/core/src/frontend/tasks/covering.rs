@@ -184,6 +184,7 @@ impl<C: Code, T> Tasks<C, T> {
             all.into_iter().copied().collect()
         });
         let priority = members().map(|task| task.priority).min().unwrap_or_default();
+        let was_answered = members().all(|task| task.was_answered);
         let version = self.cx.versions.get_or_add(&code);
         let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);
         version.budget.spend(version.latency.cost(role));
@@ -197,6 +198,7 @@ impl<C: Code, T> Tasks<C, T> {
             owner,
             batch,
             isolation,
+            was_answered,
             servers_left: SERVERS_FOR_PARITY,
             ..task
         });

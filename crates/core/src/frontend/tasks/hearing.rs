@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::Tasks;
 use super::task::{Cover, Setback, Task, Why};
+use super::{MAY_WAKE_WITHIN, Tasks};
 use crate::frontend::api::{Action, Refusal};
 use crate::frontend::checks::Case;
 use crate::frontend::context::SLOWEST_HEARTBEAT;
@@ -43,6 +43,7 @@ impl<C: Code, T> Tasks<C, T> {
                 self.note_trip(link, &flight, queued + ran, now);
                 self.note_for_copies(job);
                 let is_harmless = !message.load.stood_in;
+                self.cx.servers.note_backend(link, is_harmless);
                 if let Some(task) = self.any_task(job).filter(|it| it.isolation.is_some()) {
                     self.isolation.answered(
                         task.owner,
@@ -59,7 +60,9 @@ impl<C: Code, T> Tasks<C, T> {
                 if self.checks.rechecks.job_ran(&mut self.cx, (link, job), Some(&output), now) {
                     return;
                 }
-                if self.confirm(link, &flight, &output) {
+                if !is_harmless && flight.role == Role::Model && self.needs_a_backend(job) {
+                    self.job_dropped(link, &flight, DropReason::NotServing, now);
+                } else if self.confirm(link, &flight, &output) {
                     if is_harmless {
                         self.clear_inputs(&flight, now);
                     }
@@ -230,9 +233,11 @@ impl<C: Code, T> Tasks<C, T> {
             why,
             DropReason::Crashed | DropReason::Lost | DropReason::Failed | DropReason::Faulty
         ) && !is_cleared
+            && !(why == DropReason::Lost && flight.met_a_pause)
         {
             let is_one_of_few = self.any_task(id).is_some_and(|it| it.copy_key.is_some());
-            let report = Report { why, link, flight, is_one_of_few };
+            let was_answered = self.any_task(id).is_some_and(|it| it.was_answered);
+            let report = Report { why, link, flight, is_one_of_few, was_answered };
             self.inputs_of(flight).for_each(|input| self.quarantine.report(input, &report, now));
         }
     }
@@ -240,6 +245,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn job_dropped(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
         let id = flight.job;
         if why == DropReason::Lost {
+            self.cx.servers.note_backend(link, false);
             let job = |id| {
                 let task = self.any_task(id).filter(|it| it.isolation.is_some())?;
                 Some((task.owner, (task.role == Role::Model).then_some(id)))
@@ -252,6 +258,9 @@ impl<C: Code, T> Tasks<C, T> {
             // Nobody's parity is worth a second crash.
             if let Some(parity) = self.table.get_mut(&id).filter(|it| it.role.is_parity()) {
                 parity.servers_left = 0;
+            }
+            if why == DropReason::Lost && flight.met_a_pause {
+                self.lose_job(flight, true);
             }
             self.gave_no_output(flight, true, now);
             return self.job_in_trouble(id, true, now);
@@ -345,7 +354,12 @@ impl<C: Code, T> Tasks<C, T> {
     /// Its jobs never got there, for all we know, so they have harmed nobody.
     pub fn unreachable(&mut self, link: LinkId, now: Time) {
         self.owe_jobs(link);
-        for flight in self.cx.servers.link_down(link, now) {
+        let had_servers = self.cx.servers.in_service() > 0;
+        let flights = self.cx.servers.link_down(link, now);
+        if had_servers && self.cx.servers.in_service() == 0 {
+            self.renewal_due = now + MAY_WAKE_WITHIN;
+        }
+        for flight in flights {
             self.lose_job(&flight, true);
             self.gave_no_output(&flight, false, now);
             self.job_in_trouble(flight.job, true, now);
@@ -366,7 +380,8 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// The inputs of a job that has just ended.
     fn inputs_of(&self, flight: &Flight) -> impl Iterator<Item = Fingerprint> + use<C, T> {
-        self.any_task(flight.job).map(|it| it.fingerprints(flight.role)).into_iter().flatten()
+        let of_task = self.any_task(flight.job).map(|it| it.fingerprints(flight.role));
+        of_task.into_iter().flatten().chain(self.checks.reconstructions.checked_by(flight.job))
     }
 
     fn gave_no_output(&mut self, flight: &Flight, is_lost: bool, now: Time) {

@@ -151,14 +151,25 @@ impl<C: Code, T> Tasks<C, T> {
                 now,
             )
         });
+        let hash = || *fingerprint.get_or_init(|| code.fingerprint(&input));
+        let losses = self.quarantine.losses(hash);
+        self.copies.forget_old_answers(now);
+        let was_answered =
+            (isolation.is_some() || losses > 0) && self.copies.was_answered(tenant, hash());
+        let servers_left = match limit {
+            Limit::OneServer | Limit::Quarantined => 1,
+            _ if was_answered => MOST_SERVERS,
+            _ => MOST_SERVERS.saturating_sub(losses).max(1),
+        };
         let id = self.add(Task {
             isolation,
+            was_answered,
             owner: tenant,
             priority: query.priority,
             batch: query.batch,
             fingerprint,
             tenant: (!exact_only).then_some(tenant),
-            servers_left: if limit >= Limit::OneServer { 1 } else { MOST_SERVERS },
+            servers_left,
             waiting: Some(Waiting::new(client, deadline, claim.map(|it| it.tag), min_confidence)),
             ..Task::new(code, Role::Model, input, schedule, plan)
         });

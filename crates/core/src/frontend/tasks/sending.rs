@@ -82,6 +82,17 @@ impl<C: Code, T> Tasks<C, T> {
         query.map_or(Limit::None, |it| self.quarantine.limit(|| it.fingerprint(), now))
     }
 
+    /// Only a backend can clear or convict an input that was on two lost ones. So no CPU answers it
+    /// while one that it may use seems to be up.
+    pub(super) fn needs_a_backend(&self, id: JobId) -> bool {
+        let query = self.any_task(id).filter(|it| it.role == Role::Model && it.isolation.is_some());
+        query.is_some_and(|it| {
+            !it.was_answered
+                && self.quarantine.losses(|| it.fingerprint()) >= 2
+                && self.cx.servers.have_a_backend_for(&it.needs())
+        })
+    }
+
     /// Which job goes where, or `None` if the task has joined the backlog.
     fn place(
         &mut self,
@@ -339,12 +350,15 @@ impl<C: Code, T> Tasks<C, T> {
             None => self.flights_of(id).map(|(place, _)| place).collect(),
         };
         apart_from.extend(self.places_of_copies(id));
+        let avoided = self.needs_a_backend(id).then(|| {
+            Vec::from_iter(self.cx.servers.without_backends().chain(task.tried.iter().copied()))
+        });
         let anywhere = Needs {
             bundle,
             turn: schedule.timing.turn,
             safe_wait: schedule.safe_wait(),
             apart_from: &[],
-            tried: &task.tried,
+            tried: avoided.as_deref().unwrap_or(&task.tried),
             kept_back: task.kept_back(),
             lane: needs_a_lane.then(|| self.lane_needs(id, now)),
             blind: self.rules.is_blind,

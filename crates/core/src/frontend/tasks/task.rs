@@ -64,6 +64,8 @@ pub struct Task<C: Code, T> {
     pub unconfirmed: Vec<(Witness, C::Output)>,
     /// Whether the model has given an output for it, which shows that its input is harmless.
     pub has_run: bool,
+    /// Whether it had lately done so for another query of that input, as this one came.
+    pub was_answered: bool,
     /// The worst that has befallen its jobs so far.
     pub setback: Setback,
     /// For how long in all we had been paused when it began.
@@ -153,6 +155,7 @@ impl<C: Code, T> Task<C, T> {
             failed_on: Vec::new(),
             unconfirmed: Vec::new(),
             has_run: false,
+            was_answered: false,
             setback: Setback::None,
             paused_before: Duration::ZERO,
             waiting: None,
