@@ -10,4 +10,4 @@
 
 **Cost.** Backends that are down for another reason hold a promotion, as they hold a load.
 
-**Left,** with an expected failure: it is promoted if the backends are back by then. No fix for that was tried. A busy backend dies with jobs of both versions in it, so counting losses would not tell them apart.
+**Left,** with an expected failure: it is promoted if the backends are back by then. A busy backend dies with jobs of both versions in it, so counting losses would not tell them apart. [2620](2620-a-canary-outlived-its-crashes.md) takes that up.

@@ -139,7 +139,6 @@ def test_a_server_whose_backend_is_down_does_not_count_towards_a_promotion(nodes
     wait_until(lambda: "servers 1/2" in nodes.run("status").stdout, "its report")
 
 
-@open_bug("a job that is lost and then answered elsewhere is no miss")
 def test_a_canary_is_not_promoted_though_the_backends_that_it_crashed_are_back(nodes, images):
     class Restarting(StandIn):
         def scores(self, name, inputs):
@@ -154,7 +153,25 @@ def test_a_canary_is_not_promoted_though_the_backends_that_it_crashed_are_back(n
         fatal[:] = [image]
         assert answered_by(fleet, image[None])
     promotion = nodes.run("rollout", "promote", check=False)
-    final_check(promotion.returncode != 0, promotion.stdout)
+    assert promotion.returncode != 0, promotion.stdout
+    wait_until(lambda: "backends crashed or hung" in nodes.run("status").stdout, "the reason")
+
+
+def test_a_canary_is_promoted_though_backends_crash_under_either_version(nodes, images):
+    class Restarting(StandIn):
+        def scores(self, name, inputs):
+            is_due = name == f"model-{1 + len(losses) % 2}"
+            if is_due and any(is_in(inputs, it) for it in list(fatal)):
+                losses.append(fatal.pop())
+                raise Status(502)
+            return super().scores(name, inputs)
+
+    fatal, losses = [], []
+    _, fleet = canary_behind(nodes, Restarting, 3)
+    for image in takewhile(lambda _: len(losses) < 24, images):
+        fatal[:] = [image]
+        assert answered_by(fleet, image[None])
+    assert len(losses) == 24 and "rolled out" in nodes.run("rollout", "promote").stdout
 
 
 def test_a_backend_that_fails_now_and_then_gets_no_more_queries(nodes, images):

@@ -36,7 +36,7 @@ pub fn start<G: Gate + 'static>(
     settings: &Settings,
     gate: G,
 ) -> anyhow::Result<(Handle, impl Future<Output = anyhow::Result<()>> + use<G>)> {
-    let (backend, links) = (Backend::new(settings)?, Links::new()?);
+    let links = Links::new()?;
     let (sender, commands) = mpsc::channel();
     let mailbox = Mailbox { commands: sender, waker: links.waker()?.into() };
     let can_stop = settings.is_on_cores() && !settings.batches && gate.allows_stops();
@@ -45,6 +45,7 @@ pub fn start<G: Gate + 'static>(
     let driver = Driver::new(settings, class, links, commands, jobs, Box::new(gate));
     let (findings, pushes) = (driver.findings.clone(), driver.pushes.clone());
     let partners = driver.partners.clone();
+    let backend = Backend::new(settings, &findings)?;
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 

@@ -1,5 +1,6 @@
 //! What the store's keys hold, and what follows from that alone.
 
+mod backend_losses;
 pub mod cells;
 pub(crate) mod checksum;
 mod contents;
@@ -19,6 +20,7 @@ mod store_key;
 mod transaction;
 mod trial;
 
+pub use backend_losses::BackendLosses;
 pub(crate) use contents::Contents;
 pub use epoch::{Announcement, Bundles, GRACE, LeaseState};
 pub(crate) use epoch::{Confirmed, Epoch, Number, Terms, VOTE_TERM, Vouched};

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use super::backend_losses::BackendLosses;
 use super::layout::CELL_KEYS;
 use super::member::{Kind, Member};
 use super::model::Model;
@@ -108,6 +109,9 @@ pub struct Findings {
     /// Those of them that the server's CPU answers for, while its backend is down.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub on_cpu: BTreeSet<String>,
+    /// For each bundle that a rollout is judging.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub backend_losses: BTreeMap<String, BackendLosses>,
     /// How a model last went wrong, if one has since the server started.
     pub was_wrong: Option<String>,
     /// Each `MODEL/VERSION` whose agreement is below a frontend's floor, for any tenant.

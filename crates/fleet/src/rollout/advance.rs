@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::orders::ON_REQUEST;
 use crate::records::{
-    Counts, Defaults, Findings, Kind, Model, Outcome, Phase, Plan, Report, Rollout,
+    BackendLosses, Counts, Defaults, Findings, Kind, Model, Outcome, Phase, Plan, Report, Rollout,
 };
 
 /// How long a step waits for the last few nodes. It is longer than a lease, so the dead have gone
@@ -114,7 +114,9 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     let is_tried = loaded && (!lacks_counts(model, fleet) || is_replaced);
     let all_have_expired = waited > Duration::from_micros(Defaults::LONGEST_DEADLINE_US);
     let counts = Counts::of(model, fleet);
-    let is_settled = rollout.plan.keep_if_worse || counts.are_settled() || all_have_expired;
+    let is_in_doubt = backend_losses(model, rollout, fleet).cast_doubt(share_of(rollout));
+    let is_settled =
+        rollout.plan.keep_if_worse || counts.are_settled() && !is_in_doubt || all_have_expired;
     let at_worst = counts.with_doubtful_as_missed();
     let is_unproven = !rollout.plan.keep_if_worse
         && at_worst.new.all >= ENOUGH_TRIES
@@ -196,7 +198,24 @@ fn worse(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String> {
     let k = model.versions[&rollout.to].group_size;
     let alone = || Counts::each(model, fleet).find(|counts| counts.is_worse_alone(k));
     let verdict = Some(Counts::of(model, fleet)).filter(Counts::is_worse).or_else(alone);
-    verdict.filter(|_| !rollout.plan.keep_if_worse)?.summary()
+    let for_losses = || backend_losses(model, rollout, fleet).verdict(share_of(rollout));
+    verdict.and_then(|it| it.summary()).or_else(for_losses).filter(|_| !rollout.plan.keep_if_worse)
+}
+
+/// There are none that count if the other version is the trouble.
+fn backend_losses(model: &Model, rollout: &Rollout, fleet: &[Report]) -> BackendLosses {
+    let digest = &model.versions[&rollout.to].digest;
+    let counts =
+        |node: &&Report| node.has_seen(&model.name, rollout.began) && !model.is_being_left();
+    fleet
+        .iter()
+        .filter(counts)
+        .filter_map(|it| it.findings.backend_losses.get(digest).copied())
+        .sum()
+}
+
+fn share_of(rollout: &Rollout) -> f64 {
+    rollout.plan.canary_share.max(rollout.plan.mirror_share)
 }
 
 /// The lives of the frontends that act on the model's latest state.

@@ -12,6 +12,7 @@ mod loads;
 mod remote;
 mod shapes;
 mod tensors;
+mod trials;
 mod turnstiles;
 
 use std::collections::HashMap;
@@ -21,9 +22,12 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Map, Value};
 use tailcut_bundle::Bundle;
 use tailcut_core::Role;
+use tailcut_fleet::Findings;
+use tokio::sync::watch;
 
 use crate::settings::{BackendArgs, Settings};
 use client::Client;
+use trials::Trials;
 use turnstiles::Turnstiles;
 
 pub struct Backend {
@@ -32,13 +36,17 @@ pub struct Backend {
     /// Triton's configuration for each model, if we upload them.
     upload: Option<Value>,
     turnstiles: Turnstiles,
+    pub trials: Trials,
     /// For each digest, how often the backend has died while it was sent that bundle.
     fatal_uploads: Mutex<HashMap<String, u32>>,
 }
 
 impl Backend {
     /// `None` without `--backend`.
-    pub fn new(settings: &Settings) -> Result<Option<Arc<Self>>> {
+    pub fn new(
+        settings: &Settings,
+        findings: &watch::Sender<Findings>,
+    ) -> Result<Option<Arc<Self>>> {
         let args = &settings.backend;
         let Some(url) = &args.backend else { return Ok(None) };
         let client = Client::new(url, settings.lanes(), settings.timeout())?;
@@ -48,6 +56,7 @@ impl Backend {
             client,
             upload,
             turnstiles: Turnstiles::default(),
+            trials: Trials::new(findings.clone()),
             fatal_uploads: Mutex::default(),
         })))
     }

@@ -22,6 +22,7 @@ use super::company::Company;
 use super::connections::{Closed, Lane};
 use super::loads::{Loads, Reloaded, Seen, Uncounted};
 use super::tensors::Job;
+use super::trials::Loss;
 use super::turnstiles::{Losses, Pass};
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
@@ -141,7 +142,8 @@ impl Remote {
                 self.prove(turn, role).context(Unproven)?;
             }
             let is_kept = turn.lane.is_kept();
-            match self.send(turn, !is_kept, role, input) {
+            let send = || self.send(turn, !is_kept, role, input);
+            match self.backend.trials.watch(self.bundle.digest_hex(), send, loss_in) {
                 Err(error) if error.is::<Closed>() || error.is::<Reloaded>() => {}
                 // Another lane saw a load just after this one was found to be proven.
                 Ok(_) if turn.model.loads.count() != loads => {}
@@ -422,6 +424,12 @@ fn as_down(error: Error) -> Error {
 
 fn is_full(error: &Error) -> bool {
     status_of(error) == Some(TOO_MANY_REQUESTS) || error.is::<NoRoom>()
+}
+
+fn loss_in(result: &Result<Output>) -> Option<Loss> {
+    let error = result.as_ref().err().filter(|it| drop_reason(it) == DropReason::Lost)?;
+    let is_timeout = error.downcast_ref().is_some_and(Unreachable::is_timeout);
+    Some(if is_timeout { Loss::Hang } else { Loss::Crash })
 }
 
 fn drop_reason(error: &Error) -> DropReason {
