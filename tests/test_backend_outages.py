@@ -1,6 +1,7 @@
 """A server answers from its CPU while its backend is down or unsteady."""
 
 import json
+import threading
 from itertools import count, takewhile
 
 import numpy as np
@@ -44,6 +45,26 @@ def test_inputs_that_crash_every_triton_cause_no_outage(nodes, images):
     wait_until(lambda: status(nodes)[0] == 0, "their reports")
     assert ON_CPU in status(nodes)[1]
     nodes.run("status", "--check")
+
+
+def test_the_cpu_answers_once_one_job_has_timed_out_in_a_backend_that_hangs(nodes, images):
+    class Hanging(StandIn):
+        is_hung = False
+
+        def scores(self, name, inputs):
+            self.is_hung |= is_in(inputs, images[0])
+            if self.is_hung:
+                end.wait()
+            return super().scores(name, inputs)
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    backend, end = nodes.enter_context(Hanging(DEMO_BUNDLE)), threading.Event()
+    nodes.callback(end.set)
+    (server := nodes.server(*backend.flags, lanes=1)).ready()
+    wait_for_links(fleet := nodes.frontend(deadline_ms=4000), 1)
+    assert not answered_by(fleet, images[:1])
+    server.wait_for_log("the backend failed")
+    assert answered_by(fleet, images[1:2])
 
 
 def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, images):

@@ -26,6 +26,7 @@ pub struct Connections {
     doubts: AtomicU64,
     /// On any connection.
     last_answer: Mutex<Instant>,
+    hung_at: Mutex<Option<Instant>>,
 }
 
 struct Pool {
@@ -77,6 +78,7 @@ impl Connections {
             breaks: AtomicU64::new(0),
             doubts: AtomicU64::new(0),
             last_answer: Mutex::new(Instant::now()),
+            hung_at: Mutex::default(),
         }
     }
 
@@ -88,6 +90,11 @@ impl Connections {
     /// How often it was more likely full than gone, though a gateway could have hidden a restart.
     pub fn doubts(&self) -> u64 {
         self.doubts.load(SeqCst)
+    }
+
+    /// When a call last timed out, unless the backend has answered any since that one began.
+    pub fn hung_at(&self) -> Option<Instant> {
+        *self.hung_at.lock().unwrap()
     }
 
     pub fn count_break(&self) {
@@ -153,7 +160,8 @@ impl Lane<'_> {
     ) -> Result<Result<Response<Body>, ureq::Error>, Closed> {
         let is_fresh = |at: Instant| at.elapsed() < IDLE;
         let was_open = self.kept_at.is_some_and(is_fresh);
-        let was_watched = is_fresh(*self.home.last_answer.lock().unwrap());
+        let answer_before = *self.home.last_answer.lock().unwrap();
+        let was_watched = is_fresh(answer_before);
         self.door.is_open.store(may_open, SeqCst);
         let response = call(&self.agent);
         if self.door.was_tried.swap(false, SeqCst) {
@@ -166,12 +174,16 @@ impl Lane<'_> {
                 return Err(Closed);
             }
         }
+        let last_answer = &mut *self.home.last_answer.lock().unwrap();
         if let Ok(response) = &response {
             let said = response.headers().get(header::CONNECTION);
             let is_kept = response.version() == Version::HTTP_11
                 && !said.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"close"));
             self.kept_at = is_kept.then(Instant::now);
-            *self.home.last_answer.lock().unwrap() = Instant::now();
+            (*last_answer, *self.home.hung_at.lock().unwrap()) = (Instant::now(), None);
+        } else if matches!(response, Err(ureq::Error::Timeout(_))) && *last_answer == answer_before
+        {
+            *self.home.hung_at.lock().unwrap() = Some(Instant::now());
         }
         Ok(response)
     }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Error, Result, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use rand::seq::IteratorRandom;
 use tailcut_bundle::{Bundle, MODEL_FILE, PARITY_FILE};
 use tailcut_core::protocol::DropReason;
@@ -136,6 +136,9 @@ impl Remote {
     fn answer(&self, role: Role, input: &[u8]) -> Result<Output> {
         let (arrived, turn) = (Instant::now(), &mut self.turn(role, false));
         ensure!(turn.losses.as_ref().is_none_or(|it| it.last <= Some(arrived)), NotSent);
+        if self.backend.client.connections.hung_at() > Some(arrived) {
+            return Err(anyhow!("the backend answers nothing")).context(Unproven);
+        }
         for _ in 0..TRIES {
             let loads = turn.model.loads.count();
             if !turn.lane.is_proven(self.bundle.digest()) || !self.has_passed_all(turn.model) {
@@ -372,6 +375,7 @@ impl Engine for Remote {
 
     fn is_set_aside(&self) -> bool {
         self.set_aside_until.lock().unwrap().is_some_and(|it| Instant::now() < it)
+            || self.backend.client.connections.hung_at().is_some()
     }
 
     fn doubts(&self) -> u64 {
