@@ -1,10 +1,12 @@
 """A machine's own trouble is blamed on no input and no version, and its server recovers."""
 
+import fcntl
 import os
 import re
 import signal
 from pathlib import Path
 
+import numpy as np
 import onnxruntime
 import pytest
 
@@ -12,15 +14,19 @@ from backends.stand_in import StandIn
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, TAILCUT, wait_until
 from nodes import ANY_PORT
+from open_bugs import final_check, open_bug
 from processes import is_alive, named, with_descendants
 from test_fault_model import ARC_TANGENT
 from test_known_answers import on, scores, server_on
+from test_memory_limits import ADDING_ITS_MOST
+from test_seals import BLACK, LIGHT
 from test_self_checks import bundle_ending_in, deploy
 from test_worker_probes import arc_tangent_that
 from test_workers import BUGGY, IS_SLOW, image_that
-from variants import SLOW, node
+from variants import SLOW, constant, node
 
 SECOND = DEMO_BUNDLE.with_name("2")
+LIMITS = ["memory/memory.limit_in_bytes", "memory.max"]
 
 
 @pytest.mark.parametrize("name", ["SIGSTOP", "SIGKILL"])
@@ -35,25 +41,51 @@ def test_an_input_whose_workers_were_frozen_or_killed_is_not_quarantined(nodes, 
     assert request(fleet, INFER, json_request(image))[1].get("reason") is None
 
 
-def test_nor_is_one_that_met_a_full_memory(nodes):
-    def use(mib: int):
-        files = {"memory/memory.limit_in_bytes": 1 << 30, "memory.max": 1 << 30}
-        files |= {"memory/memory.usage_in_bytes": mib << 20, "memory.current": mib << 20}
-        for name, value in (files | {"memory/memory.stat": "", "memory.stat": ""}).items():
-            (cgroup / name).write_text(str(value))
+def use(nodes, mib: int):
+    """Has the made-up cgroup use that much of its 1 GiB."""
+    (nodes.folder / "cgroup/memory").mkdir(parents=True, exist_ok=True)
+    files = dict.fromkeys(LIMITS, 1 << 30)
+    files |= {"memory/memory.usage_in_bytes": mib << 20, "memory.current": mib << 20}
+    for name, value in (files | {"memory/memory.stat": "", "memory.stat": ""}).items():
+        (nodes.folder / "cgroup" / name).write_text(str(value))
 
-    deploy(nodes, ARC_TANGENT)
-    ((cgroup := nodes.folder / "cgroup") / "memory").mkdir(parents=True)
-    use(500)
-    inside = ["-rm", "sh", "-c", 'mount --bind "$0" /sys/fs/cgroup && exec "$@"', cgroup]
+
+def server_in_cgroup(nodes, **environment):
+    use(nodes, 500)
+    mount = 'mount --bind "$0" /sys/fs/cgroup && exec "$@"'
+    inside = ["-rm", "sh", "-c", mount, nodes.folder / "cgroup"]
     command = [*inside, TAILCUT, "server", f"--listen={ANY_PORT}", "--lanes=1"]
-    (server := nodes.start(*command, program="unshare", **on(nodes, BUGGY))).ready()
+    return nodes.start(*command, program="unshare", **environment)
+
+
+def test_nor_is_one_that_met_a_full_memory(nodes):
+    deploy(nodes, ARC_TANGENT)
+    (server := server_in_cgroup(nodes, **on(nodes, BUGGY))).ready()
     fleet, image = nodes.frontend(deadline_ms=3000), image_that(IS_SLOW)
-    use(1000)
+    use(nodes, 1000)
     assert not any(scores(fleet, image) for _ in range(3))
     server.wait_for_log("needs more memory")
-    use(500)
+    use(nodes, 500)
     assert request(fleet, INFER, json_request(image))[1].get("reason") is None
+
+
+@open_bug("a holder that is only slow looks the same, and would still take its room")
+def test_a_job_with_large_tensors_does_not_wait_for_a_frozen_workers_turn(nodes):
+    steps = [*LIGHT, constant("dark", np.float32(0.5)), node("Less", ["light", "dark"], ["is_odd"])]
+    steps += [constant("large", [1 << 21]), constant("small", [2]), node("Sin", ["light"], ["s0"])]
+    steps += [node("Where", ["is_odd", "large", "small"], ["size"])]
+    for it in range(10):
+        steps += [node("Expand", [f"s{it}", "size"], [f"row{it}"])]
+        steps += [node("ReduceMax", [f"row{it}"], [f"s{it + 1}"])]
+    steps += [node("Sum", ["s10", *(f"row{it}" for it in range(10))], ["wide"])]
+    deploy(nodes, steps + ADDING_ITS_MOST)
+    server_in_cgroup(nodes).ready()
+    fleet = nodes.frontend()
+    for name in LIMITS:
+        fcntl.flock(nodes.enter_context((nodes.folder / "cgroup" / name).open()), fcntl.LOCK_EX)
+    status, answer = request(fleet, INFER, json_request(BLACK, {"timeout": 3_000_000}))
+    assert status == 200 or answer["reason"] == "deadline"
+    final_check(status == 200, answer)
 
 
 def test_a_dead_worker_stays_no_zombie_though_no_fork_follows(nodes):
