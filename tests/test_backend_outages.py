@@ -1,7 +1,10 @@
 """A server answers from its CPU while its backend is down or unsteady."""
 
 import json
+import os
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from itertools import count, takewhile
 
 import numpy as np
@@ -9,9 +12,10 @@ import numpy as np
 from backends import Triton
 from backends.stand_in import StandIn, Status
 from clients import INFER, json_request, request
-from fleets import DEMO_BUNDLE, Fleet, wait_until
+from fleets import DEMO_BUNDLE, Fleet, frozen, wait_until
 from nodes import ANY_PORT
 from open_bugs import final_check, open_bug
+from processes import read, statistics
 from test_backend_loads import uploading_server
 from test_backends import answered_by
 from test_self_checks import is_in, start_behind, status
@@ -65,6 +69,30 @@ def test_the_cpu_answers_once_one_job_has_timed_out_in_a_backend_that_hangs(node
     assert not answered_by(fleet, images[:1])
     server.wait_for_log("the backend failed")
     assert answered_by(fleet, images[1:2])
+
+
+def test_a_servers_own_pause_does_not_pass_for_a_hang_of_its_backend(nodes, images):
+    class Held(StandIn):
+        def scores(self, name, inputs):
+            if is_in(inputs, images[0]):
+                has_come.set()
+                may_end.wait()
+            return super().scores(name, inputs)
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    has_come, may_end = threading.Event(), threading.Event()
+    [server] = start_behind(nodes, [Held(DEMO_BUNDLE)])
+    nodes.callback(may_end.set)
+    threads = map(int, os.listdir(f"/proc/{server.process.pid}/task"))
+    lanes = [it for it in threads if read(it, "comm").startswith("lane-")]
+    with ThreadPoolExecutor() as pool:
+        version = pool.submit(answered_by, nodes.frontend(), images[:1])
+        wait_until(has_come.is_set, "the job")
+        wait_until(lambda: all(statistics(it)[0] == "S" for it in lanes), "its lane to wait")
+        with frozen(server.process.pid):
+            time.sleep(6)  # Beyond `--inference-timeout-ms`.
+        may_end.set()
+    assert "the backend failed" not in server.log.read_text() and version.result() == "1"
 
 
 def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, images):

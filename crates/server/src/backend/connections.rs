@@ -16,6 +16,8 @@ use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{ConnectionDetails, Connector, TcpConnector};
 use ureq::{Agent, Body};
 
+use super::patience::Patience;
+
 /// Below uvicorn's five seconds, so that we never send on a connection that MLServer is closing.
 pub const IDLE: Duration = Duration::from_secs(4);
 
@@ -116,7 +118,7 @@ impl Connections {
 impl Connection {
     fn new(config: Config) -> Self {
         let door = Arc::<Door>::default();
-        let connector = Doorman(door.clone()).chain(TcpConnector::default());
+        let connector = Doorman(door.clone()).chain(TcpConnector::default()).chain(Patience);
         let agent = Agent::with_parts(config.clone(), connector, DefaultResolver::default());
         Self { config, agent, door, kept_at: None, proofs: Vec::new() }
     }

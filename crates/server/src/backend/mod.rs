@@ -9,6 +9,7 @@ mod company;
 mod connections;
 mod loading;
 mod loads;
+mod patience;
 mod remote;
 mod shapes;
 mod tensors;
