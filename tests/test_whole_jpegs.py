@@ -172,6 +172,13 @@ def test_such_a_jpeg_is_refused_if_it_is_cut(tmp_path):
     assert whole is not None and [row is None for row in others] == [True] * len(damaged)
 
 
+def test_so_it_is_if_its_picture_ends_before_its_data(tmp_path):
+    file = arithmetic(saved("JPEG", scene().crop((0, 0, 320, 240))))
+    surplus = [b"\x55" * 7] + [b"\x55" * 20 + b"\xff\0" + b"\x55" * count for count in range(12)]
+    rows = prepared(tmp_path, [file[:-2] + more + END for more in surplus])
+    assert [row is None for row in rows] == [True] * len(surplus)
+
+
 @open_bug("only the last part of its data can be shown to end with its picture")
 @pytest.mark.parametrize("flags", [["-progressive"], ["-restart", "1"]])
 def test_it_may_have_several_parts(fleet, flags):

@@ -14,8 +14,8 @@ use crate::{CUT_OFF, PhotoError, damaged};
 /// A photo with a blank bottom needs up to 16.
 const ZEROS: [u8; 24] = [0; 24];
 const OTHER: [u8; 32] = [0xFE; 32];
-/// More bytes than an encoder writes to close its data.
-const END_BYTES: usize = 8;
+/// An encoder closes its data with two bytes at most.
+const END_BYTES: usize = 4;
 
 pub fn decode(
     file: &[u8],
@@ -38,6 +38,8 @@ pub fn decode(
     let hash = |parts: &[&[u8]]| pixels(&parts.concat()).ok().map(|it| hasher.hash_one(it));
     let with_more = hash(&[&file[..data.end], &ZEROS, &OTHER, &END]);
     let shorter = (data.len() > END_BYTES).then(|| &file[..data.end - END_BYTES]);
+    // Without the zero that follows it, 0xFF would begin a marker, and any file would then differ.
+    let shorter = shorter.map(|start| start.strip_suffix(&[0xFF]).unwrap_or(start));
     let with_another_end = shorter.and_then(|start| hash(&[start, &OTHER, &END]));
     let own = pixels(&file[..data.end + END.len()])?;
     match Some(hasher.hash_one(&own)) {
