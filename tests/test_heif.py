@@ -20,6 +20,7 @@ import debian
 from clients import request
 from containers import compose_command, run
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
+from open_bugs import final_check, open_bug
 from tailcut.train.executable import read_photos
 from test_pixels import exif, picture, saved
 
@@ -51,6 +52,19 @@ def prepared(tmp_path, files: list[bytes]) -> list:
     for path, file in zip(paths, files, strict=True):
         path.write_bytes(file)
     return list(read_photos(paths, (3, SIDE, SIDE), {"resize": "squeeze"}))
+
+
+@open_bug("libheif enlarges them in another way")
+def test_an_avifs_colours_are_enlarged_as_pillow_does_it(tmp_path):
+    patches = np.random.default_rng(0).integers(256, size=(SIDE // 4, SIDE // 4, 3), dtype=np.uint8)
+    photo = Image.fromarray(patches).resize((SIDE, SIDE), Image.Resampling.NEAREST)
+    files = [saved("AVIF", photo, quality=95, subsampling=it) for it in ("4:4:4", "4:2:0")]
+    whole, halved = (
+        np.abs(row.transpose(1, 2, 0) - np.array(Image.open(io.BytesIO(file)), int)).mean()
+        for row, file in zip(prepared(tmp_path, files), files, strict=True)
+    )
+    assert whole < 1
+    final_check(halved < 1, halved)
 
 
 def children(pid: int) -> list[int]:

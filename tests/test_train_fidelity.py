@@ -107,6 +107,20 @@ def test_no_size_is_offered_that_could_erase_a_class_with_no_photo(
     assert {size.get("tile", [0])[0] for size in code["sizes"]} == tiles
 
 
+class WithPlaceholder(Mobile):
+    def forward(self, x):
+        logits = super().forward(x)
+        return torch.cat([logits, logits[:, :1] - 30], 1)
+
+
+@open_bug("on the photos it is like a class for something that none of them shows")
+def test_a_class_that_never_wins_leaves_a_model_its_parity(photos, tmp_path):  # noqa: F811
+    report = build(export(tmp_path, WithPlaceholder()), photos, quantise=False)
+    has_parity = (report.bundle / "parity.onnx").exists()
+    assert has_parity or "no photo was found for 1 of the classes" in str(report)
+    final_check(has_parity, str(report))
+
+
 def long_tail(lost: int) -> float:
     """How well 40 classes of one photo are kept, beside two common ones and 958 with none."""
     given = np.repeat(np.arange(42), [120, 120] + [1] * 40)
@@ -159,6 +173,21 @@ def test_a_killed_worker_ends_the_run_and_the_next_one_carries_on(
         build(model, photos, steps=6)
     build(model, photos, steps=6)
     assert "resuming from step" in capfd.readouterr().err
+
+
+@open_bug("only learning has checkpoints")
+def test_a_resumed_run_does_not_search_again(photos, tmp_path, monkeypatch, capfd):  # noqa: F811
+    def interrupted(self):
+        raise KeyboardInterrupt
+
+    model = export(tmp_path, Mobile())
+    monkeypatch.setattr(Derived, "unlearned", interrupted)
+    for _ in range(2):
+        with pytest.raises(KeyboardInterrupt):
+            build(model, photos, quantise=False)
+    searches = capfd.readouterr().err.count("searching sizes")
+    assert searches
+    final_check(searches == 1, searches)
 
 
 def test_a_layer_learns_though_most_of_its_inputs_are_dead():
