@@ -2,13 +2,22 @@
 
 import itertools
 import json
+import os
 import shutil
 import time
+from pathlib import Path
+from unittest.mock import patch
 
 from bare_grpc import INFERENCE, BareGrpc, infer_message
 from clients import INFER, connect, json_request, post_head, read_response, request
-from fleets import DEMO_BUNDLE, copy_of, frozen, wait_until
+from fleets import DEMO_BUNDLE, SECOND, copy_of, digest_of, frozen, wait_until
 from test_catching_up import etcd  # noqa: F401
+from test_withdrawals import name_of
+
+
+def frontend_with(nodes, cache: Path):
+    with patch.dict(nodes.environment, TAILCUT_CACHE=str(cache)):
+        return nodes.frontend()
 
 
 def test_a_malformed_request_is_told_so_during_a_short_reload(nodes, etcd, images):  # noqa: F811
@@ -16,10 +25,7 @@ def test_a_malformed_request_is_told_so_during_a_short_reload(nodes, etcd, image
     (server := nodes.server(lanes=2)).ready()
     etcd.back_up()
     cache, versions = nodes.folder / "frontend-cache", map(str, itertools.count(2))
-    usual = nodes.environment
-    nodes.environment = usual | {"TAILCUT_CACHE": str(cache)}
-    fleet = nodes.frontend()
-    nodes.environment = usual
+    fleet = frontend_with(nodes, cache)
     cropped = images[:1, :, :27]
     body = json.dumps(json_request(cropped)).encode()
 
@@ -48,3 +54,23 @@ def test_a_malformed_request_is_told_so_during_a_short_reload(nodes, etcd, image
 
     # On a busy machine, a load may take longer than requests wait for it.
     assert any(reasons_in_a_restore() == {"bad_input"} for _ in range(4))
+
+
+def test_a_model_that_comes_back_does_not_wait_its_turn_to_be_loaded(nodes):
+    """A load that does also has a low priority, and that shows whatever the machine's speed."""
+    for bundle in DEMO_BUNDLE, copy_of(DEMO_BUNDLE, nodes.folder / "other", model="other"):
+        nodes.run("deploy", bundle)
+    nodes.server(lanes=2).ready()
+    cache = nodes.folder / "frontend-cache"
+    [pid] = frontend_with(nodes, cache).pids("frontends")
+    nodes.run("undeploy", "fashion", "--force")
+    (cached := cache / digest_of(SECOND)).mkdir()
+    os.mkfifo(cached / "manifest.json")
+    nodes.start("deploy", SECOND)
+
+    def stuck_fetch() -> int | None:
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            if name_of(thread) == "fetch" and ") S " in (thread / "stat").read_text():
+                return int(thread.name)
+
+    assert os.getpriority(os.PRIO_PROCESS, wait_until(stuck_fetch, "the fetch")) == os.nice(0)

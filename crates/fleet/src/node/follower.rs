@@ -36,6 +36,8 @@ pub struct Follower {
     loads: Loads,
     /// By model.
     served: BTreeMap<String, Served>,
+    /// At a frontend, every model that it has served. Their queries are refused until it does again.
+    offered: BTreeSet<String>,
     trials: Trials,
     in_flight: InFlight,
     joining: Joining,
@@ -53,10 +55,22 @@ enum Joining {
 
 impl Follower {
     pub fn new(loader: Loader) -> Self {
-        let (view, loads, served, trials, in_flight, sweeps) = Default::default();
+        let (view, loads, served, offered, trials, in_flight, sweeps) = Default::default();
         let (context, loader) = (loader.context.clone(), Arc::new(loader));
         let (life, joining) = (rand::random(), Joining::NothingToServe);
-        Self { context, life, loader, view, loads, served, trials, in_flight, joining, sweeps }
+        Self {
+            context,
+            life,
+            loader,
+            view,
+            loads,
+            served,
+            offered,
+            trials,
+            in_flight,
+            joining,
+            sweeps,
+        }
     }
 
     pub async fn run(mut self) {
@@ -143,9 +157,11 @@ impl Follower {
         // A served model's default version is missing only after the store has jumped. Frontends
         // switch to it at once, so it cannot wait its turn. Nor can a rollback.
         let is_urgent = |model: &Model, version| {
+            let was_served =
+                self.served.contains_key(&model.name) || self.offered.contains(&model.name);
             self.served.is_empty()
                 || model.fallback() == Some(version)
-                || self.served.contains_key(&model.name) && model.default_version() == version
+                || was_served && model.default_version() == version
         };
         let live =
             here.iter().flat_map(|model| standing(model).map(|it| (it, is_urgent(model, it))));
@@ -195,6 +211,7 @@ impl Follower {
         let is_server = self.context.session.me.kind == Kind::Server;
         let open = self.view.models.values().filter(|model| is_server || !model.closing);
         self.served = open.clone().filter(|model| self.holds(model)).filter_map(chosen).collect();
+        self.offered.extend(self.served.keys().filter(|_| !is_server).cloned());
         self.joining = self.next_joining();
         if self.joining == Joining::Done {
             let missing = open.map(|it| &it.name).filter(|it| !self.served.contains_key(*it));
