@@ -430,6 +430,41 @@ fn on_a_slow_and_uneven_path_few_calls_are_pinged_for_or_moved() {
     assert!(stats.pings < 100 && stats.resent < 20, "{stats:?}");
 }
 
+/// Its frontends answer no ping by themselves, and took this long to connect.
+fn scene_that_connected_in(ms: u64) -> Scene {
+    let mut scene = Scene::new(0);
+    scene.frozen = (1..=4).map(LinkId).collect();
+    scene.list(0..4);
+    scene.wait_ms(ms);
+    scene.frozen.clone().into_iter().for_each(|link| scene.alive(link, true));
+    scene
+}
+
+#[test]
+fn a_long_path_does_not_pass_for_a_silence() {
+    let mut scene = scene_that_connected_in(3 * 45);
+    for calls in 1..=20 {
+        scene.call(Some(Duration::from_millis(400)));
+        scene.wait_ms(45);
+        scene.acknowledge("receipt");
+        scene.respond(calls - 1, "answer", None);
+        assert_eq!(scene.sent.len(), calls);
+    }
+}
+
+#[test]
+fn a_slow_start_passes_for_a_long_path_only_until_a_quick_receipt() {
+    let mut scene = scene_that_connected_in(1000);
+    for call in 0..100 {
+        scene.call(None);
+        scene.acknowledge("receipt");
+        scene.respond(call, "answer", None);
+    }
+    scene.call(None);
+    scene.wait_ms(7);
+    assert_eq!(scene.sent.len(), 102);
+}
+
 #[test]
 fn when_our_own_path_stalls_the_moves_do_not_add_up_to_a_flood() {
     let mut scene = Scene::new(64);

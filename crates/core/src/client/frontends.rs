@@ -18,6 +18,8 @@ use crate::protocol::LinkId;
 use crate::{Point, Time};
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
+/// For TCP, for the upgrade and for the first ping.
+const TRIPS_TO_CONNECT: u32 = 3;
 /// A new connection is quicker than TCP's backed-off retransmission, once a partition has healed.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 /// That doubles for each older connection to the frontend that is kept for its calls, this often.
@@ -165,6 +167,9 @@ impl Frontend {
         if was == State::Silent {
             self.recovers_until = now + took.min(LONGEST_REST);
             self.rests_until = self.rests_until.max(self.recovers_until);
+        }
+        if is_first {
+            self.round_trip.takes_at_best(took / TRIPS_TO_CONNECT);
         }
         (!is_first).then_some(took)
     }

@@ -85,7 +85,8 @@ struct Schedule {
 /// Whatever has misled an estimate of the round trip, it cannot cost a call much of its time.
 impl Schedule {
     fn receipt_wait(&self, round_trip: RoundTrip) -> Duration {
-        (self.patience / 2).max(round_trip.bound().min(self.timeout / 6))
+        let bound = round_trip.bound().max(round_trip.least() * 5 / 4);
+        (self.patience / 2).max(bound.min(self.timeout / 6))
     }
 
     fn ping_wait(&self, round_trip: RoundTrip) -> Duration {
@@ -212,6 +213,7 @@ impl<C: Payload> Client<C> {
                 call.timeout.get_or_insert(timeout);
                 if !std::mem::replace(&mut call.acknowledged, true) {
                     let took = (now - call.sent_at).saturating_sub(held);
+                    frontend.round_trip.takes_at_best(took);
                     if is_usual(&took) {
                         frontend.round_trip.record(took);
                     }

@@ -11,6 +11,8 @@ pub struct RoundTrip {
     mean: Duration,
     deviation: Duration,
     samples: u32,
+    /// The quickest, of slow ones too. No stall can raise it.
+    least: Option<Duration>,
 }
 
 impl RoundTrip {
@@ -19,6 +21,15 @@ impl RoundTrip {
         let blend = |old: Duration, new| (old * (self.samples - 1) + new) / self.samples;
         let error = if self.samples == 1 { Duration::ZERO } else { took.abs_diff(self.mean) };
         (self.mean, self.deviation) = (blend(self.mean, took), blend(self.deviation, error));
+    }
+
+    /// For one that may have been a stall, or else a path that is long for the usual deadline.
+    pub fn takes_at_best(&mut self, took: Duration) {
+        self.least = Some(self.least.map_or(took, |least| least.min(took)));
+    }
+
+    pub fn least(&self) -> Duration {
+        self.least.unwrap_or_default()
     }
 
     pub fn is_measured(&self) -> bool {
