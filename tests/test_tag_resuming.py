@@ -239,3 +239,14 @@ def test_a_photo_over_the_limit_keeps_only_a_line_that_is_its_own(fleet, nodes, 
         (folder / name).write_bytes(large)
     assert nodes.run(*tag(fleet, folder, "--max-body-mb=1"), check=False).returncode
     assert "motion.jpg" in lines_in(out) and "0.png" not in lines_in(out)
+
+
+@pytest.mark.parametrize("limit", [[], ["--max-body-mb=1"]], ids=["the frontend's", "its own"])
+def test_a_photo_over_a_limit_keeps_its_line_though_more_labels_are_asked_for(
+    fleet, start_fleet, nodes, folder, out, limit
+):
+    (folder / "motion.jpg").write_bytes((ROOT / "demo/photo.jpg").read_bytes() + b"video" * 300_000)
+    nodes.run(*tag(fleet, folder))
+    before, strict = lines_in(out)["motion.jpg"], start_fleet(max_body_mb=1)
+    assert nodes.run(*tag(strict, folder, "--top=10", *limit), check=False).returncode
+    assert lines_in(out).get("motion.jpg") == before

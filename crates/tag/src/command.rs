@@ -185,6 +185,7 @@ async fn tag(args: &Args) -> Result<()> {
 
 /// `sha256` is that of the file's content, if it was read.
 fn record(output: &mut Output, file: File, sha256: Option<String>, outcome: Outcome) -> Result<()> {
+    let is_sound = |content: &String| file.earlier.is_some_and(|it| it.has_other_tags_of(content));
     match outcome {
         Outcome::Tagged(members) => {
             output.add(&Line::new(&file.path, sha256, file.stamp).with(&members))?;
@@ -197,7 +198,8 @@ fn record(output: &mut Output, file: File, sha256: Option<String>, outcome: Outc
             output.add(&line)?;
         }
         // Its line is not known to be for this content.
-        Outcome::Left(_) if sha256.is_some() || file.has_other_content => {}
+        Outcome::Left(_)
+            if sha256.as_ref().is_some_and(|it| !is_sound(it)) || file.has_other_content => {}
         Outcome::Left(_) => return Ok(()),
         Outcome::Unchanged => {
             let held = file.earlier.zip(file.stamp);

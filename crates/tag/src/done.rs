@@ -45,6 +45,8 @@ enum Says {
     /// An error, or not the tags that this run asks for.
     TooLittle {
         text: Hash,
+        /// Unless it is an error.
+        sha256: Option<Hash>,
     },
 }
 
@@ -79,7 +81,8 @@ impl Earlier {
     ) -> Self {
         let says = match &line.sha256 {
             _ if line.has_failed() || trial.is_some_and(|it| line.falls_short_of(it)) => {
-                Says::TooLittle { text: hash(text) }
+                let sha256 = line.sha256.as_ref().filter(|_| !line.has_failed()).map(hash);
+                Says::TooLittle { text: hash(text), sha256 }
             }
             Some(it) => Says::Tags { sha256: hash(it), stamp: line.stamp.as_ref().map(hash) },
             None => Says::TagsOfUnknownContent {
@@ -94,6 +97,11 @@ impl Earlier {
 
     pub fn has_tags_of(&self, content: &str) -> bool {
         matches!(self.says, Says::Tags { sha256, .. } if sha256 == hash(content))
+    }
+
+    /// Whether it has tags of this content, though not those that this run asks for.
+    pub fn has_other_tags_of(&self, content: &str) -> bool {
+        matches!(self.says, Says::TooLittle { sha256, .. } if sha256 == Some(hash(content)))
     }
 
     /// Where it is in the output, if only the model can tell whose tags it has.
@@ -113,7 +121,7 @@ impl Earlier {
     }
 
     pub fn is_same_error(&self, line: &str) -> bool {
-        matches!(self.says, Says::TooLittle { text } if text == hash(line))
+        matches!(self.says, Says::TooLittle { text, .. } if text == hash(line))
     }
 }
 

@@ -98,10 +98,11 @@ impl File {
         if let Some(line) = self.earlier.filter(|_| is_photo) {
             let mut hasher = Sha256::new_with_prefix(content);
             io::copy(&mut &file, &mut hasher).map_err(|error| unread(&error))?;
-            if line.has_tags_of(&format!("{:x}", hasher.finalize())) {
+            let sha256 = format!("{:x}", hasher.finalize());
+            if line.has_tags_of(&sha256) {
                 return Err(Outcome::Unchanged);
             }
-            self.has_other_content = true;
+            self.has_other_content = !line.has_other_tags_of(&sha256);
         }
         let size = format!("it has {} MiB", bytes.div_ceil(1 << 20));
         Err(if is_photo {
