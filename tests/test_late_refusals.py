@@ -194,6 +194,19 @@ def test_a_small_compressed_body_needs_no_other_thread(start_fleet, images):
         assert request(fleet, INFER, body, GZIP)[0] == 200
 
 
+def test_a_compressed_binary_body_that_names_no_timeout_has_the_default(start_fleet, images):
+    """If it were thought to hide one, it would wait for its thread."""
+    fleet = start_fleet(policy="plain", deadline_ms=500, read_timeout_ms=600_000)
+    tensor = {"name": "image", "datatype": "UINT8", "shape": images[:64].shape}
+    size = {"parameters": {"binary_data_size": images[:64].nbytes}}
+    start = json.dumps({"inputs": [tensor | size]}).encode()
+    body = gzip.compress(start + images[:64].tobytes())
+    headers = GZIP | {"inference-header-content-length": str(len(start))}
+    with held_up(*fleet.pids("frontends"), "starter"):
+        assert request(fleet, INFER, body, headers)[0] in (429, 504)
+    wait_until(lambda: request(fleet, INFER, body, headers)[0] == 200, "an answer")
+
+
 def test_a_lone_compressed_body_is_not_refused_unread_while_its_thread_waits(start_fleet, images):
     fleet = start_fleet(policy="plain", deadline_ms=50, read_timeout_ms=PATIENCE_S * 1000)
     text = json.dumps(json_request(images[:1], {"timeout": 50_000_000}))

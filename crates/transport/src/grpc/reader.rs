@@ -243,3 +243,52 @@ fn closed() -> Error {
                   again whatever has had no response";
     Error::unavailable(advice)
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+    use futures::FutureExt;
+    use http_body_util::Full;
+    use tokio::sync::Semaphore;
+
+    use super::*;
+    use crate::Protocol;
+    use crate::connection::Pools;
+    use crate::gate::Gate;
+    use crate::grpc::proto::infer_parameter::Choice;
+    use crate::grpc::proto::{InferParameter, ModelInferRequest};
+    use crate::memory::budget::Budget;
+    use crate::socket::reads::ReadState;
+
+    const BACKLOG: usize = 100;
+
+    /// How many messages pass a gate that has no turns left, if they came a second ago.
+    fn passed_at_once(timeout_us: i64) -> usize {
+        let (memory, gate) = (Memory::new(1 << 20), Gate::new(Duration::from_secs(60)));
+        while gate.try_turn(Instant::now()).is_some() {}
+        let charge = Budget::new(256 << 20, memory.clone()).open(Protocol::Grpc, Some(1)).unwrap();
+        let (reads, pools) =
+            (ReadState::new(Default::default()), Pools::new(&Semaphore::new(1).into()));
+        let connection = Arc::new(Connection::new(reads.into(), gate.into(), pools, charge));
+        let origin =
+            Origin::new(Some(&connection), Arrival::at(Instant::now() - Duration::from_secs(1)));
+
+        let mut message = ModelInferRequest::default();
+        let timeout = InferParameter { choice: Some(Choice::Int64Param(timeout_us)) };
+        message.parameters.insert("timeout".into(), timeout);
+        let body = Full::new(Bytes::from(crate::grpc::framed(&message).repeat(BACKLOG)));
+        let flags = Limits::augment_args(Command::new("test")).get_matches_from(["test"]);
+        let limits = Limits::from_arg_matches(&flags).unwrap();
+        let mut reader = Reader::new(&HeaderMap::new(), body, origin, limits, memory);
+        let mut passed = 0;
+        while let Some(Ok(Some((_, rest)))) = reader.next().now_or_never() {
+            (passed, reader) = (passed + 1, rest);
+        }
+        passed
+    }
+
+    #[tokio::test]
+    async fn only_messages_whose_time_is_up_take_no_turn_at_the_gate() {
+        assert_eq!([5000, 60_000_000].map(passed_at_once), [BACKLOG, 0]);
+    }
+}
