@@ -82,7 +82,7 @@ impl Clients {
         if answers.len() >= MOST_KINDS {
             answers.clear();
         }
-        answers.insert(kind, bytes);
+        _ = if bytes > SIZES[0] { answers.insert(kind, bytes) } else { answers.remove(&kind) };
     }
 
     /// For a request with so many `bytes`, and this `timeout` in place of its model's `usual` one.
@@ -93,7 +93,7 @@ impl Clients {
         timeout: Duration,
         usual: Duration,
     ) -> &Arc<Driver> {
-        let bytes = self.answers.lock().unwrap().get(&kind).map_or(bytes.max(SIZES[0] + 1), |&it| it.max(bytes));
+        let bytes = self.answers.lock().unwrap().get(&kind).map_or(bytes, |&it| it.max(bytes));
         let size = SIZES.partition_point(|&it| it < bytes);
         let is_patient = timeout > usual.max(PATIENT) && (size > 0 || timeout == MAX_TIMEOUT);
         let (client, is_wanted) = match size {

@@ -19,7 +19,7 @@ use crate::runtime::cpu_time;
 use crate::ticker::Ticker;
 
 /// A shorter pause leaves a small backlog, much of which can still be answered.
-pub(crate) const LONG_PAUSE: Duration = Duration::from_millis(15);
+pub(crate) const LONG_PAUSE: Duration = Duration::from_millis(50);
 /// What has less time than this never waits. What may have, for all that we know, is first to follow.
 pub(crate) const HASTY: Duration = Duration::from_millis(10);
 /// A backlog that takes longer than this, or than requests usually have, is left to the [gate](crate::gate).

@@ -30,7 +30,7 @@ use crate::upstream::{Failure, Upstream, dial, reopen};
 /// What nginx logs when the client went away first.
 const CLIENT_GONE: u16 = 499;
 
-pub type Body = Either<Incoming, Collected<Bytes>>;
+type Body = Either<Incoming, Collected<Bytes>>;
 
 #[derive(Clone, Debug)]
 pub struct Route {
@@ -164,17 +164,6 @@ impl Tap {
         request: Request<Incoming>,
         whole: bool,
     ) -> Result<(Response<Body>, StatusCode), Failure> {
-        let (mut head, body) = request.into_parts();
-        let body = if head.headers.contains_key("transfer-encoding") {
-            let body = body.collect().await?;
-            for name in body.trailers().into_iter().flat_map(HeaderMap::keys) {
-                head.headers.append("trailer", name.clone().into());
-            }
-            Either::Right(body)
-        } else {
-            Either::Left(body)
-        };
-        let request = Request::from_parts(head, body);
         let (head, body) = upstream.send(request).await?.into_parts();
         let grpc_in_head = grpc_status(&head.headers);
         let status = grpc_in_head.unwrap_or(head.status);

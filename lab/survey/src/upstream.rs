@@ -54,8 +54,8 @@ pub struct Upstream {
 enum Link {
     /// The first request shows the protocol.
     Unused(Option<TcpStream>),
-    Http1(http1::SendRequest<crate::tap::Body>),
-    Http2(http2::SendRequest<crate::tap::Body>),
+    Http1(http1::SendRequest<Incoming>),
+    Http2(http2::SendRequest<Incoming>),
 }
 
 impl Upstream {
@@ -63,7 +63,7 @@ impl Upstream {
         Self { link: Mutex::new(Link::Unused(Some(socket))), has_ended: Arc::default() }
     }
 
-    pub async fn send(&self, request: Request<crate::tap::Body>) -> Result<Response<Incoming>, Failure> {
+    pub async fn send(&self, request: Request<Incoming>) -> Result<Response<Incoming>, Failure> {
         let mut link = self.link.lock().await;
         loop {
             match &mut *link {
