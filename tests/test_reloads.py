@@ -60,13 +60,14 @@ def test_a_model_that_comes_back_does_not_wait_its_turn_to_be_loaded(nodes):
     """A load that does also has a low priority, and that shows whatever the machine's speed."""
     for bundle in DEMO_BUNDLE, copy_of(DEMO_BUNDLE, nodes.folder / "other", model="other"):
         nodes.run("deploy", bundle)
-    nodes.server(lanes=2).ready()
-    cache = nodes.folder / "frontend-cache"
-    [pid] = frontend_with(nodes, cache).pids("frontends")
+    (server := nodes.server(lanes=2)).ready()
+    [pid] = frontend_with(nodes, nodes.folder / "frontend-cache").pids("frontends")
     nodes.run("undeploy", "fashion", "--force")
-    (cached := cache / digest_of(SECOND)).mkdir()
-    os.mkfifo(cached / "manifest.json")
-    nodes.start("deploy", SECOND)
+    with frozen(pid):
+        nodes.start("deploy", SECOND, f"--bundle-store={nodes.folder / 'bundles'}")
+        server.wait_for_log("loaded version 2")
+        (stored := nodes.folder / "bundles" / digest_of(SECOND) / "model.onnx").unlink()
+        os.mkfifo(stored)
 
     def stuck_fetch() -> int | None:
         for thread in Path(f"/proc/{pid}/task").iterdir():
