@@ -405,8 +405,13 @@ def test_release_0_4_can_roll_out_a_successor_to_logits_of_unknown_form(nodes, t
 
 @open_bug("its logits could as well be a tagger's")
 def test_a_new_bare_classifier_has_probabilities(nodes, tmp_path):
-    nodes.run("deploy", shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path))
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.run("deploy", shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path), "--name=bare")
     nodes.server().ready()
-    _, answer = request(nodes.frontend(), "/classify", PHOTO)
+    fleet = nodes.frontend()
+    bundled, answer = (
+        request(fleet, f"/v2/models/{name}/classify?exact_only=true", PHOTO)[1]
+        for name in ["fashion", "bare"]
+    )
     assert answer["classes"][0] == 9
-    final_check(answer["scores"] is not None, answer)
+    final_check(answer["scores"] == bundled["scores"], answer)

@@ -237,16 +237,33 @@ def test_a_bare_classifiers_logits_need_no_flag(photos, tmp_path, level, code): 
     assert manifest["output"].get("may_be_tags", False) == ("--form" in str(report)) == bool(level)
 
 
-@pytest.mark.parametrize("how", [{}, {"weights": "new", "steps": 150}])
+def test_a_bare_taggers_form_is_not_guessed(photos, tmp_path):  # noqa: F811
+    model = bare(tmp_path, lambda x: 4 * x - 3)
+    with pytest.raises(Unusable, match="--form tag-logits"):
+        build(model, photos, code="parity")
+    assert not (tmp_path / "bundle").exists()
+    bundle = build(model, photos, weights="none").bundle
+    assert json.loads((bundle / "manifest.json").read_text())["output"]["may_be_tags"]
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        {},
+        {"weights": "new", "steps": 150},
+        {"form": "tag-logits"},
+        {"form": "tag-logits", "weights": "new", "steps": 150, "code": "slots"},
+    ],
+)
 def test_a_bare_taggers_logits_are_rebuilt_with_their_tags(photos, tmp_path, how):  # noqa: F811
     model = Model(bare(tmp_path, lambda x: 4 * x - 3), **SCALING)
-    with pytest.raises(Unusable, match="--form tag-logits"):
-        build(model.path, photos, code="parity")
     bundle = build(model.path, photos, **how).bundle
-    # The same parity model, judged as a tagger's by the decoder that serves.
-    manifest = json.loads((bundle / "manifest.json").read_text())
-    manifest["output"] |= {"form": "tag-logits", "may_be_tags": False}
-    (bundle / "manifest.json").write_text(json.dumps(manifest))
+    if "form" not in how:
+        manifest = json.loads((bundle / "manifest.json").read_text())
+        assert manifest["output"]["may_be_tags"]
+        # The same parity model, judged as a tagger's by the decoder that serves.
+        manifest["output"] |= {"form": "tag-logits", "may_be_tags": False}
+        (bundle / "manifest.json").write_text(json.dumps(manifest))
     measured = subprocess.check_output([TAILCUT, "eval", bundle, "--data", photos, "--json"])
     pixels, _ = Images(photos, model.image_shape).read(np.arange(120))
     assert (model.run(pixels) > 0).any(1).mean() > 0.5
