@@ -15,9 +15,11 @@ use object_store::aws::AmazonS3ConfigKey;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use rustix::fs::{FallocateFlags, FsWord, fallocate, fstatfs};
+use rustix::io::retry_on_intr;
 use sha2::{Digest as _, Sha256};
 use tailcut_bundle::answers::KnownAnswers;
-use tailcut_bundle::memory::in_turn;
+use tailcut_bundle::memory::{in_turn, room_after};
 use tailcut_bundle::{Bundle, BundleError, MANIFEST_FILE, Manifest};
 use tailcut_core::Digest;
 use tailcut_core::Role;
@@ -68,6 +70,19 @@ pub async fn is_stored(location: &str, digest: &str) -> Result<bool> {
         Err(error) if error.is::<BadBundle>() => Ok(false),
         found => found.map(|_| true),
     }
+}
+
+/// A file on a tmpfs counts against the cgroup's limit, at which the kernel would kill the node.
+fn take_memory(file: &File, bytes: u64) -> Result<()> {
+    const TMPFS: FsWord = 0x0102_1994;
+
+    if bytes == 0 || fstatfs(file)?.f_type != TMPFS {
+        return Ok(());
+    }
+    in_turn(|| {
+        room_after(bytes).map_err(|error| BadBundle(error.to_string()))?;
+        Ok(retry_on_intr(|| fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes))?)
+    })
 }
 
 impl BundleStore {
@@ -208,6 +223,8 @@ impl BundleStore {
         }
         let cannot_write = || format!("cannot write `{}`", dir.join(file).display());
         let mut draft = draft_in(dir).with_context(cannot_write)?;
+        let (empty, size) = (draft.as_file().try_clone()?, stored.meta.size);
+        spawn_blocking(move || take_memory(&empty, size)).await?.with_context(cannot_write)?;
         let (mut hash, mut left, mut pieces) = (Sha256::new(), LARGEST_FILE, stored.into_stream());
         while let Some(piece) = self.read(&path, pieces.try_next()).await? {
             left = left.checked_sub(piece.len() as u64).ok_or_else(too_large)?;
