@@ -232,6 +232,20 @@ def test_the_check_fails_while_a_models_first_deploy_is_lost(nodes, is_kept):
     wait_until(lambda: not nodes.run("status", "--check", check=False).returncode, "the check")
 
 
+@pytest.mark.parametrize("again", ["0.9", "0.8"])
+def test_a_first_deploy_does_not_drop_settings_that_were_lost(nodes, again):
+    order = ["configure", "shoes", "--before-deploy", "--default-min-confidence"]
+    deploy = ["deploy", copy_of(SECOND, nodes.folder / "shoes", model="shoes")]
+    lose_an_order(nodes, [*order, "0.9"])
+    wait_until(lambda: reports_of_losses(nodes), "the reports")
+    for command in [["status", "--check"], deploy]:
+        assert "has lost the settings" in nodes.run(*command, check=False).stderr
+    nodes.run(*order, again)
+    nodes.run(*deploy)
+    status = nodes.run("status").stdout
+    assert f"min_confidence {again}" in status and "has lost" not in status
+
+
 @open_bug("an order names only the live versions, so no other is seen to be missing")
 def test_another_order_does_not_hide_a_lost_deploy_of_a_further_version(nodes):
     lose_an_order(nodes, ["deploy", copy_of(SECOND, nodes.folder / "3", version="3")])

@@ -261,6 +261,12 @@ async fn read_and_check<'a>(store: &'a dyn Store, bundle: &'a Bundle) -> Result<
     let fleet = Report::list(store).await?;
     let mut transaction = Transaction::of(store, &bundle.manifest().model).await?;
     check_unused(&transaction, bundle)?;
+    let settings = transaction.settings().unwrap_or_default();
+    if let Some(why) =
+        transaction.lost.as_ref().and_then(|it| warnings::lost_settings(it, &settings))
+    {
+        bail!(why);
+    }
     if transaction.may_be_lost() {
         lost::check_serving(&fleet, bundle)?;
         if !transaction.has_settings() {

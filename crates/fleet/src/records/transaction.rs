@@ -169,6 +169,8 @@ impl<'a> Transaction<'a> {
 
     /// Likewise.
     pub async fn write_settings(mut self, mut settings: Settings) -> Result<Option<Settings>> {
+        // Where there are only settings, later ones take the place of those that were lost.
+        self.settles |= !self.exists() && self.lost.as_ref().is_some_and(|it| it.model.is_none());
         let json = self.revise(&mut settings)?;
         let writes = [(Section::Settings, self.name, Some(&*json))];
         Ok(self.write(&writes, self.model.as_ref(), &settings).await?.then_some(settings))

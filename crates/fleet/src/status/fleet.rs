@@ -33,6 +33,8 @@ pub struct Status {
     #[serde(skip)]
     pub is_damaged: bool,
     #[serde(skip)]
+    pub(super) lost_settings: Option<String>,
+    #[serde(skip)]
     pub(super) accused: Vec<Accused>,
     #[serde(skip)]
     pub(super) choices: Choices,
@@ -106,6 +108,12 @@ impl Status {
         warnings.extend(warnings::behind(&models, &nodes));
         warnings.extend(warnings::absent(absent.iter().map(|it| &it.node)));
         warnings.extend(warnings::orphans(stored, &nodes));
+        let lost_settings = stored.lost.values().find_map(|report| {
+            let order = report.outcome()?;
+            let settings = stored.settings.get(&order.name).cloned().unwrap_or_default();
+            warnings::lost_settings(&order, &settings)
+        });
+        warnings.extend(lost_settings.clone());
         let list = FenceList::parse(suspects);
         let members =
             Vec::from_iter(nodes.iter().filter(|it| it.is_server()).map(|it| it.member.clone()));
@@ -122,6 +130,7 @@ impl Status {
             is_damaged: stored.blocked.is_some()
                 || list.is_err()
                 || stored.damage.keys().any(is_model),
+            lost_settings,
             accused: list.map(|it| it.apply(&members).accused).unwrap_or_default(),
             left: processes.left.clone(),
             choices: Choices::parse(suspects.get(CHOICES_KEY)),

@@ -20,7 +20,8 @@ impl Status {
     /// Why some model's queries are not answered as the store says, if any are not.
     pub fn outage(&self) -> Option<String> {
         let mut models = self.models.iter().map(|it| &it.model);
-        models.find_map(|it| self.outage_of(it).or(self.lost_kind(it))).or(self.lost_model())
+        let outage = models.find_map(|it| self.outage_of(it).or(self.lost_kind(it)));
+        outage.or(self.lost_model()).or(self.lost_settings.clone())
     }
 
     /// One that nodes have, and whose record was lost with no order or restore to remove it.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::model::ModelStatus;
-use crate::records::{Contents, Member, Model, ModelSummary, Report};
+use crate::records::{Contents, Member, Model, ModelSummary, Order, Report, Settings};
 
 /// How many nodes a warning names.
 const EXAMPLES: usize = 3;
@@ -145,6 +145,16 @@ pub fn foreign(model: &Model, nodes: &[Report]) -> Option<String> {
          {theirs} --model {name}`. To follow this store at once, run `tailcut rollout start {current} \
          --model {name} --hold-s 0`",
         names(foreign)?
+    ))
+}
+
+/// For a lost order that left a model only settings, if the `stored` ones differ.
+pub fn lost_settings(lost: &Order, stored: &Settings) -> Option<String> {
+    let Order { name, model: None, settings, .. } = lost else { return None };
+    let summary = settings.summary().filter(|it| stored.summary().as_ref() != Some(it))?;
+    Some(format!(
+        "the store has lost the settings that `{name}` was to be deployed with ({summary}); give \
+         them again with `tailcut configure {name} --before-deploy`"
     ))
 }
 
