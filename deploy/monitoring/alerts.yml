@@ -18,6 +18,12 @@ groups:
             {{ printf `topk(1, sum by (cause) (rate(tailcut_queries_total{model="%s", kind="refused", cause!~"client|input"}[5m])))` $labels.model
             | query | first | label "cause" }}; `tailcut status` says what to do
 
+      - alert: TailcutCertificateExpired
+        expr: tailcut_certificate_expired > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "No client can connect to {{ $labels.instance }}; renew its `--tls` certificate"
+
       - alert: TailcutServerAnswersWrongly
         expr: sum by (reason) (increase(tailcut_cut_offs_total{reason=~"wrong_bundle|garbage"}[10m])) > 0
         labels: { severity: critical }

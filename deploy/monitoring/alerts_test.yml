@@ -298,3 +298,16 @@ tests:
           - exp_labels: { severity: warning, instance: s }
             exp_annotations:
               summary: s is out of service; `tailcut status` says why
+
+  - name: A frontend's certificate expires
+    interval: 1m
+    input_series:
+      - { series: 'tailcut_certificate_expired{instance="f"}', values: 0 0 1 }
+    alert_rule_test:
+      - { alertname: TailcutCertificateExpired, eval_time: 1m }
+      - alertname: TailcutCertificateExpired
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: f }
+            exp_annotations:
+              summary: No client can connect to f; renew its `--tls` certificate

@@ -13,8 +13,8 @@ use tailcut_fleet::store::Address;
 use tailcut_fleet::{Announcement, Findings, Host, Member, Node, NodeArgs, Partners, Served};
 use tailcut_observe::metrics::{FrontendSnapshot, MetricsArgs, MetricsPort};
 use tailcut_observe::trace::{Exporter, TraceArgs};
-use tailcut_secure::{Dialer, Exposure};
-use tailcut_transport::{Reserved, runtime};
+use tailcut_secure::{Dialer, EdgeTls, Exposure};
+use tailcut_transport::{Protocol, Reserved, runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
@@ -182,10 +182,17 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         signalled.await;
         is_draining.set(true);
     };
+    let tls = access.tls(Protocol::Http);
     let snapshot = async || {
+        let has_expired = tls.as_ref().is_some_and(EdgeTls::has_expired);
         let is_ready =
             !is_draining.get() && view.dispatcher.can_serve_any(view.catalog.defaults()).await;
-        Some(FrontendSnapshot { deadline_ms, is_ready, ..view.dispatcher.snapshot().await? })
+        Some(FrontendSnapshot {
+            deadline_ms,
+            is_ready,
+            has_expired,
+            ..view.dispatcher.snapshot().await?
+        })
     };
     // Our own dispatcher keeps the task alive, so it can only end first by failing.
     let View { catalog, dispatcher, .. } = view.clone();

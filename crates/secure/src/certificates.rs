@@ -75,10 +75,9 @@ pub fn identity(dir: &Path) -> Result<CertifiedKey> {
     })
 }
 
-/// The same, for a certificate whose authority we do not know. Its dates are checked before that is sought.
-pub fn current_identity(dir: &Path) -> Result<CertifiedKey> {
-    let (identity, nobody) = (identity(dir)?, RootCertStore::empty());
-    let own = ParsedCertificate::try_from(&identity.cert[0])?;
+/// For a certificate from `dir` whose authority we do not know. Its dates are checked before that is sought.
+pub fn check_dates(identity: &CertifiedKey, dir: &Path) -> Result<()> {
+    let (own, nobody) = (ParsedCertificate::try_from(&identity.cert[0])?, RootCertStore::empty());
     match verify_server_cert_signed_by_trust_anchor(&own, &nobody, &[], UnixTime::now(), &[]) {
         Err(rustls::Error::InvalidCertificate(
             why @ (Expired | ExpiredContext { .. } | NotValidYetContext { .. }),
@@ -87,7 +86,7 @@ pub fn current_identity(dir: &Path) -> Result<CertifiedKey> {
              hint: renew it, or set this machine's clock",
             dir.display()
         ),
-        _ => Ok(identity),
+        _ => Ok(()),
     }
 }
 

@@ -70,7 +70,7 @@ impl Access {
         Ok(Self { tls: [tls(Protocol::Http)?, tls(Protocol::Grpc)?], tokens, shares })
     }
 
-    pub(super) fn tls(&self, protocol: Protocol) -> Option<EdgeTls> {
+    pub(crate) fn tls(&self, protocol: Protocol) -> Option<EdgeTls> {
         self.tls[protocol as usize].clone()
     }
 

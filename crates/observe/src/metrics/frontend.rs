@@ -17,6 +17,8 @@ pub struct FrontendSnapshot {
     pub deadline_ms: f64,
     #[serde(skip)]
     pub is_ready: bool,
+    /// Its certificate for clients has, so that none can connect.
+    pub has_expired: bool,
     pub outcomes: Vec<Outcomes>,
     pub usage: Vec<Usage>,
     /// Requests that got an error response, by its reason.
@@ -204,6 +206,8 @@ impl FrontendSnapshot {
         .value(self.stats.collected);
         text.gauge("tailcut_cover_ratio", "The share of queries that get parity or a copy.")
             .value(self.cover);
+        text.gauge("tailcut_certificate_expired", "1 if the certificate for clients has expired.")
+            .value(u64::from(self.has_expired));
     }
 
     fn write_agreement(&self, text: &mut Text) {

@@ -25,6 +25,8 @@ impl Traffic {
                 "Check {unheard}: no frontend answers, so they are frozen, or their `--metrics` \
                  ports cannot be reached from here."
             )
+        } else if !self.expired.is_empty() {
+            format!("Renew the `--tls` certificate of {}: it has expired.", names(&self.expired))
         } else if let Some((cause, share)) = self.our_worst() {
             self.remedy(cause, &percent(share), warnings)
         } else if !unheard.is_empty() {

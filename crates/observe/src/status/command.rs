@@ -112,6 +112,7 @@ fn fault(status: &Status, traffic: &Traffic) -> Option<String> {
         (status.frontends == 0).then(|| "no frontend is running".into()),
         unready.map(|it| format!("{} is not ready", it.member.name)),
         traffic.unheard_frontends.first().map(|name| format!("{name} does not answer")),
+        traffic.expired.first().map(|name| format!("the certificate of {name} has expired")),
         traffic.lost_servers.first().map(|name| format!("frontends cannot reach {name}")),
     ];
     faults.into_iter().flatten().next()

@@ -33,6 +33,9 @@ pub struct Traffic {
     pub(super) lost_racks: Vec<String>,
     /// Those whose metrics port did not answer, and whose queries are therefore left out.
     pub(super) unheard_frontends: Vec<String>,
+    /// The frontends whose certificates for clients have expired.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(super) expired: Vec<String>,
     /// Only `tailcut status` has these.
     pub(super) timings: Vec<VersionTiming>,
 }
@@ -101,6 +104,11 @@ impl Traffic {
             slow_servers: slow.into_keys().filter(|_| stand_out).collect(),
             lost_racks: lost_racks.map(|rack| rack[0].0).map(|(rack, _)| rack.clone()).collect(),
             unheard_frontends: unheard.map(|member| member.name.clone()).collect(),
+            expired: frontends
+                .iter()
+                .filter(|it| it.1.now.has_expired)
+                .map(|it| it.0.clone())
+                .collect(),
             timings: Vec::new(),
         }
     }
