@@ -11,7 +11,7 @@ from contextlib import contextmanager
 
 from .fleet import Fleet, Frontend, Proxy
 from .plan import DRAIN_MS, PATIENCE_S, Plan
-from .processes import wait_for
+from .processes import Unmet, wait_for
 from .record import Span, Trouble
 
 LONGER_THAN_A_LEASE_S = 14
@@ -113,12 +113,20 @@ class Faults:
             shutil.rmtree(member.disk)
         for member in self.fleet.etcd if snapshot else []:
             self.fleet.restore(member, snapshot)
+        logged = {member.name: member.log.stat().st_size for member in self.fleet.etcd}
+        for member in self.fleet.etcd:
+            member.start()
 
         def is_up() -> bool:
-            # A slow relay can bring a member the old leader's last message, on which etcd panics.
             for member in self.fleet.etcd:
-                if member.process.poll() is not None:
-                    member.start()
+                if member.process.poll() is None:
+                    continue
+                # A slow relay can bring it the old leader's last message, on which etcd panics.
+                said = member.log.read_bytes()[logged[member.name] :]
+                if said.count(b"panic: tocommit(") != 1:
+                    raise Unmet(f"{member.name} ended as it started: {said[-500:]!r}")
+                print(f"{member.name} heard its old leader, and is started again", flush=True)
+                member.start()
             return self.fleet.etcdctl("endpoint", "health")[0]
 
         wait_for(is_up, "every member of etcd")

@@ -126,7 +126,11 @@ class Secured:
     def status(self) -> dict:
         """A pause of the machine can end one call to etcd."""
         command = [TAILCUT, "status", "--json", "--cluster-tls=operator"]
-        return json.loads(wait_until(lambda: self.run(*command).stdout, "the fleet's status"))
+        done = self.run(*command)
+        if not done.stdout and "no answer in time" in done.stderr:
+            done = self.run(*command)
+        assert done.stdout, done.stderr
+        return json.loads(done.stdout)
 
     def trust(self, authority="ca.crt") -> ssl.SSLContext:
         return ssl.create_default_context(cafile=self.folder / authority)

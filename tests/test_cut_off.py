@@ -68,16 +68,18 @@ def test_frontends_pass_a_rollback_on_when_no_command_waits(nodes, images):
         wait_until(lambda: answer(fleet, images[:1]) == "unavailable", "a refusal")
 
 
-def test_a_rollout_does_not_take_servers_that_are_cut_off_out_of_service(nodes, images):
+@pytest.mark.parametrize("is_told", [False, True])
+def test_a_rollout_does_not_take_servers_that_are_cut_off_out_of_service(nodes, images, is_told):
     for bundle in [DEMO_BUNDLE, SECOND]:
         nodes.run("deploy", bundle)
     _, fleet = island(nodes)
     nodes.server().ready()
     with cut_off(nodes):
         wait_for_leases_to_end(nodes, servers=1)
-        nodes.run("rollout", "start", "2", "--load-timeout-s=10", "--detach")
-        # This tells the server of the new version, which it still cannot load.
-        nodes.run("configure", "fashion", "--default-deadline-ms=0")
+        if is_told:
+            nodes.run("rollout", "start", "2", "--load-timeout-s=10", "--detach")
+            # This tells the server of the new version, which it still cannot load.
+            nodes.run("configure", "fashion", "--default-deadline-ms=0")
         stopped = nodes.run("rollout", "start", "2", "--load-timeout-s=10", check=False)
         assert stopped.returncode and "had loaded it" in stopped.stderr
         assert answer(fleet, images[:1]) == "1"
