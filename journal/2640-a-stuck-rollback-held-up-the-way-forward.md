@@ -6,8 +6,10 @@
 
 **Cause.** Since 2465, every start sees a way back through, and fails with it. That is right for a canary, which would leave the bad version most of the traffic. A start with no canary is another way to be rid of that version.
 
-**Fix.** Such a start goes on if the way back stops. It waits 20 s at most for one to load, and then takes its place in the transaction that stores the order. So a start that is refused abandons nothing, and a later rollback is left alone. A way back that an `undeploy` waits for never gives way.
+**Fix.** Such a start goes on if the way back stops.
 
-**Test.** `test_it_goes_ahead_if_the_rollback_cannot_load`. Both cases failed before.
+**What failed.** We also let it take the place of a way back that had not loaded after 20 s. An independent test made version 1 take 25 s to load, and version 3 fail. The confirmed rollback was then lost, and version 2 gave 50 of 50 answers for good, with `status --check` passing. That is worse than a wait, so we undid it. A safe fix needs a record that holds both orders.
 
-**Cost.** Once it has taken that place, the next rollback returns to the bad version, as in release 0.4. The command says so. `--detach` still waits, for up to 20 s.
+**Tests.** `test_it_goes_ahead_if_the_rollback_cannot_load` failed before. The wait has an expected failure, and the manual says how to give up a rollback that is stuck.
+
+**Cost.** None.

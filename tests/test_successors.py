@@ -1,8 +1,12 @@
 """Which version gets the traffic of one that is undeployed."""
 
+from contextlib import suppress
+from subprocess import TimeoutExpired
+
 import pytest
 
 from fleets import DEMO_BUNDLE, TAILCUT, copy_of
+from open_bugs import final_check, open_bug
 from test_commands import models
 from test_upgrade import oldest  # noqa: F401
 
@@ -95,8 +99,7 @@ def test_so_does_a_rollout_with_no_canary_whose_own_rollback_then_skips_that_ver
     assert models(nodes)[0]["current"] == "1"
 
 
-@pytest.mark.parametrize("is_stuck", [False, True])
-def test_it_goes_ahead_if_the_rollback_cannot_load(nodes, is_stuck):
+def roll_back_in_vain(nodes, is_stuck: bool):
     """A file that is missing stops a rollback, and one that cannot be read is tried again."""
     deploy(nodes, "1")
     [stored] = nodes.folder.glob("store/bundles/*/model.onnx")
@@ -110,9 +113,28 @@ def test_it_goes_ahead_if_the_rollback_cannot_load(nodes, is_stuck):
         stored.symlink_to(stored)
     nodes.server(f"--cache={nodes.folder}/empty").ready()
     nodes.run("rollout", "rollback", "--detach")
-    start = nodes.run("rollout", "start", "3", "--hold-s=0")
+
+
+def test_it_goes_ahead_if_the_rollback_cannot_load(nodes):
+    roll_back_in_vain(nodes, is_stuck=False)
+    nodes.run("rollout", "start", "3", "--hold-s=0")
     assert models(nodes)[0]["current"] == "3"
-    assert not is_stuck or "going back was stuck" in start.stderr
+
+
+def test_a_rollback_that_is_stuck_can_be_given_up(nodes):
+    roll_back_in_vain(nodes, is_stuck=True)
+    for version in "23":
+        nodes.run("rollout", "start", version, "--hold-s=0")
+    assert models(nodes)[0]["current"] == "3"
+
+
+@open_bug("a rollout that took its place would lose the rollback if it failed")
+def test_a_rollback_that_is_stuck_holds_up_no_start_without_a_canary(nodes):
+    roll_back_in_vain(nodes, is_stuck=True)
+    start = nodes.start("rollout", "start", "3", "--hold-s=0", "--detach")
+    with suppress(TimeoutExpired):
+        assert start.process.wait(30) == 0
+    final_check(start.process.poll() == 0, start.log.read_text())
 
 
 def test_the_operator_chooses_among_untried_versions_even_with_no_servers(nodes):

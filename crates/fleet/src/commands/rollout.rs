@@ -1,7 +1,4 @@
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
-use tokio::time::timeout;
 
 use super::common::{
     AbsentArgs, FROM_WITHDRAWN, PATIENCE, began, follow_rollout, servers_for_rollout, share,
@@ -17,8 +14,6 @@ use crate::withdrawal::Ended;
 
 /// Below this share of mirrored queries, a new version serves only by force.
 const LEAST_AGREEMENT: f64 = 0.8;
-/// How long a start with no canary waits for a way back to load, before it takes its place.
-const TIME_TO_GO_BACK: Duration = Duration::from_secs(20);
 const OTHER_TENSORS: &str =
     "deploy it under another model name, or pass `--new-tensors` if no client minds";
 
@@ -258,10 +253,10 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     {
         return once::repeat(store, &target.store, model, version, &fleet).await;
     }
-    let (mut known, mut stuck) = (Interfaces::default(), None);
+    let mut known = Interfaces::default();
     if let Order::Start(start @ Start { version, new_tensors, replace, .. }) = order {
         if before.withdrawn() == Some(&before.current) && !before.is_live(version) {
-            (before, stuck) = finish_withdrawal(store, start, before, &fleet).await?;
+            before = finish_withdrawal(store, start, before, &fleet).await?;
         }
         if !new_tensors && !start.goes_back(&before) {
             known = Interfaces::fetch(&target.store.address(), &before, version).await;
@@ -285,8 +280,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     let (counts, judged) = (Counts::of(&before, &fleet), mirror_of(&before));
 
     let carry_out = |transaction: &mut Transaction| {
-        let mut now = transaction.existing_model()?;
-        now.rollout.take_if(|it| Some(it.began) == stuck && it.can_give_way());
+        let now = transaction.existing_model()?;
         if let Order::Start(start) = order {
             if start.version == now.current && !start.plan().has_trial() {
                 transaction.impose();
@@ -302,14 +296,6 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
         eprintln!(
             "note: that was rolled back already, and version {} goes on serving; `tailcut rollout \
              start VERSION` moves to any other",
-            model.current
-        );
-    }
-
-    if stuck.is_some() && model.current == before.current && !model.is_being_left() {
-        eprintln!(
-            "note: going back was stuck, and this takes its place; the next `rollout rollback` would \
-             return to version {}",
             model.current
         );
     }
@@ -394,36 +380,24 @@ fn mirror_of(model: &Model) -> Option<u64> {
     model.rollout.as_ref().filter(is_mirror).filter(|_| !model.is_rolling_back()).map(|it| it.began)
 }
 
-/// Sees the current version out, before the next rollout begins. If that is to take the place of a way
-/// back that is stuck, this also says when the way back began.
+/// Sees the current version out, before the next rollout begins. One with no canary can do that too.
 async fn finish_withdrawal(
     store: &dyn Store,
     start: &Start,
     model: Model,
     fleet: &[Report],
-) -> Result<(Model, Option<u64>)> {
-    let Start { version, target, .. } = start;
+) -> Result<Model> {
+    let (version, args) = (&start.version, &start.target.store);
     model.version(version)?;
     lost::check_followed(fleet, &model)?;
-    let (withdrawn, way_back) = (model.current.clone(), began(&model));
-    let is_at_once = !start.plan().has_trial() || start.goes_back(&model);
-    let follow = |model| follow_rollout(store, &target.store, ModelStatus::new(model, fleet));
-    if is_at_once {
-        if let Ok(ended) = timeout(TIME_TO_GO_BACK, follow(model.clone())).await {
-            return Ok((ended?.model, None));
-        }
-        let now = Model::find(store, Some(&model.name)).await?;
-        if began(&now) == way_back && now.rollout.as_ref().is_some_and(Rollout::can_give_way) {
-            return Ok((now, way_back));
-        }
-    }
-    let after = follow(model).await?.model;
+    let withdrawn = model.current.clone();
+    let after = follow_rollout(store, args, ModelStatus::new(model, fleet)).await?.model;
     ensure!(
-        is_at_once || after.current != withdrawn,
+        after.current != withdrawn || !start.plan().has_trial() || start.goes_back(&after),
         "the order to leave version {withdrawn} was stopped, and it is still serving\n\
          hint: run this again to try version {version} beside it, or with `--hold-s 0` to replace it"
     );
-    Ok((after, None))
+    Ok(after)
 }
 
 /// Ends whatever rollout would stand in the way of one to `version`.

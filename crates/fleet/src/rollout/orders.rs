@@ -9,11 +9,6 @@ const REPLACED: &str = "an operator asked for another version";
 const UNDEPLOYED: &str = "an operator undeployed it";
 
 impl Rollout {
-    /// Whether it is a way back that has moved no traffic yet, and that no `undeploy` waits for.
-    pub(crate) fn can_give_way(&self) -> bool {
-        self.reverts && !self.vacates && self.phase == Phase::Loading
-    }
-
     /// A second start of its version replaces the plan, or fails.
     fn start_again(&mut self, plan: Plan) -> Result<()> {
         let to = &self.to;
