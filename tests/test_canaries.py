@@ -338,7 +338,8 @@ def filled_by_a_sound_canary(nodes, images, runs: int, old_input="image", new=(S
     fleet, has_ended, codes = nodes.frontend(), threading.Event(), []
     for image in images[:20]:
         request(fleet, INFER, json_request(image[None, :1], name=old_input))
-    nodes.run("rollout", "start", "2", "--canary=1", "--manual", "--new-tensors")
+    differs = old_input != "image" or SECOND not in new
+    nodes.run("rollout", "start", "2", "--canary=1", "--manual", *["--new-tensors"] * differs)
 
     def fill(image):
         body = json_request(image[None])
