@@ -222,6 +222,39 @@ def test_a_lost_rollback_that_is_given_again_goes_no_further_back(nodes, images,
     assert answer(fleet, images[:1]) == "2"
 
 
+def test_a_version_whose_canary_and_rollback_were_lost_does_not_pass_for_untried(nodes):
+    on_etcd(nodes)
+    keep_disk(nodes)
+    nodes.run("rollout", "start", "2", "--manual")
+    nodes.run("rollout", "rollback")
+    put_disk_back(nodes)
+    wait_until_noticed(nodes)
+    wait_until(lambda: reports_of_losses(nodes), "the reports")
+    nodes.run("deploy", DEMO_BUNDLE)
+    assert "rolled back 2 -> 1" in nodes.run("rollout", "rollback").stdout
+    assert nodes.run("undeploy", "fashion/1", "--force", check=False).returncode
+
+
+@pytest.mark.parametrize("order", [["rollback"], ["start", "2"]])
+def test_a_held_canary_that_was_lost_can_be_rolled_back(nodes, images, order):
+    _, fleet = lose_an_order(nodes, ["rollout", "start", "1", "--manual", "--canary=1"])
+    wait_until_noticed(nodes)
+    wait_until(lambda: reports_of_losses(nodes), "the reports")
+    nodes.run("rollout", *order, check=False)
+    wait_until_noticed(nodes, count=0)
+    assert "rolled back 1 -> 2" in nodes.run("status").stdout
+    wait_until(lambda: answer(fleet, images[:1]) == "2", "an answer")
+
+
+@open_bug("nodes that keep a lost order would take none of its rollout's steps")
+def test_a_lost_change_of_a_canarys_share_can_be_given_again(nodes):
+    lose_an_order(nodes, order := ["rollout", "canary", "0"], plan="--manual")
+    wait_until_noticed(nodes)
+    again = nodes.run(*order, check=False)
+    assert not again.returncode or "has lost orders" in again.stderr
+    final_check(not again.returncode, again.stderr)
+
+
 @pytest.mark.parametrize("is_kept", [True, False])
 def test_the_check_fails_while_a_models_first_deploy_is_lost(nodes, is_kept):
     deploy = ["deploy", copy_of(SECOND, nodes.folder / "shoes", model="shoes")]

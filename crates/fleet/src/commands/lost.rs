@@ -74,11 +74,11 @@ pub async fn rejoin(
     Model::transact(store, name, settle).await.map(drop)
 }
 
-/// The model on `version`, with the outcome of the `lost` rollout if that ended there too.
+/// The model on `version`, with the outcome of the `lost` rollout if that ends there too.
 fn ended_as(lost: Option<&Model>, model: &Model, version: &str) -> Option<Model> {
-    match lost.filter(|it| it.current == version)?.outcome.as_ref()? {
-        Outcome::Finished { from, .. } if !model.versions.contains_key(from) => None,
-        outcome => Some(model.settled(version, Some(outcome.clone()))),
+    match lost.filter(|it| it.current == version)?.ended_on(version).outcome? {
+        Outcome::Finished { from, .. } if !model.versions.contains_key(&from) => None,
+        outcome => Some(model.settled(version, Some(outcome))),
     }
 }
 
@@ -101,10 +101,13 @@ pub async fn roll_back_again(store: &dyn Store, fleet: &[Report], model: &Model)
     let finish = |transaction: &mut Transaction| {
         let stored = transaction.existing_model()?;
         // If the store has lost a whole rollout, its own last one is not the one to undo.
-        let lost = transaction.lost.as_ref().and_then(|it| it.model.as_ref());
-        let lost = lost.filter(|it| it.rollout.is_none() && stored.rollout.is_none());
+        let lost = transaction.lost.as_ref().and_then(|it| it.model.clone());
+        let lost = lost.filter(|_| stored.rollout.is_none()).and_then(|it| match it.rollout {
+            Some(_) => it.roll_back(0).ok()?.rolled_back(),
+            None => Some(it),
+        });
         let lost = lost.filter(|it| matches!(it.outcome, Some(Outcome::RolledBack { .. })));
-        let model = ended_as(lost, &stored, &stored.current)
+        let model = ended_as(lost.as_ref(), &stored, &stored.current)
             .or_else(|| stored.roll_back(0).ok()?.rolled_back());
         transaction.settle();
         model

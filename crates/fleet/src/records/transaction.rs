@@ -262,14 +262,16 @@ impl<'a> Transaction<'a> {
     }
 }
 
-/// What orders have made of a model: its live bundles, their shares, and where a rollback would lead.
-fn effect(model: &Model) -> (Vec<&String>, Option<Plan>, Option<&String>) {
-    let way_back = match (&model.rollout, &model.outcome) {
-        (None, Some(Outcome::Finished { from, .. })) => Some(from),
-        _ => None,
+/// What orders have made of a model: its live bundles, their shares, and the version that its last
+/// rollout replaced or turned down.
+fn effect(model: &Model) -> (Vec<&String>, Option<Plan>, [Option<&String>; 2]) {
+    let ended = match (&model.rollout, &model.outcome) {
+        (None, Some(Outcome::Finished { from, .. })) => [Some(from), None],
+        (None, Some(Outcome::RolledBack { version, .. })) => [None, Some(version)],
+        _ => [None, None],
     };
     let digests = model.live().map(|it| &it.digest).collect();
-    (digests, model.rollout.as_ref().map(|it| it.plan), way_back)
+    (digests, model.rollout.as_ref().map(|it| it.plan), ended)
 }
 
 impl Model {
