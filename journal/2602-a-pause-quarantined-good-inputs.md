@@ -8,6 +8,6 @@
 
 **Tests.** In `lost_backends.rs`: `backends_that_pause_together_quarantine_no_input_that_they_have_just_answered`, the next, and `servers_that_take_their_own_pause_for_a_timeout_get_no_input_blamed`.
 
-**Cost.** An input that begins to hang backends within seconds of an answer costs five jobs before its quarantine, where it cost three. Crashes count as before. A frontend that pauses for 2 s counts no loss of the jobs that it had then.
+**Cost.** An input that begins to hang backends within seconds of an answer costs five jobs before its quarantine, or six if it is sent three times a second, where it cost three. A crash that takes 0.7 s passes for a hang, and quick ones count as before. A frontend that pauses for 2 s counts no loss of the jobs that it had then.
 
 **Left.** A new input whose three jobs all meet paused backends looks like one that hangs them.

@@ -617,3 +617,13 @@ fn servers_that_take_their_own_pause_for_a_timeout_get_no_input_blamed() {
     play(h, 300, Harness::complete);
     assert!((0..3).all(|it| h.outcome(it) == Some(&Outcome::Exact(POISON))), "{:?}", h.outcomes);
 }
+
+#[test]
+fn a_cpu_answers_in_the_end_though_many_backends_are_not_yet_known_to_be_down() {
+    let h = &mut after_two_losses();
+    h.list(&Vec::from_iter(0..24));
+    h.run_until(h.now_ms() + 1000, &[]);
+    ask_copies(h, 2..3, 0);
+    play(h, 20, stand_in);
+    assert_eq!(h.outcome(2), Some(&Outcome::Exact(POISON)));
+}

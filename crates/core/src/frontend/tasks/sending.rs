@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::Tasks;
 use super::task::{Cover, Setback, Task, Why};
 use super::timers::Timer;
+use super::{MOST_SERVERS, Tasks};
 use crate::frontend::api::Refusal;
 use crate::frontend::context::SLOWEST_HEARTBEAT;
 use crate::frontend::plan::{Schedule, Use};
@@ -83,11 +83,12 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Only a backend can clear or convict an input that was on two lost ones. So no CPU answers it
-    /// while one that it may use seems to be up.
+    /// while one that it may use seems to be up, for its first few tries: all may be down unknown to us.
     pub(super) fn needs_a_backend(&self, id: JobId) -> bool {
         let query = self.any_task(id).filter(|it| it.role == Role::Model && it.isolation.is_some());
         query.is_some_and(|it| {
             !it.was_answered
+                && it.tried.len() <= MOST_SERVERS
                 && self.quarantine.losses(|| it.fingerprint()) >= 2
                 && self.cx.servers.have_a_backend_for(&it.needs())
         })
