@@ -14,4 +14,4 @@ We did not send the request to the silent frontend, since a patient one with a m
 
 **Cost.** While a listed address has dropped all packets since the proxy began, a misspelt name is `unavailable`, up to 250 ms later than before.
 
-**What is left.** A proxy asks at most four frontends. With tokens, a healthy fifth that has had none of its requests may have the model unseen.
+**What is left.** A proxy asks at most four frontends. With tokens, a healthy fifth that has had none of its requests may have the model unseen. So may one whose connections fail as "network unreachable", which an independent test showed, since any failure counts as a frontend that has gone.

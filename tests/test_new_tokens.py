@@ -7,10 +7,11 @@ import time
 import pytest
 
 from bare_grpc import INFERENCE, BareGrpc, infer_message
-from clients import connect, json_request, post_head, read_response, request
+from clients import INFER, connect, json_request, post_head, read_response, request
 from fleets import frozen, wait_until
 from open_bugs import final_check, open_bug
 from proxies import counter, running_proxy
+from test_proxy_links import link_to
 from test_strangers import ANN, REQUESTS, tokens  # noqa: F401
 
 SHOWN = f"authorization: Bearer {ANN}"
@@ -89,3 +90,24 @@ def test_a_hasty_stranger_is_still_refused_before_its_body_ends(fleet_and_proxy,
     with connect(fleet_and_proxy[1].http) as connection:
         connection.sendall(post_head(10 << 20) + padded(images, {"timeout": 1}))
         assert read_response(connection)[0] == 401
+
+
+def test_a_token_becomes_known_over_a_path_that_is_longer_than_the_check(
+    start_fleet,
+    tokens,  # noqa: F811
+    images,
+):
+    fleet = start_fleet(policy="plain", tokens=tokens)
+    query, shown = padded(images, {"timeout": 30_000_000}), {"authorization": f"Bearer {ANN}"}
+    with (
+        link_to(fleet.http, lambda _: time.sleep(5 * CHECK_S)) as link,
+        running_proxy([link]) as proxy,
+    ):
+        wait_until(lambda: request(proxy, "/v2", method="GET")[0] == 401, "the frontend")
+
+        def is_answered_unchecked() -> bool:
+            before = counter(proxy.http, REQUESTS)
+            status, _ = request(proxy, INFER, query, shown)
+            return (status, counter(proxy.http, REQUESTS)) == (200, before + 1)
+
+        wait_until(is_answered_unchecked, "the token to be known")

@@ -24,6 +24,7 @@ use tailcut_transport::grpc::stream::{Reader, Received};
 use tailcut_transport::grpc::{CallBody, Peeked};
 use tailcut_transport::memory::Memory;
 use tailcut_transport::relay::RequestHead;
+use tailcut_transport::runtime::Owned;
 use tailcut_transport::{
     Due, HiddenTimeouts, Limits, Origin, Protocol, Service, TIMER_SLACK, grpc, http,
 };
@@ -90,7 +91,7 @@ impl Service for Proxy {
         }
         let outcome = async {
             // Each step is boxed, so that a request that waits for its frontend keeps no room for it.
-            let body = Box::pin(self.read(Protocol::Http, head, body, origin)).await?;
+            let (body, _check) = Box::pin(self.read(Protocol::Http, head, body, origin)).await?;
             origin.add_trailers_to(&mut head.headers);
             tokio::select! {
                 biased;
@@ -142,18 +143,21 @@ impl Service for Proxy {
 }
 
 impl Proxy {
+    /// Also gives the check of a token that has had no verdict yet. It must last as long as the request,
+    /// or over a long path no token would ever become known.
     async fn read(
         &self,
         protocol: Protocol,
         head: &Parts,
         body: impl Body<Data = Bytes, Error: std::error::Error + Send + Sync + 'static> + Send,
         origin: &mut Origin,
-    ) -> Result<Bytes, Error> {
+    ) -> Result<(Bytes, Option<Owned<Error>>), Error> {
         let (limits, lease) = (&self.limits, self.memory.lease());
         let method = head.uri.path().rsplit('/').next().unwrap_or_default();
         let is_probe = head.version == Version::HTTP_2 && PROBES.contains(&method);
         if body.is_end_stream() || (self.client.needs_tokens() && is_probe) {
-            return body::read(Limited::new(body, PROBE_BYTES), limits, lease, origin).await;
+            let body = Limited::new(body, PROBE_BYTES);
+            return Ok((body::read(body, limits, lease, origin).await?, None));
         }
         let (body, mut is_late) = (pin!(body), false);
         let mut body = LookAhead::new(body);
@@ -170,11 +174,13 @@ impl Proxy {
             });
         }
         self.check_token_again(head, origin);
-        tokio::select! {
+        let mut refused = Box::pin(refused);
+        let body = tokio::select! {
             biased;
-            body = body::read(body, limits, lease, origin) => body,
-            refusal = refused => Err(refusal),
-        }
+            body = body::read(body, limits, lease, origin) => body?,
+            refusal = &mut refused => return Err(refusal),
+        };
+        Ok((body, (!self.is_authorized(&head.headers)).then(|| Owned(tokio::spawn(refused)))))
     }
 
     async fn unary(
@@ -183,7 +189,7 @@ impl Proxy {
         body: CallBody,
         mut origin: Origin,
     ) -> Result<grpc::Response, Error> {
-        let body = self.read(Protocol::Grpc, &head, body, &mut origin).await?;
+        let (body, _check) = self.read(Protocol::Grpc, &head, body, &mut origin).await?;
         origin.take_turn_for(&head.headers, &body).await;
         let Response { headers, body, trailers, .. } =
             self.call(Protocol::Grpc, &head, body, &origin).await?;
