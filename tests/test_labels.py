@@ -118,6 +118,14 @@ def test_so_are_numbered_lines_that_are_sorted_as_folders_are(nodes, tmp_path, f
     assert Model(model, form="logits").read_labels(file) == names
 
 
+@pytest.mark.parametrize("form", ["Grade - {}", "Stage: {}", "{} stars"])
+def test_and_lines_that_differ_only_in_their_numbers(nodes, tmp_path, form):
+    model = bare_ending_in(tmp_path / "m.onnx", widened("raw", "y", 12), ["y"])
+    (file := tmp_path / "labels").write_text("\n".join(map(form.format, range(12))))
+    said = nodes.run("deploy", model, "--form=logits", "--labels", file, check=False).stderr
+    assert "or a part of its name" in said and "JSON list" in said
+
+
 @pytest.mark.parametrize(
     ("config", "names"),
     [

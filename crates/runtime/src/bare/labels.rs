@@ -180,7 +180,9 @@ fn numbered(lines: &[&str], classes: usize) -> Result<Option<Vec<Numbered>>> {
     } else {
         return Ok(None);
     };
-    if is_clear { Ok(Some(entries)) } else { Err(in_doubt(lines)) }
+    // In `Grade - 0` and `Grade - 1`, only the numbers tell the classes apart.
+    let are_alike = entries.len() > 1 && entries.iter().all(|entry| entry.1 == entries[0].1);
+    if is_clear && !are_alike { Ok(Some(entries)) } else { Err(in_doubt(lines)) }
 }
 
 /// Whether the first or the last digits in each line number the classes, and not in the lines' order.
