@@ -186,6 +186,20 @@ def test_a_server_whose_backend_is_down_does_not_count_towards_a_promotion(nodes
     backends, _ = canary_behind(nodes, StandIn, 2)
     backends[0].crash()
     wait_until(lambda: "servers 1/2" in nodes.run("status").stdout, "its report")
+    nodes.run(
+        "rollout", "start", "2", "--canary=0.5", "--hold-s=0", "--load-timeout-s=2", check=False
+    )
+    wait_until(lambda: "rolled back 2 -> 1" in nodes.run("status").stdout, "its timeout")
+    assert "only 1 of 2 servers" in nodes.run("status").stdout
+
+
+def test_the_cpus_answer_for_a_canary_that_had_no_part_in_an_outage(nodes, images):
+    backends, fleet = canary_behind(nodes, StandIn, 2)
+    for backend in backends:
+        backend.crash()
+    wait_until(lambda: "servers 0/2" in nodes.run("status").stdout, "their reports")
+    assert {answered_by(fleet, image[None]) for image in images[:100]} == {"1", "2"}
+    assert "servers 0/2" in nodes.run("status").stdout
 
 
 def test_a_canary_is_not_promoted_though_the_backends_that_it_crashed_are_back(nodes, images):

@@ -358,6 +358,8 @@ impl Driver {
             self.counts.withdrawn.push((model.clone(), version.clone()));
         }
         let serving = self.models.iter().filter(|it| it.takes_jobs());
+        // A promotion waits for the backend, so a canary does not count as served.
+        let serving = serving.filter(|it| !it.is_on_trial.load(Relaxed));
         let serving = serving.map(|it| it.bundle.digest_hex().to_owned());
         let on_cpu = serving.filter(|it| withdrawn.contains_key(it)).collect();
         self.findings.send_modify(|it| (it.withdrawn, it.on_cpu) = (withdrawn, on_cpu));

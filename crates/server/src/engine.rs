@@ -29,6 +29,11 @@ pub trait Engine: Send + Sync {
         self.run(role, input)
     }
 
+    /// Whether a rollout is judging its version, which may have harmed it. The CPU must not hide that.
+    fn may_be_harmed_by_trial(&self) -> bool {
+        false
+    }
+
     /// Whether it should get no jobs for now, though it passes its checks.
     fn is_set_aside(&self) -> bool {
         false

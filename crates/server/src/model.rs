@@ -48,7 +48,7 @@ impl Model {
 
     /// What answers in a backend's place, unless the server is accused of wrong answers.
     pub(crate) fn stand_in(&self) -> Option<&Reference> {
-        let may = self.embedded.is_none() && !self.is_on_trial.load(Relaxed);
+        let may = self.embedded.is_none() && !self.engine.may_be_harmed_by_trial();
         self.reference.as_deref().filter(|_| may && !self.examiner.is_accused())
     }
 

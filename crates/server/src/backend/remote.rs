@@ -353,7 +353,10 @@ impl Remote {
         }
         tracing::warn!(bundle = %self.bundle.digest(), ?role, "the backend failed: {error:#}");
         let why = drop_reason(&error);
-        self.has_erred.fetch_or(matches!(why, DropReason::Failed | DropReason::Faulty), SeqCst);
+        if matches!(why, DropReason::Failed | DropReason::Faulty) {
+            self.has_erred.store(true, SeqCst);
+            self.backend.trials.note_error(self.bundle.digest_hex());
+        }
         if why == DropReason::NotServing { Mishap::Declined } else { Mishap::Dropped(why) }
     }
 
@@ -376,6 +379,10 @@ impl Engine for Remote {
     fn is_set_aside(&self) -> bool {
         self.set_aside_until.lock().unwrap().is_some_and(|it| Instant::now() < it)
             || self.backend.client.connections.hung_at().is_some()
+    }
+
+    fn may_be_harmed_by_trial(&self) -> bool {
+        self.backend.trials.suspects(self.bundle.digest_hex())
     }
 
     fn doubts(&self) -> u64 {

@@ -31,6 +31,7 @@ struct Trial {
     /// How often it had one there as any job ended.
     presence: f64,
     losses: BackendLosses,
+    has_erred: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -49,6 +50,18 @@ impl Trials {
         let keep = |digest: &String| (digest.clone(), trials.remove(digest).unwrap_or_default());
         *trials = digests.iter().map(keep).collect();
         self.findings.send_modify(|it| it.backend_losses.retain(|it, _| digests.contains(it)));
+    }
+
+    /// A backend that has lost only a worker may show that by an error.
+    pub fn note_error(&self, bundle: &str) {
+        let trials = &mut self.state.lock().unwrap().trials;
+        trials.get_mut(bundle).into_iter().for_each(|it| it.has_erred = true);
+    }
+
+    /// Whether it is on trial, and may be why the backend is in trouble.
+    pub fn suspects(&self, bundle: &str) -> bool {
+        let trials = &self.state.lock().unwrap().trials;
+        trials.get(bundle).is_some_and(|it| it.has_erred || it.losses.with_canary > 0)
     }
 
     /// Runs a `job` of this bundle. `loss_in` says whether the backend was lost under it.
@@ -133,6 +146,17 @@ mod tests {
         (0..100).for_each(|_| run(&trials, &["new", "old"], None));
         run(&trials, &["new", "old"], Some(Loss::Crash));
         assert!(reported(&trials).by_chance > 0.99);
+    }
+
+    #[test]
+    fn only_a_loss_or_an_error_that_it_had_a_part_in_makes_it_suspect() {
+        let [lost, erred] = [of_new(), of_new()];
+        run(&lost, &["old"], Some(Loss::Crash));
+        lost.note_error("old");
+        assert!(!lost.suspects("new") && !lost.suspects("old"));
+        run(&lost, &["new"], Some(Loss::Crash));
+        erred.note_error("new");
+        assert!(lost.suspects("new") && erred.suspects("new"));
     }
 
     #[test]
