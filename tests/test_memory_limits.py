@@ -15,8 +15,9 @@ import containers
 from bit_flips import flip
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
+from monitoring import metric
 from nodes import ANY_PORT
-from processes import cpu_s
+from processes import cpu_s, named
 from test_seals import BLACK, LIGHT
 from test_self_checks import deploy
 from test_workers import assert_refused
@@ -225,6 +226,30 @@ def test_nor_is_the_server_ready_before_the_others_are_back(nodes, images, image
     server.ready()
     assert server.log.read_text().count("will be loaded again") == 3
     assert_serves(nodes.frontend(), images, "m0", "m1", "m2")
+
+
+def rolled_out_before_another_model(nodes, image, columns: int) -> int:
+    """Returns how many versions are in memory."""
+    for version, size in [(1, 15 << 17), (2, 1 << 19)]:
+        deploy_weights(nodes, version, size, "--name=a", f"--version={version}", "--form=logits")
+    server = server_in_500_mib(nodes, image, f"--cidfile={nodes.folder}/id")
+    metrics = server.ready()["metrics"]
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    wait_until(lambda: not metric(metrics, "tailcut_server_loaded", version="1"), "its retirement")
+    deploy_weights(nodes, 3, columns, "--name=b")
+    log = server.log.read_text
+    wait_until(lambda: log().count("loaded version") == 3 or "cannot load" in log(), "the load")
+    assert "cannot load" not in log()
+    return len(named("loader", pid_of_container(nodes)))
+
+
+def test_a_later_model_that_has_room_leaves_the_way_back_open(nodes, image):
+    assert rolled_out_before_another_model(nodes, image, 1 << 19) == 3
+    nodes.run("rollout", "rollback", "--model=a")
+
+
+def test_one_that_has_none_takes_that_of_the_replaced_version(nodes, image):
+    assert rolled_out_before_another_model(nodes, image, 2 << 20) >= 2
 
 
 def test_a_damaged_copy_makes_room_for_its_successor(nodes, image):

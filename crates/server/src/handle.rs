@@ -57,7 +57,7 @@ pub fn start<G: Gate + 'static>(
 #[derive(Clone)]
 pub struct Handle {
     mailbox: Mailbox,
-    settings: Arc<Settings>,
+    pub(crate) settings: Arc<Settings>,
     pub(crate) findings: watch::Sender<Findings>,
     pub(crate) pushes: Pushes,
     pub(crate) partners: Partners,

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
 use tailcut_bundle::answers::KnownAnswers;
-use tailcut_bundle::memory::NoMemory;
+use tailcut_bundle::memory::{self, NoMemory};
 use tailcut_fleet::{Announcement, Findings, GRACE, Host, Partners, Pushes};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout_at;
@@ -57,6 +57,8 @@ struct Held {
     on_trial: BTreeSet<String>,
     /// The fallbacks that are loaded and not offered, and until when.
     standby: Vec<(Arc<Model>, Instant)>,
+    /// Those whose load has been refused for want of memory, and is tried again now and then.
+    too_large: BTreeSet<String>,
     /// The share of the cores that queries had, before the last load that was not urgent.
     busy: f64,
     /// Of the last load that asked whether it gives way.
@@ -68,8 +70,9 @@ impl Held {
         self.models.iter().all(|model| model.bundle.digest() != bundle.digest())
     }
 
-    /// If it is not there and sound, a load must follow, and all the others make room for that.
-    fn take_standby(&mut self, bundle: &Bundle) -> Option<Arc<Model>> {
+    /// If it is not there and sound, a load must follow, and the others make room for that. Other
+    /// models' need not yet, if that load `is_weighed`, and so would fail before memory ran out.
+    fn take_standby(&mut self, bundle: &Bundle, is_weighed: bool) -> Option<Arc<Model>> {
         let answers = |bundle: &Bundle| bundle.answers().map(KnownAnswers::to_bytes);
         let place = self.standby.iter().position(|(model, _)| {
             model.bundle.digest() == bundle.digest()
@@ -77,7 +80,8 @@ impl Held {
                 && model.takes_jobs()
         });
         if place.is_none() {
-            self.standby.clear();
+            let model = &bundle.manifest().model;
+            self.standby.retain(|it| is_weighed && it.0.bundle.manifest().model != *model);
         }
         Some(self.standby.swap_remove(place?).0)
     }
@@ -121,19 +125,35 @@ impl ModelManager {
 
     /// An error stops the whole fleet's rollout, so this waits out the machine's own faults.
     fn load_afresh(&self, bundle: &Arc<Bundle>, priority: Priority) -> anyhow::Result<Arc<Model>> {
-        let is_wanted = || self.is_wanted(bundle);
-        let mut turn = None;
+        self.with_tries(bundle, || {
+            self.server.load_while(bundle, priority, &|| self.is_wanted(bundle))
+        })
+    }
+
+    fn with_tries(
+        &self,
+        bundle: &Arc<Bundle>,
+        mut load: impl FnMut() -> anyhow::Result<Arc<Model>>,
+    ) -> anyhow::Result<Arc<Model>> {
+        let take_turn = || {
+            let turn = self.short_of_memory.lock().unwrap();
+            let standby = std::mem::take(&mut self.held.lock().unwrap().standby);
+            standby.into_iter().for_each(|it| reordering::unload(it.0));
+            reordering::wait_for_memory(|| false);
+            turn
+        };
+        // Or it would take the room of a load that has its turn.
+        let is_too_large = self.held.lock().unwrap().too_large.remove(bundle.digest_hex());
+        let mut turn = is_too_large.then(take_turn);
         loop {
-            match self.server.load_while(bundle, priority, &is_wanted) {
+            match load() {
                 // Loads that began together may fit one at a time.
-                Err(error) if error.is::<NoMemory>() && turn.is_none() => {
-                    turn = Some(self.short_of_memory.lock().unwrap());
-                    reordering::wait_for_memory(|| false);
-                }
+                Err(error) if error.is::<NoMemory>() && turn.is_none() => turn = Some(take_turn()),
                 Err(error) if error.is::<NoMemory>() => {
+                    self.held.lock().unwrap().too_large.insert(bundle.digest_hex().into());
                     return self.load_before_others(bundle).ok_or(error);
                 }
-                Err(error) if is_the_machines(&error) && is_wanted() => {
+                Err(error) if is_the_machines(&error) && self.is_wanted(bundle) => {
                     tracing::warn!("cannot load bundle {} yet: {error:#}", bundle.digest());
                     std::thread::sleep(RETRY_AFTER);
                 }
@@ -192,6 +212,7 @@ impl Host for ModelManager {
         self.server.backend.iter().for_each(|it| it.forget_unless(|it| wanted.contains(it)));
         self.order.retain(|it| wanted.contains(it));
         let held = &mut *self.held.lock().unwrap();
+        held.too_large.retain(|it| wanted.contains(it));
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
         self.changed.notify_one();
     }
@@ -238,7 +259,8 @@ impl Host for ModelManager {
             let Held { busy, is_urgent, .. } = *self.held.lock().unwrap();
             let priority =
                 if gives_way { Priority::low_beside(busy, is_urgent) } else { Priority::normal() };
-            let standby = self.held.lock().unwrap().take_standby(bundle);
+            let is_weighed = memory::is_limited() && self.server.settings.is_on_cores();
+            let standby = self.held.lock().unwrap().take_standby(bundle, is_weighed);
             let load = || self.load_afresh(bundle, priority).map(|it| self.offer(it));
             match standby {
                 Some(model) => self.offer(model),
@@ -337,6 +359,19 @@ pub(crate) mod tests {
         let bundle = Arc::new(Bundle::open(cache.path().join("1")).unwrap());
         drop(cache);
         assert!(manager.load_afresh(&bundle, Priority::normal()).is_err());
+    }
+
+    #[test]
+    fn a_bundle_that_did_not_fit_is_tried_again_only_in_its_turn() {
+        let ((manager, [bundle, _]), mut had_turn) = (manager(), Vec::new());
+        for _ in 0..3 {
+            let loaded = manager.with_tries(&bundle, || {
+                had_turn.push(manager.short_of_memory.try_lock().is_err());
+                Err(serde_json::from_str::<NoMemory>(r#"{"limit_mib": 1}"#)?.into())
+            });
+            assert!(loaded.is_err_and(|it| it.is::<NoMemory>()));
+        }
+        assert_eq!(had_turn, [false, true, true, true]);
     }
 
     #[test]

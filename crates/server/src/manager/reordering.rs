@@ -86,7 +86,7 @@ impl ModelManager {
     }
 }
 
-fn unload(model: Arc<Model>) {
+pub(super) fn unload(model: Arc<Model>) {
     let engine = Arc::downgrade(&model.engine);
     drop(model);
     wait_for_memory(|| engine.strong_count() > 0);
