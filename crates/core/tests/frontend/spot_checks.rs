@@ -1,11 +1,12 @@
 //! Servers whose outputs look right and are not.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
 use tailcut_core::frontend::Policy;
-use tailcut_core::protocol::Priority;
+use tailcut_core::protocol::{Cores, Priority};
 
 use crate::harness::{Harness, Multiply};
 
@@ -92,7 +93,10 @@ fn two_versions_that_take_turns_are_each_checked_on_every_input() {
 
 /// The input and priority of each check of 5,000 queries of a slow model.
 fn checks_of_a_slow_model(has_idle_time: bool) -> Vec<(i64, Priority)> {
-    let h = &mut Harness::new(Policy::Plain, 5, 5);
+    checks_of_a_slow_model_in(&mut Harness::new(Policy::Plain, 5, 5), has_idle_time)
+}
+
+fn checks_of_a_slow_model_in(h: &mut Harness, has_idle_time: bool) -> Vec<(i64, Priority)> {
     h.warm_up_with(200, 20);
     let mut tries = Vec::new();
     h.shows_checks = true;
@@ -122,4 +126,16 @@ fn servers_with_no_idle_time_are_checked_as_often() {
     let tries = checks_of_a_slow_model(false);
     let live = tries.iter().filter(|it| it.1 == Priority::LIVE).count();
     assert!((94..=100).contains(&live), "{live}");
+}
+
+/// Each check that yields expires behind a background job, and any other would stop that job.
+#[test]
+#[should_panic(expected = "too few checks ran")]
+fn known_issue_so_are_those_that_run_long_background_jobs() {
+    let h = &mut Harness::new(Policy::Plain, 5, 5);
+    h.load.cores = Some(Cores { reports_changes: false, would_stop: Some(Duration::from_secs(2)) });
+    let tries = checks_of_a_slow_model_in(h, false);
+    let live = tries.iter().filter(|it| it.1 == Priority::LIVE).count();
+    assert!(live >= 4, "{live}");
+    assert!(live >= 94, "too few checks ran: {live}");
 }
