@@ -326,6 +326,47 @@ Entries from 1800 go here, in order.
 - [2555](2555-the-changed-tests-checked-a-third-time.md) The changed tests, checked a third time
 - [2475](2475-stale-times-and-pauses-condemned-a-canary.md) Stale times and pauses condemned a sound canary
 - [2556](2556-dead-channels-stopped-fine-tuning.md) Dead channels stopped fine-tuning
+- [2600](2600-harm-in-parity-queries-was-not-counted.md) An input harmed more than four backends
+- [2601](2601-a-cpu-answered-a-harmful-input.md) A CPU answered an input that crashes backends
+- [2602](2602-a-pause-quarantined-good-inputs.md) A pause put good inputs in quarantine
+- [2603](2603-a-popular-input-waited-for-its-copies.md) A popular input waited for its copies
+- [2604](2604-patient-queries-in-a-short-cut.md) Patient queries were refused in a short cut
+- [2605](2605-a-vote-across-classes-fenced-a-sound-server.md) A vote across classes fenced a sound server
+- [2620](2620-a-canary-outlived-its-crashes.md) A canary was promoted once the backends that it crashed were back
+- [2621](2621-a-hang-was-waited-out-three-times.md) A backend's hang was waited out three times
+- [2622](2622-a-frozen-worker-keeps-the-turn-at-memory.md) A frozen worker keeps the turn at memory
+- [2623](2623-a-servers-pause-passed-for-a-hang.md) A server's own pause passed for its backend's hang
+- [2624](2624-three-errors-by-chance.md) Three errors by chance still quarantine an input
+- [2625](2625-an-outage-was-held-against-a-canary.md) An outage of the backends was held against a canary
+- [2626](2626-loads-took-each-others-room.md) One model's load took the room of another's rollout
+- [2627](2627-checks-beside-long-background-jobs.md) Spot checks beside long background jobs
+- [2640](2640-a-stuck-rollback-held-up-the-way-forward.md) A stuck rollback held up the way forward
+- [2641](2641-a-sound-canary-on-servers-that-slow-down.md) A sound canary on servers that slow down
+- [2642](2642-an-etcd-user-for-each-node.md) An etcd user for each node
+- [2643](2643-hidden-files-and-keys-passed-for-weights.md) Hidden files and keys passed for weights
+- [2644](2644-another-order-passed-for-a-lost-one.md) Another order passed for a lost one
+- [2645](2645-a-test-outran-the-servers-grace.md) A test outran the servers' grace
+- [2646](2646-a-fetch-into-a-tmpfs-killed-the-server.md) A fetch into a tmpfs killed the server
+- [2647](2647-an-expired-certificate-went-unseen.md) An expired certificate went unseen
+- [2648](2648-a-first-deploy-dropped-lost-settings.md) A first deploy dropped lost settings
+- [2660](2660-a-retry-dropped-its-receipt.md) A retry dropped its receipt, and so its version
+- [2661](2661-a-new-token-held-a-hasty-request.md) A new token held a hasty request past its deadline
+- [2662](2662-a-malformed-request-met-a-reload.md) A malformed request met a reload
+- [2663](2663-a-frontend-that-was-never-heard.md) A frontend that was never heard
+- [2664](2664-a-long-path-passed-for-a-silence.md) A long path passed for a silence
+- [2665](2665-a-higher-top-dropped-sound-lines.md) A higher `--top` dropped sound lines
+- [2666](2666-three-fixes-get-their-tests.md) Three fixes get their tests
+- [2667](2667-the-backlog-of-a-short-pause.md) The backlog of a short pause
+- [2668](2668-trailers-and-first-answers.md) Trailers, and the first large answer
+- [2669](2669-a-token-was-never-learned.md) Over a long path, a token was never learned
+- [2680](2680-a-classifiers-next-version-names-its-form.md) A classifier's next version names its form
+- [2681](2681-a-bundle-in-doubt-vouched-for-its-model.md) A bundle of unknown form vouched for its model
+- [2682](2682-a-gifs-margins-were-black.md) A GIF's margins were black
+- [2683](2683-numbered-names-were-sorted.md) Names that begin with numbers were sorted
+- [2684](2684-an-arithmetic-jpegs-surplus.md) An arithmetic JPEG's surplus went unseen
+- [2685](2685-three-limits-of-photos-and-training.md) Three limits of photos and training that stay
+- [2700](2700-the-changed-tests-checked-a-fourth-time.md) The changed tests, checked a fourth time
+- [2701](2701-every-class-got-one-name.md) Every class got one name
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
