@@ -367,6 +367,7 @@ Entries from 1800 go here, in order.
 - [2685](2685-three-limits-of-photos-and-training.md) Three limits of photos and training that stay
 - [2700](2700-the-changed-tests-checked-a-fourth-time.md) The changed tests, checked a fourth time
 - [2701](2701-every-class-got-one-name.md) Every class got one name
+- [2702](2702-an-idle-fleet-asked-for-servers.md) An idle fleet asked for more servers
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system

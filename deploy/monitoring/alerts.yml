@@ -107,7 +107,9 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the queries for {{ $labels.model }} get reconstructions"
 
       - alert: TailcutNoRoomForParity
-        expr: avg(tailcut_cover_ratio) < 0.8
+        # The ratio moves only as queries come.
+        expr: |
+          avg(tailcut_cover_ratio unless on (instance) sum by (instance) (rate(tailcut_queries_total[5m])) == 0) < 0.8
         for: 15m
         labels: { severity: warning }
         annotations:

@@ -120,6 +120,22 @@ tests:
             exp_annotations:
               summary: The servers have room to protect only 50% of the queries
 
+  - name: The cover that an idle frontend last had says nothing
+    interval: 1m
+    input_series:
+      - series: tailcut_cover_ratio{instance="a"}
+        values: 0.5x60
+      - series: tailcut_queries_total{instance="a", model="m", kind="exact"}
+        values: 0+100x29 2900x30
+    alert_rule_test:
+      - alertname: TailcutNoRoomForParity
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The servers have room to protect only 50% of the queries
+      - { alertname: TailcutNoRoomForParity, eval_time: 40m }
+
   - name: A server that goes from silent to out is one alert
     interval: 1m
     input_series:
