@@ -368,6 +368,12 @@ Entries from 1800 go here, in order.
 - [2700](2700-the-changed-tests-checked-a-fourth-time.md) The changed tests, checked a fourth time
 - [2701](2701-every-class-got-one-name.md) Every class got one name
 - [2702](2702-an-idle-fleet-asked-for-servers.md) An idle fleet asked for more servers
+- [2703](2703-what-the-last-fixes-cost.md) What the fixes up to 8ed40073 cost the real job
+- [2704](2704-the-promises-checked-after-the-last-fixes.md) The promises, checked after the last fixes
+- [2705](2705-settings-that-are-still-lost.md) Settings that are still lost with an old disk
+- [2710](2710-a-share-refuses-the-last-of-several-models.md) A share refuses the last of several models
+- [2711](2711-an-unreachable-frontends-model-is-called-unknown.md) An unreachable frontend's model is called unknown
+- [2712](2712-a-hang-is-waited-out-beside-a-canary.md) Beside a canary, a hang is still waited out several times
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system

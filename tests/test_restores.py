@@ -279,6 +279,22 @@ def test_a_first_deploy_does_not_drop_settings_that_were_lost(nodes, again):
     assert f"min_confidence {again}" in status and "has lost" not in status
 
 
+@open_bug("only settings that the store lacks altogether are seen to be lost")
+def test_a_first_deploy_does_not_bring_back_a_setting_whose_clearing_was_lost(nodes):
+    order = ["configure", "shoes", "--before-deploy", "--default-min-confidence"]
+    on_etcd(nodes)
+    nodes.run(*order, "0.2")
+    keep_disk(nodes)
+    nodes.run(*order, "0")
+    put_disk_back(nodes)
+    wait_until(lambda: reports_of_losses(nodes), "the reports")
+    deployed = nodes.run(
+        "deploy", copy_of(SECOND, nodes.folder / "shoes", model="shoes"), check=False
+    )
+    status = nodes.run("status").stdout
+    final_check(deployed.returncode != 0 or "min_confidence 0.2" not in status, status)
+
+
 @open_bug("an order names only the live versions, so no other is seen to be missing")
 def test_another_order_does_not_hide_a_lost_deploy_of_a_further_version(nodes):
     lose_an_order(nodes, ["deploy", copy_of(SECOND, nodes.folder / "3", version="3")])
