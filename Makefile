@@ -6,9 +6,11 @@ BIN := .venv/bin
 PHOTO_DEMO := .venv/demo-photos
 DEMO_MODEL := timm/resnet18.a1_in1k
 CORES := $(shell nproc)
-# Release 0.4.0, from which upgrades are tested, and 0.3.0, whose stores must still open.
-PREVIOUS := 5ad347da
+# Release 0.5.0, from which upgrades are tested, then 0.4.0 and 0.3.0, whose stores must still open.
+PREVIOUS := 68a94b86
+RELEASE_0_4 := 5ad347da
 OLDEST := 7f21f53
+EARLIER := .venv/previous/$(PREVIOUS) .venv/0.4/$(RELEASE_0_4) .venv/oldest/$(OLDEST)
 UV_VERSION := 0.14.0
 DENY_VERSION := 0.22.3
 SOURCES := $(shell find crates lab -name '*.rs' -o -name '*.proto' -o -name '*.html' -o -name '*.css' -o -name '*.js' -o -name Cargo.toml) workloads/demo.toml
@@ -65,7 +67,7 @@ live: build ## Run a fleet behind a web page where you can freeze its servers
 
 build: $(BIN)/tailcut ## Leave a release build at .venv/bin/tailcut
 
-previous: .venv/previous/$(PREVIOUS) .venv/oldest/$(OLDEST) ## Build releases 0.4 and 0.3, at .venv/bin/tailcut-previous and tailcut-oldest
+previous: $(EARLIER) ## Build releases 0.5, 0.4 and 0.3, at .venv/bin/tailcut-previous, tailcut-0.4 and tailcut-oldest
 
 train-deps: build .venv/train.installed ## Add PyTorch, for `tailcut train`
 
@@ -180,8 +182,9 @@ $(BIN)/cargo-deny:
 	@touch $@
 
 # They share target/ with this release, so that only their own crates are compiled, and must take turns.
-.venv/oldest/$(OLDEST): | .venv/previous/$(PREVIOUS)
-.venv/previous/$(PREVIOUS) .venv/oldest/$(OLDEST): | $(BIN)/tailcut
+.venv/0.4/$(RELEASE_0_4): | .venv/previous/$(PREVIOUS)
+.venv/oldest/$(OLDEST): | .venv/0.4/$(RELEASE_0_4)
+$(EARLIER): | $(BIN)/tailcut
 	rm -rf $(@D) && mkdir $(@D)
 	git archive $(@F) Cargo.toml Cargo.lock crates lab demo workloads | tar -xm -C $(@D)
 	cargo install --quiet --locked --no-track --path $(@D)/crates/cli --root $(@D) --target-dir target

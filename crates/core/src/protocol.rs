@@ -23,11 +23,11 @@ pub struct Version(pub u8);
 
 impl Version {
     /// That of the release before this one.
-    pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
+    pub const V7: Self = Self(7);
 
-    pub const OLDEST: Self = Self::V5;
-    pub const NEWEST: Self = Self::V6;
+    pub const OLDEST: Self = Self::V6;
+    pub const NEWEST: Self = Self::V7;
 }
 
 /// The SHA-256 that names a bundle by its content.

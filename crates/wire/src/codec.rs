@@ -66,14 +66,7 @@ const PING: u8 = 80;
 const UNUSED: u8 = 0;
 
 impl<I: AsRef<[u8]>> Encode for ToServer<I> {
-    fn since(&self) -> Version {
-        match self {
-            Self::Remember(..) => Version::V6,
-            _ => Version::V5,
-        }
-    }
-
-    fn encode(&self, version: Version, out: &mut Vec<u8>) {
+    fn encode(&self, _: Version, out: &mut Vec<u8>) {
         match self {
             Self::Run(job) => {
                 out.put_u8(RUN);
@@ -87,9 +80,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u64_le(job.start_by.as_nanos());
                 put_duration(out, job.patience);
                 out.put_u8(job.extra.into());
-                if version >= Version::V6 {
-                    out.put_u8(job.is_suspect.into());
-                }
+                out.put_u8(job.is_suspect.into());
                 out.put_u8(job.heartbeat.is_some().into());
                 if let Some(heartbeat) = job.heartbeat {
                     put_duration(out, heartbeat);
@@ -185,7 +176,7 @@ impl Decode for ToServer<Bytes> {
                 start_by: Time::from_nanos(rest.try_get_u64_le()?),
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
-                is_suspect: version >= Version::V6 && get_flag(rest)?,
+                is_suspect: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
                 quiet: get_duration(rest)?,
                 tenant: rest.try_get_u64_le()?,
@@ -234,8 +225,8 @@ impl Decode for ToServer<Bytes> {
 }
 
 impl Encode for ToFrontend<Output> {
-    fn encode(&self, version: Version, out: &mut Vec<u8>) {
-        put_load(out, version, &self.load);
+    fn encode(&self, _: Version, out: &mut Vec<u8>) {
+        put_load(out, &self.load);
         match &self.update {
             Update::Serving { lanes, bundles } => {
                 out.put_u8(SERVING);
@@ -265,8 +256,8 @@ impl Encode for ToFrontend<Output> {
                 out.put_u64_le(job.0);
                 out.put_u8(match why {
                     DropReason::Busy => 0,
-                    DropReason::Overran if version >= Version::V6 => 8,
-                    DropReason::Cancelled | DropReason::Overran => 1,
+                    DropReason::Overran => 8,
+                    DropReason::Cancelled => 1,
                     DropReason::NotServing => 2,
                     DropReason::Crashed => 7,
                     DropReason::Lost => 4,
@@ -313,7 +304,7 @@ impl Decode for ToFrontend<Output> {
 
     fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
-        let load = get_load(rest, version)?;
+        let load = get_load(rest)?;
         let update = match rest.try_get_u8()? {
             SERVING => Update::Serving {
                 lanes: rest.try_get_u16_le()?,
@@ -344,7 +335,7 @@ impl Decode for ToFrontend<Output> {
                     4 => DropReason::Lost,
                     6 => DropReason::Faulty,
                     7 => DropReason::Crashed,
-                    8 if version >= Version::V6 => DropReason::Overran,
+                    8 => DropReason::Overran,
                     _ => return Err(LinkError::Malformed),
                 },
             },
@@ -391,12 +382,11 @@ fn get_fingerprint(rest: &mut &[u8]) -> Result<Fingerprint, LinkError> {
     Ok(Fingerprint::from_bits(rest.try_get_u128_le()?))
 }
 
-fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
+fn put_load(out: &mut Vec<u8>, load: &Load) {
     out.put_u16_le(load.others);
     out.put_u8(load.busy_percent);
     out.put_u8(load.extra_percent);
     let Cores { reports_changes, would_stop } = load.cores.unwrap_or_default();
-    let passing = load.passing.filter(|_| version >= Version::V6);
     let flags = [
         load.takes_reservations,
         load.cores.is_some(),
@@ -404,12 +394,12 @@ fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
         would_stop.is_some(),
         load.holds_ours,
         load.has_backend,
-        passing.is_some(),
-        load.stood_in && version >= Version::V6,
+        load.passing.is_some(),
+        load.stood_in,
     ];
     out.put_u8(flags.iter().rfold(0, |bits, &flag| bits << 1 | u8::from(flag)));
     would_stop.into_iter().for_each(|age| put_duration(out, age));
-    passing.iter().flat_map(|it| [it.below, it.wait]).for_each(|it| put_duration(out, it));
+    load.passing.iter().flat_map(|it| [it.below, it.wait]).for_each(|it| put_duration(out, it));
     out.put_i8(load.crowding_percent);
     out.put_u8(load.opening.is_some().into());
     if let Some(Opening { wait, room, is_batch }) = load.opening {
@@ -419,14 +409,14 @@ fn put_load(out: &mut Vec<u8>, version: Version, load: &Load) {
     }
 }
 
-fn get_load(rest: &mut &[u8], version: Version) -> Result<Load, LinkError> {
+fn get_load(rest: &mut &[u8]) -> Result<Load, LinkError> {
     let others = rest.try_get_u16_le()?;
     let (busy_percent, extra_percent) = (rest.try_get_u8()?, rest.try_get_u8()?);
     let bits = rest.try_get_u8()?;
     let [takes_reservations, is_on_cores, reports_changes, stops, holds_ours, has_backend, passes] =
         [1, 2, 4, 8, 16, 32, 64].map(|bit| bits & bit != 0);
     let stood_in = bits >= 128;
-    if (passes || stood_in) && version < Version::V6 || !is_on_cores && (reports_changes || stops) {
+    if !is_on_cores && (reports_changes || stops) {
         return Err(LinkError::Malformed);
     }
     let would_stop = stops.then(|| get_duration(rest)).transpose()?;

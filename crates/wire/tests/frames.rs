@@ -242,7 +242,7 @@ fn a_recheck_has_room_for_the_largest_input_and_output_together() {
     let agreed = Output { scores: vec![0.5; 1_000_000].into(), others: None };
     let recheck = Recheck { id: RecheckId(1), bundle: Digest([2; 32]), input, agreed };
     let mut frame = Vec::new();
-    Request::Recheck(recheck).encode(Version::V5, &mut frame);
+    Request::Recheck(recheck).encode(Version::NEWEST, &mut frame);
     assert!(frame.len() <= Request::MAX_BYTES);
 }
 

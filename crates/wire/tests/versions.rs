@@ -20,8 +20,8 @@ const OUTPUT: &str = "01000000 07 0000803f";
 const CANCEL: &str = "02 0700000000000000";
 const HEARTBEAT: &str = "LOAD  06";
 const LOAD: &str = "0100 02 03 00 fc 01 0500000000000000 0600 01";
-const OFFER_5: &str = "0500 00 00  06";
 const OFFER_6: &str = "0600 00 00  06";
+const OFFER_7: &str = "0700 00 00  06";
 const BUNDLE: Digest = Digest([0xab; 32]);
 
 fn hex(text: &str) -> Vec<u8> {
@@ -31,22 +31,22 @@ fn hex(text: &str) -> Vec<u8> {
     (0..digits.len()).step_by(2).map(byte).collect()
 }
 
-/// Decodes version 5's bytes, and checks that they encode as they were.
+/// Decodes version 6's bytes, and checks that they encode as they were.
 fn old<M: Decode + Encode>(text: &str) -> M {
-    let (message, mut again) = (M::decode(Version::V5, &hex(text)).unwrap(), Vec::new());
-    message.encode(Version::V5, &mut again);
+    let (message, mut again) = (M::decode(Version::V6, &hex(text)).unwrap(), Vec::new());
+    message.encode(Version::V6, &mut again);
     assert_eq!(again, hex(text));
     message
 }
 
 #[test]
-fn requests_keep_their_version_5_bytes() {
+fn requests_keep_their_version_6_bytes() {
     let times = "0100000000000000 0200000000000000 0300000000000000";
     let run = |role, tail| match old(&format!("01 0700000000000000 DIGEST {role} {times} {tail}")) {
         Request::Run(job) => job,
         other => panic!("{other:?}"),
     };
-    let job = run("00", "00 00 SEVEN 00 00 0809");
+    let job = run("00", "00 00 00 SEVEN 00 00 0809");
     assert_eq!((job.id, job.bundle, job.role), (JobId(7), Digest([0xab; 32]), Role::Model));
     assert_eq!(
         (job.sent_at.as_nanos(), job.start_by.as_nanos(), job.patience.as_nanos()),
@@ -57,7 +57,7 @@ fn requests_keep_their_version_5_bytes() {
     let job = run(
         "04",
         &format!(
-            "01 01 0400000000000000 SEVEN 09 01 {} 0500000000000000 0600000000000000 0809",
+            "01 01 01 0400000000000000 SEVEN 09 01 {} 0500000000000000 0600000000000000 0809",
             "cd".repeat(16)
         ),
     );
@@ -66,29 +66,12 @@ fn requests_keep_their_version_5_bytes() {
     );
     assert_eq!((job.heartbeat.unwrap().as_nanos(), &job.input[..]), (4, &[8, 9][..]));
     assert_eq!(old::<Request>(CANCEL), ToServer::Cancel(JobId(7)));
-    assert_eq!(job.keep.unwrap().owner, 6);
+    assert_eq!((job.keep.unwrap().owner, job.is_suspect), (6, true));
     assert_eq!((job.quiet.as_nanos(), job.tenant, job.priority.0), (7, 0, 9));
 }
 
 #[test]
-fn only_version_6_says_that_a_job_is_suspect() {
-    let zeros = |words| "0000000000000000".repeat(words);
-    for (version, flag) in [(Version::V5, ""), (Version::V6, "01")] {
-        let bytes = hex(&format!(
-            "01 {} DIGEST 00 {} 00 {flag} 00 {} 00 00 08",
-            zeros(1),
-            zeros(3),
-            zeros(2)
-        ));
-        let (message, mut again) = (Request::decode(version, &bytes).unwrap(), Vec::new());
-        message.encode(version, &mut again);
-        assert_eq!(again, bytes);
-        assert!(matches!(message, Request::Run(job) if job.is_suspect != flag.is_empty()));
-    }
-}
-
-#[test]
-fn replies_keep_their_version_5_bytes() {
+fn replies_keep_their_version_6_bytes() {
     let Reply { load, update, .. } = old(SERVING);
     assert_eq!((load.others, load.busy_percent, load.extra_percent), (1, 2, 3));
     assert!(matches!(update, Update::Serving { lanes: 4, bundles, .. }
@@ -100,7 +83,7 @@ fn replies_keep_their_version_5_bytes() {
         if output[..] == [1.0] && (queued.as_nanos(), ran.as_nanos()) == (5, 6))
     );
 
-    use DropReason::{Busy, Cancelled, Crashed, Failed, Faulty, Lost, NotServing};
+    use DropReason::{Busy, Cancelled, Crashed, Failed, Faulty, Lost, NotServing, Overran};
     for (byte, reason) in [
         (0, Busy),
         (1, Cancelled),
@@ -109,6 +92,7 @@ fn replies_keep_their_version_5_bytes() {
         (4, Lost),
         (6, Faulty),
         (7, Crashed),
+        (8, Overran),
     ] {
         let dropped: Reply = old(&format!("LOAD  05 0700000000000000 0{byte}"));
         assert!(
@@ -116,6 +100,10 @@ fn replies_keep_their_version_5_bytes() {
         );
     }
     old::<Reply>(HEARTBEAT);
+
+    let every_flag = "0100 02 03 ff 0700000000000000 0800000000000000 0900000000000000 fc 00  06";
+    let load = old::<Reply>(every_flag).load;
+    assert!(load.stood_in && load.passing.unwrap().wait.as_nanos() == 9);
 }
 
 /// Checks that each message has these bytes, from version `since` on, and is in no version before.
@@ -137,22 +125,23 @@ fn output() -> Output {
 }
 
 #[test]
-fn the_other_messages_keep_their_version_5_bytes() {
+fn the_other_messages_keep_their_version_6_bytes() {
     let (name, tag) = (Fingerprint::from_bits(7), Tag(7u128.to_le_bytes()));
     pin(
-        Version::V5,
+        Version::V6,
         &[
             ("14 SEVEN", Request::Collect(tag)),
             ("1e DIGEST 0000803f 00", Request::Disputed(Dispute { bundle: BUNDLE, by: 1.0 })),
             ("21 DIGEST SEVEN", Request::Forget(BUNDLE, name)),
             ("22 DIGEST", Request::Summons(BUNDLE)),
+            ("24 DIGEST 0809", Request::Remember(BUNDLE, [8, 9].into())),
         ],
     );
     let (queued, ran) = Default::default();
     let done = Update::Done { job: JobId(7), bundle: BUNDLE, output: output(), queued, ran };
     let collected = |found| reply(Update::Collected { tag, found });
     pin(
-        Version::V5,
+        Version::V6,
         &[
             (
                 "LOAD  0f 0700000000000000 DIGEST 0000000000000000 0000000000000000 OUTPUT",
@@ -167,11 +156,11 @@ fn the_other_messages_keep_their_version_5_bytes() {
 }
 
 #[test]
-fn those_about_rechecks_keep_their_version_5_bytes() {
+fn messages_about_rechecks_keep_their_version_6_bytes() {
     let id = RecheckId(3);
     let recheck = Recheck { id, bundle: BUNDLE, input: [8, 9].into(), agreed: output() };
     pin(
-        Version::V5,
+        Version::V6,
         &[
             ("33 0300000000000000 DIGEST 02000000 0809 01 OUTPUT", Request::Recheck(recheck)),
             ("36 DIGEST 0300000000000000", Request::Fence(BUNDLE, id)),
@@ -181,7 +170,7 @@ fn those_about_rechecks_keep_their_version_5_bytes() {
     );
     let class = Class { id: 4, is_bit_exact: true };
     pin(
-        Version::V5,
+        Version::V6,
         &[
             ("LOAD  32 0400000000000000 01", reply(Update::Class(class))),
             ("LOAD  34 DIGEST", reply(Update::Rechecking(BUNDLE))),
@@ -189,11 +178,6 @@ fn those_about_rechecks_keep_their_version_5_bytes() {
             ("LOAD  3c 0809", reply(Update::Epochs([8, 9].into()))),
         ],
     );
-}
-
-#[test]
-fn only_version_6_has_a_server_remember_an_input() {
-    pin(Version::V6, &[("24 DIGEST 0809", Request::Remember(BUNDLE, [8, 9].into()))]);
 }
 
 fn reply(update: Update<Output>) -> Reply {
@@ -250,21 +234,17 @@ fn converse<M: Decode>(
 }
 
 #[test]
-fn a_frontend_speaks_version_5_to_a_server_of_the_previous_release() {
-    let script = || said(4, &[OFFER_5, SERVING]);
-    let (heard, wrote) =
-        converse::<Reply>(Link::dialled, script(), old::<Request>(CANCEL)).unwrap();
-    assert_eq!((heard, wrote), (vec![old(SERVING)], said(5, &[CANCEL])));
-    let (_, wrote) =
-        converse::<Reply>(Link::dialled, script(), Request::Remember(BUNDLE, [].into())).unwrap();
-    assert_eq!(wrote, said(5, &[]));
+fn a_frontend_speaks_version_6_to_a_server_of_the_previous_release() {
+    let script = said(5, &[OFFER_6, SERVING]);
+    let (heard, wrote) = converse::<Reply>(Link::dialled, script, old::<Request>(CANCEL)).unwrap();
+    assert_eq!((heard, wrote), (vec![old(SERVING)], said(6, &[CANCEL])));
 }
 
 #[test]
-fn a_server_speaks_version_5_to_a_frontend_of_the_previous_release() {
+fn a_server_speaks_version_6_to_a_frontend_of_the_previous_release() {
     let (_, wrote) =
-        converse::<Request>(Link::accepted, said(5, &[]), old::<Reply>(SERVING)).unwrap();
-    assert_eq!(wrote, said(5, &[OFFER_6, SERVING]));
+        converse::<Request>(Link::accepted, said(6, &[]), old::<Reply>(SERVING)).unwrap();
+    assert_eq!(wrote, said(6, &[OFFER_7, SERVING]));
 }
 
 #[test]
@@ -279,25 +259,11 @@ fn a_peer_with_no_version_in_common_is_told_apart() {
     let ends = [
         converse::<Reply>(Link::dialled, said(98, &["6300 00 00  06"]), old::<Request>(CANCEL))
             .err(),
-        converse::<Reply>(Link::dialled, said(3, &["0400 00 00  06"]), old::<Request>(CANCEL))
+        converse::<Reply>(Link::dialled, said(4, &["0500 00 00  06"]), old::<Request>(CANCEL))
             .err(),
-        converse::<Request>(Link::accepted, said(4, &[]), old::<Reply>(HEARTBEAT)).err(),
+        converse::<Request>(Link::accepted, said(5, &[]), old::<Reply>(HEARTBEAT)).err(),
     ];
     for end in ends {
         assert!(end.unwrap().to_string().contains("one release at a time"));
-    }
-}
-
-#[test]
-fn a_job_that_overran_is_only_cancelled_in_version_5() {
-    let update = Update::Dropped { job: JobId(7), why: DropReason::Overran };
-    let reply = Reply { update, ..old(SERVING) };
-    for (version, reason) in
-        [(Version::V5, DropReason::Cancelled), (Version::V6, DropReason::Overran)]
-    {
-        let mut bytes = Vec::new();
-        reply.encode(version, &mut bytes);
-        let Reply { update, .. } = Reply::decode(version, &bytes).unwrap();
-        assert!(matches!(update, Update::Dropped { why, .. } if why == reason));
     }
 }
