@@ -20,7 +20,7 @@ from tailcut.train import Unusable
 from tailcut.train.model import Model
 from test_client import SLOW
 from test_outputs import write_tagger
-from test_upgrade import PREVIOUS
+from test_upgrade import RELEASE_0_4
 from variants import SIGMOID, UNIT_VECTOR, bare_ending_in, constant, node, widened
 
 PHOTO = (ROOT / "demo/photo.jpg").read_bytes()
@@ -159,7 +159,7 @@ def test_a_taggers_bare_logits_are_not_taken_for_a_classifiers(nodes, tmp_path):
 
 def test_nor_are_they_as_a_new_version_of_a_classifier(nodes, tmp_path):
     model = write_tagger(tmp_path / "m.onnx", "Identity")
-    nodes.run("deploy", model, program=PREVIOUS)
+    nodes.run("deploy", model, program=RELEASE_0_4)
     assert asks_for_the_form(nodes, model, "--version=2")
     assert "left as it is" in nodes.run("deploy", model, "--version=2", "--if-new").stdout
     nodes.run("deploy", model, "--version=2", "--form=tag-logits")
@@ -378,7 +378,7 @@ def test_up_points_to_what_it_was_given_in_a_fleet_that_has_served_before(tmp_pa
 @pytest.mark.parametrize("flags", [[], ["--resize=crop", "--interpolation=bicubic"]])
 def test_a_deploy_of_release_0_4_can_be_repeated(nodes, tmp_path, flags):
     deploy = "deploy", shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path), *flags
-    assert nodes.run(*deploy, program=PREVIOUS).stdout == nodes.run(*deploy).stdout
+    assert nodes.run(*deploy, program=RELEASE_0_4).stdout == nodes.run(*deploy).stdout
     changed = nodes.run(*deploy, "--form=logits", "--reduce-to=999", check=False)
     assert "never reused" in changed.stderr
 
@@ -398,8 +398,8 @@ def test_release_0_4_can_roll_out_a_successor_to_logits_of_unknown_form(nodes, t
     nodes.frontend()
     nodes.run("deploy", write_tagger(tmp_path / "n.onnx", "Sigmoid"), "--name=m", "--version=3")
     assert "does not give logits" in nodes.run("rollout", "start", "3", check=False).stderr
-    nodes.run("deploy", model, "--version=2", program=PREVIOUS)
-    started = nodes.run("rollout", "start", "2", "--hold-s=0", program=PREVIOUS, check=False)
+    nodes.run("deploy", model, "--version=2", program=RELEASE_0_4)
+    started = nodes.run("rollout", "start", "2", "--hold-s=0", program=RELEASE_0_4, check=False)
     assert started.returncode == 0, started.stderr
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from fleets import DEMO_BUNDLE, SECOND, wait_until
 from relays import Meddler
-from test_upgrade import OLDEST, PREVIOUS
+from test_upgrade import OLDEST, RELEASE_0_4
 from test_withdrawals import answer, copy_of
 from wrong_servers import ask, ask_until, fences, kill, start, start_sound, status
 
@@ -66,7 +66,7 @@ def test_no_order_writes_over_damaged_metadata(nodes, key, place):
     nodes.run("deploy", SECOND)
 
 
-@pytest.mark.parametrize("writer", [PREVIOUS, OLDEST], ids=["0.4", "0.3"])
+@pytest.mark.parametrize("writer", [RELEASE_0_4, OLDEST], ids=["0.4", "0.3"])
 def test_an_earlier_releases_record_gains_its_checksum_with_no_order(
     nodes, images, tmp_path, writer
 ):

@@ -12,7 +12,7 @@ from fleets import DEMO_BUNDLE, wait_until
 from open_bugs import final_check, open_bug
 from test_known_answers import in_int8, on, scores, server_on
 from test_models import is_ready
-from test_upgrade import PREVIOUS
+from test_upgrade import RELEASE_0_4
 from variants import constant, ending_in, node
 from wrong_servers import kill, runs, stop, wait_for_links
 
@@ -140,7 +140,7 @@ def test_nor_does_deploying_it_again_from_another_kind(nodes, images, first):
     model = in_int8(nodes.folder / "fashion.onnx", images)
     kinds = [processors.AVX2, processors.SSE][:: -1 if first == "does not" else 1]
     if first == "release 0.4":
-        deploy(kinds[0], program=PREVIOUS)
+        deploy(kinds[0], program=RELEASE_0_4)
     else:
         deploy(kinds[0], *["--no-known-answers"] * (first == "no answers"))
     before, [model] = new_servers_scores(), nodes.folder.glob("store/bundles/*")

@@ -19,6 +19,7 @@ from test_content_digest import digest_of
 from test_damaged_frames import Flipper, Link
 from test_pixels import saved
 from test_tag import lines_in, tag
+from test_upgrade import RELEASE_0_4
 
 
 @pytest.fixture
@@ -111,7 +112,7 @@ def test_few_descriptors_cost_no_photo(fleet, folder, out):
 
 def test_the_lines_of_release_0_4_are_kept_unless_they_are_in_doubt(fleet, nodes, folder, out):
     (folder / "linked.png").symlink_to(away := folder.with_name("away.png"))
-    subprocess.run([ROOT / ".venv/bin/tailcut-previous", *tag(fleet, folder)], check=True)
+    subprocess.run([RELEASE_0_4, *tag(fleet, folder)], check=True)
     before = lines_in(out)
     assert "error" in before["linked.png"]
     wait_until(lambda: time.time() > out.stat().st_mtime + 0.02, "the clock to move on")
@@ -127,7 +128,7 @@ def test_the_lines_of_release_0_4_are_kept_unless_they_are_in_doubt(fleet, nodes
 
 
 def test_a_run_that_misses_a_changed_photo_leaves_its_old_line_in_doubt(fleet, nodes, folder, out):
-    subprocess.run([ROOT / ".venv/bin/tailcut-previous", *tag(fleet, folder)], check=True)
+    subprocess.run([RELEASE_0_4, *tag(fleet, folder)], check=True)
     wait_until(lambda: time.time() > out.stat().st_mtime + 0.02, "the clock to move on")
     for name in "0.png", "2.png":
         shutil.copy(folder / "1.png", folder / name)
@@ -156,7 +157,7 @@ def test_lines_of_release_0_4_do_not_pass_for_an_older_folders(
     nodes.run(*tag(fleet, older))
     right = {path: line["scores"] for path, line in lines_in(out).items()}
     out.unlink()
-    subprocess.run([ROOT / ".venv/bin/tailcut-previous", *tag(fleet, folder)], check=True)
+    subprocess.run([RELEASE_0_4, *tag(fleet, folder)], check=True)
     before, text = lines_in(out), out.read_bytes()
     nodes.run(*tag(fleet, folder, "--top=2"))
     assert out.read_bytes() == text
@@ -168,7 +169,7 @@ def test_lines_of_release_0_4_do_not_pass_for_an_older_folders(
 
 
 def test_a_lower_top_still_checks_all_of_such_a_line(fleet, nodes, folder, out):
-    subprocess.run([ROOT / ".venv/bin/tailcut-previous", *tag(fleet, folder)], check=True)
+    subprocess.run([RELEASE_0_4, *tag(fleet, folder)], check=True)
     line = lines_in(out)["0.png"]
     wrong = {"path": "0.png", **line, "labels": [*line["labels"][:-1], "another photo's"]}
     out.write_text(json.dumps(wrong))
@@ -180,7 +181,7 @@ def test_each_line_of_release_0_4_is_checked_once(fleet, nodes, folder, out):
     for number in range(6, 3000):
         os.link(folder / "0.png", folder / f"{number}.png")
     wait_until(lambda: time.time() > (folder / "0.png").stat().st_ctime + 2.1, "settled files")
-    subprocess.run([ROOT / ".venv/bin/tailcut-previous", *tag(fleet, folder)], check=True)
+    subprocess.run([RELEASE_0_4, *tag(fleet, folder)], check=True)
     text, photo = out.read_bytes(), b"IHDR"
     assert sent_by_tag(fleet, nodes, folder).count(photo) >= 2900, "but for a few that frames split"
     assert photo not in sent_by_tag(fleet, nodes, folder) and out.read_bytes() == text

@@ -27,8 +27,9 @@ from wrong_servers import (
     wait_for_links,
 )
 
-# Releases 0.4.0 and 0.3.0.
+# Releases 0.5.0, 0.4.0 and 0.3.0.
 PREVIOUS = ROOT / ".venv/bin/tailcut-previous"
+RELEASE_0_4 = ROOT / ".venv/bin/tailcut-0.4"
 OLDEST = ROOT / ".venv/bin/tailcut-oldest"
 
 
@@ -48,7 +49,7 @@ def oldest():
     return built(OLDEST)
 
 
-@pytest.fixture(params=[PREVIOUS, OLDEST], ids=["0.4", "0.3"])
+@pytest.fixture(params=[PREVIOUS, RELEASE_0_4, OLDEST], ids=["0.5", "0.4", "0.3"])
 def earlier(request):
     return built(request.param)
 
@@ -62,7 +63,7 @@ def test_a_rolling_upgrade_and_the_way_back_miss_nothing(previous):
     up, down = map(json.loads, printed.splitlines())
     for roll in [up, down]:
         assert roll["missed"] == 0 < roll["exact"]
-        assert list(roll["releases"].values()) == [6, 6] and "0.4.0" in roll["releases"]
+        assert list(roll["releases"].values()) == [6, 6] and "0.5.0" in roll["releases"]
 
 
 def old_frontend(nodes, program) -> Fleet:
@@ -128,14 +129,14 @@ def test_status_names_the_release_of_each_node(nodes, previous):
     nodes.start("server", "--listen=127.0.0.1:0", "--name=stale", program=previous).ready()
 
     status = nodes.run("status").stdout
-    assert "release 0.4.0 on stale" in status and "on fresh" in status
+    assert "release 0.5.0 on stale" in status and "on fresh" in status
     listed = [line.split() for line in nodes.run("status", "--nodes").stdout.splitlines()]
-    assert {line[1]: line[-1] == "0.4.0" for line in listed} == {"fresh": False, "stale": True}
+    assert {line[1]: line[-1] == "0.5.0" for line in listed} == {"fresh": False, "stale": True}
 
 
-def test_a_node_of_release_0_3_is_told_to_upgrade_a_release_at_a_time(nodes, oldest):
+def test_a_node_of_release_0_4_is_told_to_upgrade_a_release_at_a_time(nodes):
     nodes.run("deploy", DEMO_BUNDLE)
-    start_sound(nodes, 1, program=oldest)
+    start_sound(nodes, 1, program=built(RELEASE_0_4))
     frontend = nodes.start("frontend", "--http=127.0.0.1:0", "--grpc=127.0.0.1:0")
     frontend.wait_for_log("one release at a time")
 
