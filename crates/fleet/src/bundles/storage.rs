@@ -22,7 +22,6 @@ use tailcut_bundle::answers::KnownAnswers;
 use tailcut_bundle::memory::{in_turn, room_after};
 use tailcut_bundle::{Bundle, BundleError, MANIFEST_FILE, Manifest};
 use tailcut_core::Digest;
-use tailcut_core::Role;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -152,24 +151,6 @@ impl BundleStore {
         Self::open(before)?.fetch_answers(digest, sha256, dir.path()).await?;
         self.write(digest, &file, read_unchanged(&dir.path().join(&file), sha256)?).await?;
         self.fetch_answers(digest, sha256, tempfile::tempdir()?.path()).await
-    }
-
-    /// Gives the bundle's new known answers the arithmetic of the `earlier` ones. Running servers keep
-    /// theirs, and would otherwise differ from those that start later.
-    pub async fn with_arithmetic_of(
-        &self,
-        bundle: &Bundle,
-        earlier: Option<&str>,
-    ) -> Result<Bundle> {
-        let Some(mut answers) = bundle.answers().cloned() else { return Ok(bundle.clone()) };
-        answers.avoids_saturation = false;
-        if let Some(sha256) = earlier.filter(|_| bundle.graph(Role::Model).may_saturate) {
-            let dir = tempfile::tempdir()?;
-            self.fetch_answers(bundle.digest_hex(), sha256, dir.path()).await?;
-            let bytes = read_unchanged(&dir.path().join(answers_file(sha256)), sha256)?;
-            answers.avoids_saturation = KnownAnswers::from_bytes(bundle, &bytes)?.avoids_saturation;
-        }
-        Ok(bundle.clone().with_answers(answers))
     }
 
     /// Copies them into `dir`, for [`with_cached_answers`].

@@ -178,13 +178,7 @@ pub async fn deploy_to(
     let bundles = BundleStore::open(&location)?;
     bundles.put(bundle).await?;
     let as_read = own.and_then(|model| model.versions.get(version_name));
-    let as_before = async {
-        let before = bundles::location(as_read?.stored_in.as_deref(), address).ok()?;
-        let before = BundleStore::open(&before).ok()?;
-        // They may be lost, and this deploy be what mends that.
-        before.with_arithmetic_of(bundle, as_read?.answers.as_deref()).await.ok()
-    };
-    let answers = bundles.put_answers(as_before.await.as_ref().unwrap_or(bundle)).await?;
+    let answers = bundles.put_answers(bundle).await?;
     if let (None, Some(Version { digest, stored_in, answers: Some(kept), .. })) =
         (&answers, as_read)
     {

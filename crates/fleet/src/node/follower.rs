@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailcut_core::Role;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until};
@@ -246,9 +245,6 @@ impl Follower {
                 if !own.iter().any(Placement::is_everywhere) {
                     placements.by_bundle.push((bundle.digest(), own.clone()));
                 }
-                let is_coarse = bundle.graph(Role::Model).rounds_coarsely;
-                let coarse = if is_coarse { own.clone() } else { Vec::new() };
-                placements.coarse.push((bundle.digest(), coarse));
             }
         }
         placements

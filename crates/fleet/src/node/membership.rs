@@ -7,11 +7,10 @@ use std::time::{Duration, Instant};
 use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::cleanup::Peers;
 use super::context::{Context, publish};
-use super::processors::{self, Choices};
 use super::roster::Roster;
 use super::{cleanup, ring, suspects};
 use crate::records::Kind;
@@ -26,7 +25,6 @@ const LONGEST_REBUILD_INTERVAL: Duration = Duration::from_secs(2);
 /// Between those, it rests this many times as long as a rebuild takes.
 const REST_FACTOR: u32 = 100;
 const CONFIRM_IN_TURN: Duration = Duration::from_secs(3);
-const DIAL_WITHIN: Duration = Duration::from_secs(2);
 const FORGET_INTERVAL: Duration = Duration::from_secs(5);
 
 pub async fn follow(context: Arc<Context>) {
@@ -39,16 +37,12 @@ pub async fn follow(context: Arc<Context>) {
     tokio::spawn(vital(drive_rollouts(context.clone())));
     tokio::spawn(vital(suspects::follow(context.clone(), tell_fences)));
     tokio::spawn(vital(suspects::record_failures(context.clone(), fences.clone(), peers)));
-    let (tell_choices, to_record) = watch::channel(Default::default());
-    tokio::spawn(vital(processors::record(context.clone(), to_record)));
 
     // No ring is given out before the fences and the members are known.
     let Ok(()) = fences.changed().await else { return };
     let mut directory = Directory::open(session.clone()).await;
     let (mut roster, mut cell) = (Roster::default(), String::new());
     let (mut routed, mut calls, mut placements) = (None, JoinSet::new(), Default::default());
-    let mut chosen_for = Default::default();
-    let mut unlike = BTreeSet::<String>::new();
     loop {
         tokio::select! {
             () = directory.changed() => {}
@@ -84,33 +78,6 @@ pub async fn follow(context: Arc<Context>) {
         let (servers, known) = (roster.servers(), fences.borrow_and_update().clone());
         let known = known.unwrap_or_default();
         let fenced = known.whole.apply(&servers);
-        let (mut choices, stored): (Choices, _) = tell_choices.borrow().clone();
-        choices.merge(&stored, &known.choices);
-        // Frontends that see other members would otherwise overrule each other without end.
-        let (ahead, drained) = (known.choices.ahead_of(&cell), roster.take_drained());
-        let inputs = (servers.clone(), placements.clone(), ahead.clone());
-        if inputs != chosen_for {
-            // The dead stay listed for a while beside their successors, and must not make a majority.
-            let (mut trial, mut counted, mut dials) = (choices.clone(), Vec::new(), JoinSet::new());
-            placements.choose(&mut trial, (&cell, &ahead), &servers, &drained);
-            let mut addresses = BTreeSet::new();
-            for server in servers.iter().cloned() {
-                if !trial.promote(&choices, &server) {
-                    counted.push(server);
-                } else if addresses.insert(server.address.clone()) {
-                    let dialer = dialer.clone();
-                    dials.spawn(async move {
-                        let is_alive = timeout(DIAL_WITHIN, answers(&dialer, &server)).await;
-                        (is_alive == Ok(true)).then_some(server)
-                    });
-                }
-            }
-            counted.extend(dials.join_all().await.into_iter().flatten());
-            placements.choose(&mut choices, (&cell, &ahead), &counted, &drained);
-            chosen_for = inputs;
-        }
-        let chosen = choices.of_cell(&cell);
-        publish(&tell_choices, (choices, known.choices));
         tell_peers.send_replace(Peers {
             routed: servers.clone(),
             servers: roster.registered(Kind::Server).cloned().collect(),
@@ -118,20 +85,9 @@ pub async fn follow(context: Arc<Context>) {
         });
         let quorum = context.quorum.borrow().next(&me.name, &tell_peers.borrow().servers);
         publish(&context.quorum, quorum);
-        let view = (servers, frontends, placements.clone(), fenced, chosen);
+        let view = (servers, frontends, placements.clone(), fenced);
         if routed.as_ref() != Some(&view) {
-            host.route(ring::build(&view.0, &view.1, &view.2, &view.4).with_fences(view.3.clone()));
-            let barred = view.0.iter().filter(|it| view.4.values().any(|choice| choice.bars(it)));
-            let names = barred.map(|it| it.name.clone()).collect();
-            let known = std::mem::replace(&mut unlike, names);
-            for server in unlike.difference(&known) {
-                tracing::warn!(
-                    server,
-                    "another kind of processor was the commonest, so it gets no queries for a model in \
-                     8 or 16 bits, even if those servers are lost; give it `--tolerance` if its other \
-                     scores will do"
-                );
-            }
+            host.route(ring::build(&view.0, &view.1, &view.2).with_fences(view.3.clone()));
             context.has_ring.send_replace(true);
             routed = Some(view);
         }

@@ -15,7 +15,6 @@ mod loader;
 mod loads;
 mod lost_orders;
 mod membership;
-mod processors;
 mod pushes;
 mod ring;
 mod roster;
@@ -27,5 +26,4 @@ mod votes;
 
 pub use handle::{Node, NodeArgs};
 pub use host::{Host, Served};
-pub(crate) use processors::{Choices, KEY as CHOICES_KEY};
 pub use pushes::Pushes;

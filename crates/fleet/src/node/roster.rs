@@ -25,7 +25,6 @@ pub struct Roster {
     doubtful: BTreeMap<String, bool>,
     /// The expired whose leases ended together with most others.
     lost_together: BTreeSet<String>,
-    drained: Vec<Member>,
     /// Of the cell that we have left, while we keep its members: how many servers and frontends it had.
     last_cell: Option<(usize, usize)>,
 }
@@ -50,9 +49,7 @@ impl Roster {
                 self.arrivals.insert(key.into(), now);
             }
             match serde_json::from_str::<Member>(json) {
-                Ok(member) if member.leaving => {
-                    self.drained.extend(self.known.remove(key).map(|it| it.0))
-                }
+                Ok(member) if member.leaving => _ = self.known.remove(key),
                 Ok(member) => _ = self.known.insert(key.into(), (member, None)),
                 Err(error) => tracing::warn!("ignoring member `{key}`: {error}"),
             }
@@ -120,11 +117,6 @@ impl Roster {
     /// For one of those that does not answer. It is no sign of trouble with the store.
     pub fn presume_dead(&mut self, member: &Member) {
         self.doubtful.entry(member.key()).and_modify(|is_dead| *is_dead = true);
-    }
-
-    /// Names, once, each that has said goodbye.
-    pub fn take_drained(&mut self) -> Vec<Member> {
-        std::mem::take(&mut self.drained)
     }
 
     pub fn has_started(&self) -> bool {

@@ -8,7 +8,6 @@ use tokio::sync::watch;
 
 use super::cleanup::Peers;
 use super::context::{Context, publish};
-use super::processors::{self, Choices};
 use crate::records::{FenceList, Lifts};
 use crate::store::Section;
 
@@ -19,8 +18,6 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub struct Known {
     stored: FenceList,
     pub whole: FenceList,
-    /// They lie beside it.
-    pub choices: Choices,
 }
 
 /// `known` is `None` until the store has been read, and its list is whole.
@@ -44,8 +41,7 @@ pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) 
             let mut whole = stored.clone();
             whole.lift(&Lifts::parse(lifts.borrow_and_update().get(Lifts::KEY)));
             last.iter().for_each(|it| whole.restore(&it.whole));
-            let choices = Choices::parse(view.get(processors::KEY));
-            publish(&known, Some(Known { stored, whole, choices }));
+            publish(&known, Some(Known { stored, whole }));
         }
         news = tokio::select! { it = changes.changed() => it, it = lifts.changed() => it };
     }

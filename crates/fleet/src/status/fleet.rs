@@ -10,7 +10,6 @@ use tailcut_core::frontend::Accused;
 use super::fences::FenceStatus;
 use super::model::ModelStatus;
 use super::{fences, warnings};
-use crate::node::{CHOICES_KEY, Choices};
 use crate::processes::{ProcessRecord, Processes};
 use crate::records::{Contents, FenceList, Member, Report};
 use crate::store::{Entries, Section, Store};
@@ -36,8 +35,6 @@ pub struct Status {
     pub(super) lost_settings: Option<String>,
     #[serde(skip)]
     pub(super) accused: Vec<Accused>,
-    #[serde(skip)]
-    pub(super) choices: Choices,
 }
 
 /// A node that has gone from the store, and could be answering though an order has said otherwise.
@@ -118,7 +115,7 @@ impl Status {
         let members =
             Vec::from_iter(nodes.iter().filter(|it| it.is_server()).map(|it| it.member.clone()));
         let is_model = |name: &String| stored.metadata.rank_of(name).is_some();
-        let mut status = Self {
+        Self {
             servers,
             frontends: nodes.len() - servers,
             racks,
@@ -133,12 +130,7 @@ impl Status {
             lost_settings,
             accused: list.map(|it| it.apply(&members).accused).unwrap_or_default(),
             left: processes.left.clone(),
-            choices: Choices::parse(suspects.get(CHOICES_KEY)),
-        };
-        let lost =
-            Vec::from_iter(status.models.iter().filter_map(|it| status.lost_kind(&it.model)));
-        status.warnings.extend(lost);
-        status
+        }
     }
 }
 

@@ -4,7 +4,6 @@ mod fences;
 mod fleet;
 mod model;
 mod outages;
-mod processors;
 pub mod warnings;
 
 pub use fences::FenceStatus;

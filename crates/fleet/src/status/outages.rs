@@ -20,7 +20,7 @@ impl Status {
     /// Why some model's queries are not answered as the store says, if any are not.
     pub fn outage(&self) -> Option<String> {
         let mut models = self.models.iter().map(|it| &it.model);
-        let outage = models.find_map(|it| self.outage_of(it).or(self.lost_kind(it)));
+        let outage = models.find_map(|it| self.outage_of(it));
         outage.or(self.lost_model()).or(self.lost_settings.clone())
     }
 

@@ -81,8 +81,7 @@ async fn show(args: Args) -> Result<()> {
     let timings = VersionTiming::all(&frontends, |name| {
         status.models.iter().find(|it| it.model.name == name)?.settings.defaults.deadline_ms()
     });
-    let mut traffic = Traffic { timings, ..Traffic::new(&members, &frontends, &servers) };
-    traffic.lost_servers.retain(|it| !(servers.contains_key(it) && status.is_of_another_kind(it)));
+    let traffic = Traffic { timings, ..Traffic::new(&members, &frontends, &servers) };
     let advice = traffic.advice(&status.warnings);
     let models = Vec::from_iter(status.models.iter().map(|it| &*it.model.name));
     let zones = Zones::new(&status.nodes, &models, [traffic.servers.busy, traffic.frontends.busy]);
