@@ -3,9 +3,12 @@
 import hashlib
 import json
 import shutil
+import zlib
+from itertools import product
 
 import numpy as np
 import pytest
+import torch
 from PIL import Image, ImageOps
 
 from clients import Triton, request
@@ -63,14 +66,69 @@ def test_a_recipe_gives_pillows_pixels_however_the_photo_is_stored(
             assert levels.max() <= 2 and (levels > 0).mean() < 0.02, (file.name, interpolation)
 
 
+def unsmoothed(photo: Image.Image, size: tuple[int, int], interpolation: str) -> Image.Image:
+    """PyTorch stands in for OpenCV. Its bilinear filter rounds in another way."""
+    if interpolation == "nearest":
+        return photo.resize(size, Image.Resampling.NEAREST)
+    pixels = torch.tensor(np.atleast_3d(photo), dtype=torch.float32).permute(2, 0, 1)[None]
+    mode = interpolation.removesuffix("-opencv")
+    resized = torch.nn.functional.interpolate(pixels, size[::-1], mode=mode)[0].permute(1, 2, 0)
+    return Image.fromarray(resized.squeeze().round().byte().numpy())
+
+
+# Each CRC is of what `cv2.resize` 4.14 and 5.1, or Pillow, gave for these photos.
+@pytest.mark.parametrize(
+    ("interpolation", "levels", "crc"),
+    [
+        ("nearest", 0, 0x0C88D64E),
+        ("nearest-opencv", 0, 0xFF600FAD),
+        ("bilinear-opencv", 1, 0xFA7EB6A4),
+    ],
+)
+def test_a_filter_that_does_not_antialias_gives_its_librarys_very_pixels(
+    tmp_path, interpolation, levels, crc
+):
+    files, everything = [tmp_path / f"{turn}.png" for turn in range(1, 9)], b""
+    for resize, mode, resize_to, target, size, resized, corner in [
+        ("squeeze", "RGB", (57, 42), (57, 42), (200, 84), (57, 42), (0, 0)),
+        ("squeeze", "L", (97, 71), (97, 71), (30, 21), (97, 71), (0, 0)),
+        ("crop", "RGB", (64, 64), (56, 56), (126, 94), (85, 64), (14, 4)),
+        ("crop", "RGB", (64, 64), (56, 56), (31, 41), (64, 84), (4, 14)),
+        ("pad", "RGB", (56, 56), (56, 56), (125, 83), (56, 37), (0, -9)),
+    ]:
+        for turn, file in enumerate(files, 1):
+            noise(size if turn <= 4 else size[::-1]).save(file, exif=exif(turn))
+        recipe = {"resize_to": resize_to[::-1], "interpolation": interpolation}
+        spec = {"resize": resize, "recipe": recipe | {"rounding": "even", "pad_colour": COLOUR}}
+        rows = read_photos(files, (len(mode), *target[::-1]), spec)
+        for file, found in zip(files, rows, strict=True):
+            photo = ImageOps.exif_transpose(Image.open(file)).convert(mode)
+            expected = Image.new("RGB", target, COLOUR).convert(mode)
+            expected.paste(unsmoothed(photo, resized, interpolation), (-corner[0], -corner[1]))
+            expected = np.atleast_3d(expected).transpose(2, 0, 1)
+            assert np.abs(found - expected.astype(int)).max() <= levels, (size, file.name)
+            everything += found.tobytes()
+    assert zlib.crc32(everything) == crc
+
+
+@pytest.mark.parametrize(("fields", "times"), [({}, 1), ({"reduce_to": 512}, 4)])
+def test_opencvs_filter_reduces_a_jpeg_only_when_told_and_as_libjpeg_does(tmp_path, fields, times):
+    noise((431, 293)).resize((3001, 2050)).save(file := tmp_path / "photo.jpg", exif=exif(6))
+    recipe = PAD["recipe"] | {"resize_to": [90, 70], "interpolation": "bilinear-opencv"}
+    [found] = read_photos([file], (3, 90, 70), {"recipe": recipe} | fields)
+    (photo := Image.open(file)).draft("RGB", (3001 // times, 2050 // times))
+    expected = unsmoothed(ImageOps.exif_transpose(photo), (70, 90), "bilinear-opencv")
+    assert np.abs(found.transpose(1, 2, 0) - np.array(expected, int)).mean() < 0.5
+
+
 @pytest.mark.parametrize("resize", ["squeeze", "crop", "pad"])
 def test_a_photo_of_any_shape_is_brought_to_size(tmp_path, resize):
     sizes = [(1, 1), (60_000, 1), (1, 60_000), *np.random.default_rng(0).integers(1, 200, (200, 2))]
     files = [tmp_path / f"{number}.png" for number in range(len(sizes))]
     for number, (file, size) in enumerate(zip(files, sizes, strict=True)):
         Image.new("RGB", tuple(size), COLOUR).save(file, exif=exif(1 + number % 8))
-    for resize_to in [(30, 47), (47, 47), (33, 52)]:
-        recipe = {"resize_to": resize_to, "interpolation": "bicubic"}
+    for resize_to, interpolation in product([(30, 47), (47, 47), (33, 52)], ["bicubic", "nearest"]):
+        recipe = {"resize_to": resize_to, "interpolation": interpolation}
         spec = {"resize": resize, "recipe": recipe | {"rounding": "even", "pad_colour": COLOUR}}
         rows = np.stack(list(read_photos(files, (3, 30, 47), spec)))
         assert (rows.transpose(0, 2, 3, 1) == COLOUR).all()

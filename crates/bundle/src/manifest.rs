@@ -14,7 +14,7 @@ pub const PARITY_FILE: &str = "parity.onnx";
 
 /// The newest manifest format that this build reads. Each may hold what a reader of the one before
 /// would overlook, and so serve wrongly.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 const MAX_SIDE: usize = 4096;
 const MAX_CLASSES: usize = 1 << 20;
@@ -320,7 +320,8 @@ impl Manifest {
         self.input.validate()?;
         require!(
             self.input.recipe.is_none() || self.format >= self.input.format(),
-            "it has an `input.recipe`, which format {} does not",
+            "its `input.recipe` needs format {}, and it has format {}",
+            self.input.format(),
             self.format
         );
         self.check_outputs()?;

@@ -1,5 +1,7 @@
 //! How a bundle brings a photo of any shape to its model's size.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::{InputSpec, require};
@@ -19,14 +21,33 @@ pub enum Resize {
     Pad,
 }
 
-/// Pillow's filters of these names, which widen as a photo shrinks.
+/// Libraries give one name to different filters. A plain name is Pillow's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Interpolation {
     #[default]
     Bilinear,
     Bicubic,
     Lanczos,
+    // The pixel under each new one's middle.
+    Nearest,
+    // `cv2.INTER_LINEAR`, on 8-bit pixels.
+    BilinearOpencv,
+    // `cv2.INTER_NEAREST`: the pixel under each new one's top left corner.
+    NearestOpencv,
+}
+
+impl Interpolation {
+    /// Whether it widens as a photo shrinks, so that every pixel counts.
+    pub fn antialiases(self) -> bool {
+        matches!(self, Self::Bilinear | Self::Bicubic | Self::Lanczos)
+    }
+}
+
+impl fmt::Display for Interpolation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
 }
 
 /// Where a crop starts when an odd number of pixels is cut away.
@@ -66,9 +87,13 @@ impl Recipe {
 }
 
 impl InputSpec {
-    /// The format to write it in. A reader of format 3 would overlook a recipe.
+    /// The format to write it in: the oldest whose readers follow all of it.
     pub fn format(&self) -> u32 {
-        if self.recipe.is_some() { 4 } else { 3 }
+        match self.recipe {
+            Some(recipe) if !recipe.interpolation.antialiases() => 5,
+            Some(_) => 4,
+            None => 3,
+        }
     }
 
     pub(crate) fn check_recipe(&self) -> Result<(), String> {

@@ -218,6 +218,11 @@ impl<'a> Photo<'a> {
             (_, None) => (4, half_resized),
             (_, Some(_)) => (6, 2 * half_resized),
         };
+        // A sampler keeps up to four pixels for each of the model's, and copies them to turn them.
+        let half_resized = match self.is_sampled() {
+            true => 2 * (pixels / reduction.pow(2)).min(4 * size.plane()) * size.channels,
+            false => half_resized,
+        };
         let decoded = pixels / reduction.pow(2) * (usize::from(depth) + copy + planes);
         // A JPEG's decoder works on whole rows of blocks, and pads the image to fill them.
         let rows = match self.header.encoding {
@@ -248,7 +253,12 @@ impl<'a> Photo<'a> {
     }
 
     fn is_sharp(&self) -> bool {
-        self.spec.recipe.is_some() && self.reduction() > 1
+        self.spec.recipe.is_some() && !self.is_sampled() && self.reduction() > 1
+    }
+
+    /// Whether its filter skips pixels as it shrinks a photo.
+    fn is_sampled(&self) -> bool {
+        self.spec.recipe.is_some_and(|it| !it.interpolation.antialiases())
     }
 
     /// One row for the model.
@@ -312,7 +322,9 @@ impl<'a> Photo<'a> {
         };
         match (encoding, self.spec.reduce_to, self.spec.recipe) {
             (Encoding::Jpeg | Encoding::ProgressiveJpeg, Some(least), _) => leaving(least),
-            (Encoding::Jpeg | Encoding::ProgressiveJpeg, None, Some(recipe)) => {
+            (Encoding::Jpeg | Encoding::ProgressiveJpeg, None, Some(recipe))
+                if !self.is_sampled() =>
+            {
                 let is_costly = scratch > 0.0 || usize::from(depth) != self.spec.size().channels;
                 let most = if is_costly { MAX_UNREDUCED_COSTLY } else { MAX_UNREDUCED };
                 let least = recipe.resize_to[0].max(recipe.resize_to[1]) as u32;

@@ -57,7 +57,12 @@ add("--channels", metavar="rgb|bgr", help="the order of its colours, and of thos
 add("--size", type=height_x_width, metavar="HxW", help="if the model takes any size")
 add("--resize", metavar="squeeze|crop|pad", help="how a photo is brought to that size")
 add("--crop-share", metavar="SHARE", help="as timm's crop_pct (default: 0.875 for a crop, or 1)")
-add("--interpolation", metavar="bilinear|bicubic|lanczos", help="(default: bilinear)")
+add(
+    "--interpolation",
+    metavar="FILTER",
+    help="Pillow's bilinear (the default), bicubic, lanczos or nearest; or bilinear-opencv or "
+    "nearest-opencv",
+)
 add("--pad-colour", metavar="0-255", help="a grey, or red, green and blue (default: 0)")
 add("--reduce-to", metavar="PIXELS", help="decode large JPEGs at no less: quicker, but less exact")
 add("--output", metavar="NAME", help="the class scores, if the model has several outputs")

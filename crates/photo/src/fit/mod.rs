@@ -1,7 +1,9 @@
 //! From decoded pixels to a model's input: alpha is dropped, and the photo is brought to size.
 
+mod sampling;
 mod strips;
 
+use std::mem;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -11,7 +13,35 @@ use image::metadata::Orientation;
 use image::{DynamicImage, GrayImage, RgbImage};
 use tailcut_bundle::manifest::{InputSpec, Interpolation, Recipe, Resize, Rounding};
 
+use self::sampling::Sampler;
 use self::strips::FirstPass;
+
+/// One of a file's axes. Its `side` pixels become `resized`, and `kept` of those come after the upright
+/// photo's `margin`.
+#[derive(Clone, Copy)]
+struct Axis {
+    side: u32,
+    resized: u32,
+    margin: u32,
+    kept: u32,
+    /// Whether it runs backwards in the upright photo.
+    is_reversed: bool,
+    /// Whether it runs across the upright photo.
+    is_horizontal: bool,
+}
+
+impl Axis {
+    /// Resizing just the part that is kept gives the same pixels for less work.
+    fn span(self, reduction: u32) -> Span {
+        let [whole, resized, margin, kept] =
+            [self.side, self.resized, self.margin, self.kept].map(f64::from);
+        let margin = if self.is_reversed { resized - kept - margin } else { margin };
+        let start = margin * whole / resized;
+        let length = (kept * whole / resized).min(whole - start);
+        let [start, length] = [start, length].map(|it| it / f64::from(reduction));
+        Span { start, length, count: self.kept }
+    }
+}
 
 /// Along one axis: `length` pixels from `start` become `count`.
 #[derive(Clone, Copy)]
@@ -52,6 +82,7 @@ pub struct Fit<'a> {
 
 enum Progress {
     None,
+    Sampling(Sampler),
     Strips(FirstPass),
     Resized(DynamicImage),
 }
@@ -79,40 +110,45 @@ impl<'a> Fit<'a> {
         let as_stored = |[height, width]: [usize; 2]| {
             if is_sideways { [height, width] } else { [width, height] }.map(|side| side as f64)
         };
+        let sides = original.map(|side| side.div_ceil(reduction));
+        // A sampler takes a reduced JPEG for the photo, as a program that asks libjpeg for one does.
+        let is_sampled = !recipe.interpolation.antialiases();
+        let (original, reduction) = if is_sampled { (sides, 1) } else { (original, reduction) };
         let (from, to) = (original.map(f64::from), as_stored([size.height, size.width]));
         let resized = resized_sides(from, as_stored(recipe.resize_to), spec);
-        // Resizing just the part that is kept gives the same pixels for less work.
-        let spans = [0, 1].map(|axis| {
-            let (whole, resized) = (from[axis], resized[axis]);
+        let axes = [0, 1].map(|axis| {
+            let resized = resized[axis];
             let kept = resized.min(to[axis]);
             let margin = match recipe.rounding {
                 Rounding::Even => ((resized - kept) / 2.0).round_ties_even(),
                 Rounding::Down => ((resized - kept) / 2.0).floor(),
             };
-            let margin = if is_reversed[axis] { resized - kept - margin } else { margin };
-            let start = margin * whole / resized;
-            let length = (kept * whole / resized).min(whole - start);
-            let [start, length] = [start, length].map(|it| it / f64::from(reduction));
-            Span { start, length, count: kept as u32 }
+            Axis {
+                side: original[axis],
+                resized: resized as u32,
+                margin: margin as u32,
+                kept: kept as u32,
+                is_reversed: is_reversed[axis],
+                is_horizontal: (axis == 0) != is_sideways,
+            }
         });
-        let sides = original.map(|side| side.div_ceil(reduction));
-        Self {
-            spec,
-            recipe,
-            orientation,
-            is_sideways,
-            reduction,
-            sides,
-            spans,
-            progress: Progress::None,
-        }
+        let progress = match is_sampled {
+            true => Progress::Sampling(Sampler::new(axes, recipe.interpolation, size.channels)),
+            false => Progress::None,
+        };
+        let spans = axes.map(|axis| axis.span(reduction));
+        Self { spec, recipe, orientation, is_sideways, reduction, sides, spans, progress }
     }
 
     /// The decoded image's columns and rows that are read.
     pub fn part(&self) -> [Range<usize>; 2] {
         let read =
             |axis: usize| self.spans[axis].narrowed(self.sides[axis], self.recipe.interpolation).0;
-        [0, 1].map(read).map(|it| it.start as usize..it.end as usize)
+        let part = match &self.progress {
+            Progress::Sampling(sampler) => sampler.part(),
+            _ => [0, 1].map(read),
+        };
+        part.map(|it| it.start as usize..it.end as usize)
     }
 
     /// A row for each, from the whole photo.
@@ -134,6 +170,9 @@ impl<'a> Fit<'a> {
     }
 
     fn take(&mut self, top: u32, image: &DynamicImage) {
+        if let Progress::Sampling(sampler) = &mut self.progress {
+            return sampler.take(top, image);
+        }
         let ((axis, [first, second]), interpolation) = (self.passes(), self.recipe.interpolation);
         match &mut self.progress {
             Progress::Strips(pass) => pass.take(top, image),
@@ -176,15 +215,21 @@ impl<'a> Fit<'a> {
     }
 
     /// What it has taken: converted, resized and turned upright.
-    pub fn row(self) -> Bytes {
-        let (_, [_, second]) = self.passes();
-        let Self { spec, recipe, orientation, progress, .. } = self;
-        let mut fitted = match progress {
-            Progress::None => unreachable!("a photo has pixels"),
-            Progress::Strips(pass) => resample(&pass.finish(), second, recipe.interpolation),
-            Progress::Resized(image) => image,
+    pub fn row(mut self) -> Bytes {
+        let Self { spec, recipe, orientation, .. } = self;
+        let upright = |mut image: DynamicImage| {
+            image.apply_orientation(orientation);
+            image
         };
-        fitted.apply_orientation(orientation);
+        let fitted = match mem::replace(&mut self.progress, Progress::None) {
+            Progress::None => unreachable!("a photo has pixels"),
+            Progress::Sampling(sampler) => sampler.finish(orientation),
+            Progress::Strips(pass) => {
+                let (_, [_, second]) = self.passes();
+                upright(resample(&pass.finish(), second, recipe.interpolation))
+            }
+            Progress::Resized(image) => upright(image),
+        };
         match spec.resize {
             Resize::Pad => spec.row_from_interleaved(&padded(&fitted, spec, recipe.pad_colour)),
             _ => spec.row_from_interleaved(fitted.as_bytes()),
@@ -258,6 +303,7 @@ fn filter(interpolation: Interpolation) -> (FilterType, f64) {
         Interpolation::Bilinear => (FilterType::Bilinear, 1.0),
         Interpolation::Bicubic => (FilterType::CatmullRom, 2.0),
         Interpolation::Lanczos => (FilterType::Lanczos3, 3.0),
+        _ => unreachable!("a sampler takes the filters that do not antialias"),
     }
 }
 
@@ -334,11 +380,12 @@ mod tests {
             state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
             (state >> 33) as usize % end
         };
-        for _ in 0..600 {
+        for _ in 0..900 {
             let [width, height, depth] = [1 + below(150), 2 + below(900), 1 + 2 * below(2)];
             let (shape, margin) = ([1 + 2 * below(2), 1 + below(40), 1 + below(40)], below(9));
             let resize = ["squeeze", "crop", "pad"][below(3)];
-            let interpolation = ["bilinear", "bicubic", "lanczos"][below(3)];
+            let interpolation =
+                ["bilinear", "bicubic", "lanczos", "nearest", "bilinear-opencv"][below(5)];
             let recipe = (resize == "pad" || below(4) > 0).then(|| {
                 let resize_to = [shape[1] + margin, shape[2] + margin];
                 json!({"resize_to": resize_to, "interpolation": interpolation, "rounding": "even",

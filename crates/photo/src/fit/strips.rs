@@ -120,7 +120,7 @@ fn weight(interpolation: Interpolation, distance: f64) -> f64 {
         Interpolation::Bilinear => 1.0 - distance,
         Interpolation::Bicubic if distance < 1.0 => 1.0 + square * (1.5 * distance - 2.5),
         Interpolation::Bicubic => 0.5 * (1.0 - distance) * (2.0 - distance).powi(2),
-        Interpolation::Lanczos => sinc(angle) * sinc(angle / 3.0),
+        _ => sinc(angle) * sinc(angle / 3.0),
     }
 }
 

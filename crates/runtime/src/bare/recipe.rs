@@ -20,7 +20,8 @@ pub struct Flags {
     /// for a crop, and otherwise 1]
     #[arg(long, value_name = "SHARE")]
     crop_share: Option<f64>,
-    /// The filter that resizes a photo, as in Pillow [default: bilinear]
+    /// The filter that resizes a photo: Pillow's, unless it is named for OpenCV, whose filters
+    /// PyTorch's `interpolate` has too [default: bilinear]
     #[arg(long)]
     interpolation: Option<Interpolation>,
     /// The colour of the margins under `--resize pad`: a grey, or red, green and blue [default: 0]
@@ -156,10 +157,9 @@ fn in_words(input: &InputSpec, recipe: Recipe, config: &Config) -> String {
         Some(_) => format!("going by `{}`, ", config.path.display()),
         None => String::new(),
     };
-    let filter = format!("{interpolation:?}").to_lowercase();
     format!(
-        "{source}a photo is resized ({filter}) to {verb}{height}x{width}{then}, with the mean {:?} \
-         and the std {:?}",
+        "{source}a photo is resized ({interpolation}) to {verb}{height}x{width}{then}, with the \
+         mean {:?} and the std {:?}",
         input.mean, input.std
     )
 }

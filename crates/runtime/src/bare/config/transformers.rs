@@ -216,6 +216,7 @@ impl Processor {
     /// By Pillow's number for it.
     fn interpolation(&self) -> Result<Interpolation, String> {
         match self.fields.get::<u8>("resample")? {
+            0 => Ok(Interpolation::Nearest),
             1 => Ok(Interpolation::Lanczos),
             2 => Ok(Interpolation::Bilinear),
             3 => Ok(Interpolation::Bicubic),
