@@ -3,9 +3,10 @@
 
 use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;
-use std::process::{Command, ExitStatus, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
-use std::{env, fs};
+use std::{env, fs, thread};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -22,15 +23,20 @@ const IS_BOMB: i32 = 6;
 const IS_BEYOND_LIBRARY: i32 = 7;
 /// Threads' stacks count against the child's limit, though little of them is used.
 const UNTOUCHED_BYTES: u64 = 256 << 20;
+const STACK_BYTES: usize = 8 << 20;
 /// How many times its forecast it may take.
 const SLOWEST: u32 = 20;
+/// How many times its limit on CPU it may take by the clock, since it may hang without using any.
+const PATIENCE: u32 = 4;
 
 /// A row for each of these views of one file. This executable must be `tailcut`.
 pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
     let specs = Vec::from_iter(photos.iter().map(|photo| photo.spec));
-    let run = || {
+    let most_bytes = specs.iter().map(|spec| spec.size().values() as u64).sum::<u64>() + 512;
+    let most_time = PATIENCE * photos.iter().map(most_cpu).max().unwrap_or_default();
+    let start = || {
         // This name still works once an upgrade has replaced the file.
-        let mut child = Command::new("/proc/self/exe")
+        Command::new("/proc/self/exe")
             .args(["decode-heif", &serde_json::to_string(&specs)?])
             .env_clear()
             .envs(
@@ -40,20 +46,17 @@ pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::null())
-            .spawn()?;
-        // If it stops reading, its end says why.
-        _ = child.stdin.take().expect("it is piped").write_all(photos[0].file);
-        let (mut stdout, mut said) = (child.stdout.take().expect("it is piped"), Vec::new());
-        let most = specs.iter().map(|spec| spec.size().values() as u64).sum::<u64>() + 512;
-        let read = stdout.by_ref().take(most).read_to_end(&mut said);
-        drop(stdout);
-        io::Result::Ok((child.wait()?, read.map(|_| Bytes::from(said))?))
+            .spawn()
+    };
+    let run = || {
+        let end = start().and_then(|child| converse(child, photos[0].file, most_bytes, most_time));
+        end.map_err(PhotoError::NoProcess)?.ok_or(PhotoError::DecoderHung(most_time))
     };
     let ended_by = |status: ExitStatus, signal: Signal| status.signal() == Some(signal.as_raw());
-    let (mut status, mut said) = run().map_err(PhotoError::NoProcess)?;
+    let (mut status, mut said) = run()?;
     // A terminal or systemd signals all of a frontend's processes, and it still owes an answer.
     if ended_by(status, Signal::TERM) || ended_by(status, Signal::INT) {
-        (status, said) = run().map_err(PhotoError::NoProcess)?;
+        (status, said) = run()?;
     }
     let lengths = specs.iter().map(|spec| spec.size().values());
     match status.code() {
@@ -70,6 +73,52 @@ pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
     }
 }
 
+fn most_cpu(photo: &Photo) -> Duration {
+    SLOWEST * photo.decoding_time() + Duration::from_secs(2)
+}
+
+/// Gives the child its file, and waits for its end and what it says. `None` if it had to be killed.
+fn converse(
+    mut child: Child,
+    file: &[u8],
+    most_bytes: u64,
+    most_time: Duration,
+) -> io::Result<Option<(ExitStatus, Bytes)>> {
+    let (mut stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
+    let (mut said, (talking, talk)) = (Vec::new(), mpsc::channel::<()>());
+    let watched = &mut child;
+    let watch = move || {
+        talk.recv_timeout(most_time) == Err(RecvTimeoutError::Timeout) && watched.kill().is_ok()
+    };
+    let was_killed = thread::scope(|scope| {
+        let watcher = thread::Builder::new().name("watcher".into()).spawn_scoped(scope, watch)?;
+        // If it stops reading, its end says why.
+        _ = stdin.write_all(file);
+        drop(stdin);
+        let read = stdout.take(most_bytes).read_to_end(&mut said);
+        drop(talking);
+        read.map(|_| watcher.join().expect("it does not panic"))
+    });
+    let status = child.wait()?;
+    Ok((!was_killed?).then(|| (status, said.into())))
+}
+
+/// By default a C library's threads get stacks as large as `ulimit -s`, and a few of 64 MiB would spend
+/// the child's limit on memory.
+#[expect(unsafe_code, reason = "only the C library has this setting")]
+fn fix_stack_size() {
+    unsafe extern "C" {
+        fn pthread_setattr_default_np(attributes: *const libc::pthread_attr_t) -> libc::c_int;
+    }
+    let mut attributes = std::mem::MaybeUninit::uninit();
+    // SAFETY: the first call fills in the attributes, and the last copies them.
+    unsafe {
+        libc::pthread_attr_init(attributes.as_mut_ptr());
+        libc::pthread_attr_setstacksize(attributes.as_mut_ptr(), STACK_BYTES);
+        pthread_setattr_default_np(attributes.as_ptr());
+    }
+}
+
 /// The flags of the hidden command that [`decode`] runs.
 #[derive(Debug, clap::Args)]
 pub struct DecoderArgs {
@@ -80,6 +129,7 @@ pub struct DecoderArgs {
 /// Reads a file from stdin, and writes the rows to stdout.
 pub fn run_decoder(args: DecoderArgs) -> anyhow::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
+    fix_stack_size();
     // If the machine runs out of memory, this is the process to end.
     _ = fs::write("/proc/self/oom_score_adj", "1000");
     let (specs, mut file): (Vec<InputSpec>, _) = (serde_json::from_str(&args.specs)?, Vec::new());
@@ -95,7 +145,7 @@ pub fn run_decoder(args: DecoderArgs) -> anyhow::Result<()> {
     let reserved = kib.unwrap_or_default().parse::<u64>()? << 10;
     for (resource, most) in [
         (Resource::Data, reserved + photo.decoding_memory() as u64 + UNTOUCHED_BYTES),
-        (Resource::Cpu, (SLOWEST * photo.decoding_time() + Duration::from_secs(2)).as_secs()),
+        (Resource::Cpu, most_cpu(photo).as_secs()),
         (Resource::Nofile, 0),
         (Resource::Core, 0),
     ] {

@@ -82,6 +82,12 @@ pub enum PhotoError {
         "the photo's decoder crashed, was killed or ran out of memory ({0}); retry, or send a JPEG"
     )]
     DecoderEnded(std::process::ExitStatus),
+    #[error(
+        "the photo's decoder hung or was starved of CPU, and was ended after {} s; retry, or send a \
+         JPEG",
+        .0.as_secs()
+    )]
+    DecoderHung(Duration),
     /// What the file is, and what to send instead.
     #[error("{0}")]
     Unsupported(&'static str),
@@ -102,7 +108,7 @@ pub enum PhotoError {
 impl PhotoError {
     /// Whether another machine, or this one later, may well decode the same file.
     pub fn is_machines_fault(&self) -> bool {
-        matches!(self, Self::NeedsLibheif(_) | Self::NoProcess(_))
+        matches!(self, Self::NeedsLibheif(_) | Self::NoProcess(_) | Self::DecoderHung(_))
     }
 }
 

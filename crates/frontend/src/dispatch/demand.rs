@@ -2,7 +2,8 @@
 //!
 //! CPU use does not say. One thread reads every request however many cores there are, and a
 //! frontend that is denied CPU uses little of it. So it is as full as the fuller of two things: that
-//! thread, counting the time that it waits for a core, and the cores that it may decode on.
+//! thread, counting the time that it waits for a core, and the cores that it may decode on, in
+//! its own threads or in child processes.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -10,7 +11,8 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use procfs_core::FromRead;
-use procfs_core::process::Schedstat;
+use procfs_core::process::{Schedstat, Stat};
+use rustix::param::clock_ticks_per_second;
 use rustix::time::{ClockId, clock_gettime};
 
 #[derive(Default)]
@@ -18,6 +20,7 @@ pub struct Demand {
     pub decode_threads: usize,
     thread_s: f64,
     process_s: f64,
+    children_ticks: i64,
     total_s: f64,
 }
 
@@ -26,13 +29,21 @@ impl Demand {
     pub fn seconds(&mut self) -> f64 {
         let thread_s: f64 = SchedStat::of("self").ran_and_waited_s().iter().sum();
         let process = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
-        let process_s = process.unwrap_or_default().as_secs_f64();
+        let process_s = process.unwrap_or_default().as_secs_f64() + self.children_s();
 
         let cores = available_parallelism().map_or(1, |it| it.get().min(self.decode_threads));
         let each_core_s = (process_s - self.process_s) / cores.max(1) as f64;
         self.total_s += each_core_s.max(thread_s - self.thread_s);
         (self.thread_s, self.process_s) = (thread_s.max(self.thread_s), process_s);
         self.total_s
+    }
+
+    /// The CPU time of the decoders that have ended.
+    fn children_s(&mut self) -> f64 {
+        if let Ok(stat) = Stat::from_file("/proc/self/stat") {
+            self.children_ticks = stat.cutime + stat.cstime;
+        }
+        self.children_ticks as f64 / clock_ticks_per_second() as f64
     }
 }
 

@@ -226,7 +226,7 @@ fn describe(error: PhotoError) -> Error {
         }
         PhotoError::Damaged(_) => Error::bad_input(format!("{error}; send the whole file")),
         PhotoError::NoProcess(_) => Error::overloaded(error.to_string()).because(Cause::Decoding),
-        PhotoError::NeedsLibheif(_) | PhotoError::DecoderEnded(_) => {
+        PhotoError::NeedsLibheif(_) | PhotoError::DecoderEnded(_) | PhotoError::DecoderHung(_) => {
             Error::unavailable(error.to_string()).because(Cause::Decoding)
         }
         PhotoError::TensorsOnly
