@@ -35,7 +35,7 @@ x-frontend: &frontend
 
 services:
   etcd:
-    image: ${ETCD_IMAGE:-quay.io/coreos/etcd:v3.6.11}
+    image: ${ETCD_IMAGE:-quay.io/coreos/etcd:v3.6.18}
     restart: unless-stopped
     command: >
       etcd --data-dir /data --auto-compaction-retention 1h --log-level warn

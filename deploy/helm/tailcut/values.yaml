@@ -7,7 +7,7 @@ image:
   pullSecrets: []
 
 # Required, unless `etcd.enabled`: your etcd, as etcd://HOST:PORT,HOST:PORT[/CLUSTER].
-# With certificates it must be 3.4.44, 3.5.30, 3.6.11 or a later release of its series.
+# With certificates it must be 3.5.37, 3.6.18, 3.7.5 or a later release of its series.
 store: ""
 
 # An etcd of one member. The fleet serves on while it is down, but no pod can start, so run three
@@ -16,7 +16,7 @@ etcd:
   # Makes a first install one command. Off, as one member has no spare. Turn it on for a trial.
   # Nothing was measured (journal 1522).
   enabled: false
-  image: quay.io/coreos/etcd:v3.6.11
+  image: quay.io/coreos/etcd:v3.6.18
   secret: "" # with `security`'s secrets: ca.crt, tls.crt and tls.key
   storage: 8Gi
   storageClassName: ""

@@ -9,9 +9,9 @@ use tailcut_secure::Pems;
 
 /// The name of a release that its member would not tell us.
 pub const UNKNOWN: &str = "unknown";
-/// The first release of each series in which no user can get round its role (GHSA-rfx7-8w68-q57q
-/// and CVE-2026-44283).
-const FIRST_WITH_SOUND_ROLES: [[u32; 3]; 3] = [[3, 4, 44], [3, 5, 30], [3, 6, 11]];
+/// The first release of each series in which no user can get round its role (etcd's pull requests
+/// 23026, 22867 and 23024). The series before 3.5 have none.
+const FIRST_WITH_SOUND_ROLES: [[u32; 3]; 3] = [[3, 5, 37], [3, 6, 18], [3, 7, 5]];
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What is asked of etcd.
@@ -38,7 +38,7 @@ pub fn check(endpoint: &str, release: &str, needs: Needs, allowed: &[String]) ->
     }
     bail!(
         "the etcd at {endpoint} is release {release}, which {}\n\
-         hint: run 3.4.44, 3.5.30, 3.6.11 or a later one of its series. To take the risk, as for a \
+         hint: run 3.5.37, 3.6.18, 3.7.5 or a later one of its series. To take the risk, as for a \
          store that will be thrown away, pass `--allow-etcd {release}`",
         flaws.join(", and ")
     )
@@ -102,10 +102,10 @@ mod tests {
 
     #[test]
     fn each_series_has_a_first_release_with_sound_roles() {
-        let releases = "3.3.99 3.4.43 3.4.44 3.5.29 3.5.30 3.6.10 3.6.11 3.7.0 4.0.0 unknown";
+        let releases = "3.3.99 3.4.45 3.5.36 3.5.37 3.6.17 3.6.18 3.7.4 3.7.5 4.0.0 unknown";
         assert_eq!(
             refused(releases, false, true),
-            ["3.3.99", "3.4.43", "3.5.29", "3.6.10", UNKNOWN]
+            ["3.3.99", "3.4.45", "3.5.36", "3.6.17", "3.7.4", UNKNOWN]
         );
     }
 }
