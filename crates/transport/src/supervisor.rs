@@ -13,8 +13,8 @@ use crate::shortage::Shortages;
 use crate::timeout::oversleep;
 use crate::{MAX_TIMEOUT, Protocol};
 
-/// Longer than load balancers keep theirs, so that it is the client who closes.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// Longer than load balancers keep theirs, so that it is the client who closes. Google's keep them 600 s.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 /// How long a closing connection waits for a silent client.
 pub const LINGER: Duration = Duration::from_millis(250);
 /// How long a new connection has for its first request, even in a drain.
