@@ -8,6 +8,7 @@ import signal
 import threading
 import time
 from contextlib import contextmanager, suppress
+from urllib.request import Request, urlopen
 
 import grpc
 import numpy as np
@@ -98,6 +99,17 @@ def test_photos_as_bytes(triton, images, oracle, shape):
     files.flat[1] = PHOTO[:-300]
     with pytest.raises(InferenceServerException, match="bad_input: in row 1, the photo is damaged"):
         triton.infer(files)
+
+
+def test_a_raw_binary_request_is_one_row_or_one_photo(fleet, images, oracle):
+    row, raw = images[0].tobytes(), {"Inference-Header-Content-Length": "0"}
+    # A photo's file may be as long as a row.
+    for body in [row, png(images[0]), png(images[0]).ljust(len(row), b"\0")]:
+        with urlopen(Request(f"http://{fleet.http}{INFER}", body, raw)) as response:
+            scores = response.read()[int(response.headers["Inference-Header-Content-Length"]) :]
+        oracle.check_exact(images[:1], np.frombuffer(scores, "<f4").reshape(1, -1))
+    status, error = request(fleet, INFER, row[:-1], raw)
+    assert status == 400 and "784" in error["error"]
 
 
 def test_photos_as_base64_and_as_typed_contents(fleet):

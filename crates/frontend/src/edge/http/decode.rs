@@ -117,6 +117,9 @@ pub fn request(
     json_length: Option<usize>,
     max_batch: u32,
 ) -> Result<Request, Error> {
+    if json_length == Some(0) {
+        return raw_request(target, body.clone());
+    }
     let json = body.get(..json_length.unwrap_or(body.len())).ok_or_else(wrong_json_length)?;
     // The parser would take an array for the members in their order, but no search for `timeout` does.
     let parsed = match json.trim_ascii_start() {
@@ -183,6 +186,15 @@ pub fn request(
         }
     };
     Request::new(target, request.id.as_deref(), options, selection, images)
+}
+
+/// Triton's request with no JSON. Its body is a photo's file, or else one row.
+fn raw_request(target: Target, body: Bytes) -> Result<Request, Error> {
+    let manifest = target.bundle.manifest();
+    let selection = Selection::new(manifest, std::iter::empty(), true)?;
+    let is_photo = tailcut_photo::may_be_photo(&body);
+    let images = if is_photo { Images::Photos(vec![body]) } else { Images::Tensor(1, body) };
+    Request::new(target, None, Options::default(), selection, images)
 }
 
 impl Output<'_> {
