@@ -20,7 +20,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from bare_grpc import INFERENCE, UNKNOWN_FRAME, BareGrpc, infer_message, pour
 from clients import connect, is_out_of_time, json_request, post_head, read_response
-from fleets import PATIENCE_S, frozen, wait_until
+from fleets import PATIENCE_S, ROOT, frozen, wait_until
 from monitoring import metric
 from open_bugs import final_check, open_bug
 from proxies import running_proxy
@@ -86,6 +86,19 @@ def test_a_pipelined_request_does_not_take_the_stamp_of_the_next(fleet, images, 
             connection.sendall(patient)
         connection.shutdown(socket.SHUT_WR)
         assert statuses(connection) in ([429, 200], [504, 200])
+
+
+def test_a_large_photo_does_not_take_the_stamp_of_packets_that_a_freeze_held_back(fleet):
+    photo = (ROOT / "demo/photo.jpg").read_bytes().ljust(30_000, b"\0")
+    head = b"POST /classify?timeout=300000 HTTP/1.1\r\nHost: tailcut\r\nContent-Length: 30000\r\n\r\n"
+    with connect(fleet.http) as connection:
+        with frozen(*fleet.pids("frontends")):
+            time.sleep(0.1)
+            # A sender's TCP does this while nothing acknowledges its first packets.
+            connection.sendall(head + photo[:15_000])
+            time.sleep(0.4)
+            connection.sendall(photo[15_000:])
+        assert read_response(connection)[0] in (429, 504)
 
 
 @pytest.mark.parametrize("rows", [1, 4], ids=["read together", "read apart"])

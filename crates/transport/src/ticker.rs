@@ -21,6 +21,7 @@ pub(crate) struct Ticker {
     fast: AtomicUsize,
     has_sped_up: Notify,
     has_read: AtomicBool,
+    is_slow: AtomicBool,
 }
 
 /// Keeps the ticker fast.
@@ -37,9 +38,9 @@ impl Ticker {
     pub fn shared() -> Arc<Self> {
         CURRENT.with_borrow_mut(|current| {
             current.upgrade().unwrap_or_else(|| {
-                let (fast, has_sped_up, has_read) = Default::default();
+                let (fast, has_sped_up, has_read, is_slow) = Default::default();
                 let tick = Mutex::new(Instant::now());
-                let ticker = Arc::new(Self { tick, fast, has_sped_up, has_read });
+                let ticker = Arc::new(Self { tick, fast, has_sped_up, has_read, is_slow });
                 *current = Arc::downgrade(&ticker);
                 tokio::spawn(tailcut_wire::vital(Self::tick(current.clone())));
                 ticker
@@ -50,7 +51,9 @@ impl Ticker {
     async fn tick(ticker: Weak<Self>) {
         let mut idle_ticks = 0;
         while let Some(ticker) = ticker.upgrade() {
-            if ticker.fast.load(Relaxed) > 0 {
+            let is_fast = ticker.fast.load(Relaxed) > 0;
+            ticker.is_slow.store(!is_fast, Relaxed);
+            if is_fast {
                 tokio::time::sleep(TICK).await;
             } else {
                 idle_ticks = if ticker.has_read.swap(false, Relaxed) { 0 } else { idle_ticks + 1 };
@@ -67,6 +70,11 @@ impl Ticker {
 
     pub fn note_read(&self) {
         self.has_read.store(true, Relaxed);
+    }
+
+    /// Whether a long time since the [`last`](Self::last) tick may be sleep, and no pause.
+    pub fn is_slow(&self) -> bool {
+        self.is_slow.load(Relaxed)
     }
 
     /// Whoever was waiting for bytes that came before this has been to read them.

@@ -24,7 +24,7 @@ use crate::gate::Turn;
 use crate::http::{Response, describe, longest_timeout};
 use crate::memory::Lease;
 use crate::socket::ClientIo;
-use crate::socket::arrival::Arrival;
+use crate::socket::arrival::{Arrival, ONE_FLIGHT_BYTES};
 use crate::stream::{BUFFER_BYTES, Stream};
 use crate::timeout::within;
 use crate::triage::PeekedTimeout;
@@ -115,6 +115,9 @@ impl<S: Service, T: ClientIo> Server<'_, S, T> {
             }
         };
         self.service.note_token(self.connection, &head.parts.headers);
+        if head.body_bytes.is_none_or(|it| it > ONE_FLIGHT_BYTES) {
+            self.connection.reads.note_request(false);
+        }
         let is_followed = head.body_bytes.is_some_and(|it| it < self.stream.buffer().len() as u64);
         let assumed = if is_followed { arrival } else { arrival.of_last() };
         let mut origin = Origin::new(Some(self.connection), assumed);

@@ -8,17 +8,23 @@
 //! lies beyond that came later.
 //!
 //! That takes a [`Ticker`] of two milliseconds, and so it ticks that often only while some connection
-//! needs it to. A request that is alone on a TCP connection has its own stamp.
+//! needs it to. A small request that is alone on a TCP connection has its own stamp. A large one may
+//! not, because TCP holds its last packets back while nobody reads the first.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use super::sys::Received;
 use crate::ticker::Ticker;
 
 /// A longer time without a look at a socket is a pause of ours, and not the gap between two ticks.
 const PAUSE: Duration = Duration::from_millis(3);
+/// TCP sends this much without waiting for the receiver.
+pub(crate) const ONE_FLIGHT_BYTES: u64 = 12 << 10;
+/// A receiver that is not reading delays its acknowledgement by 40 ms, to within the kernel's tick.
+const SHORTEST_HOLD: Duration = Duration::from_millis(30);
 
 thread_local! {
     /// Since when the task that is running was [kept away](DeferredPoll) from its socket.
@@ -51,16 +57,19 @@ pub(crate) struct Arrival {
     pub latest: Instant,
     /// Whether `latest` is when the last of them came, and not merely when they were read.
     pub is_stamped: bool,
+    /// Since when our absence may have kept the last of them from coming.
+    pub held_since: Option<Instant>,
 }
 
 impl Arrival {
     pub fn at(time: Instant) -> Self {
-        Self { earliest: time, latest: time, is_stamped: true }
+        Self { earliest: time, latest: time, is_stamped: true, held_since: None }
     }
 
     /// For a request with none behind it, whose stamp is therefore its own.
     pub fn of_last(self) -> Self {
-        if self.is_stamped { Self::at(self.latest) } else { self }
+        let earliest = self.held_since.unwrap_or(self.latest);
+        if self.is_stamped { Self { earliest, ..self } } else { self }
     }
 
     pub fn doubt(self) -> Duration {
@@ -75,12 +84,17 @@ pub(crate) struct ArrivalLog {
     marks: VecDeque<(u64, Instant)>,
     /// Since then, bytes would have woken a task that reads them.
     awaited_since: Option<Instant>,
+    /// No fast ticker ran through the last wait, so only a late read can show a pause in it.
+    was_unwatched: bool,
+    /// The stamp of the last bytes that ended such a wait, and were read at once.
+    awake_at: Instant,
     ticker: Arc<Ticker>,
 }
 
 impl ArrivalLog {
     pub fn new(opened: Instant) -> Self {
-        Self { read: 0, marks: [(0, opened)].into(), awaited_since: None, ticker: Ticker::shared() }
+        let (marks, ticker) = ([(0, opened)].into(), Ticker::shared());
+        Self { read: 0, marks, awaited_since: None, was_unwatched: false, awake_at: opened, ticker }
     }
 
     /// No unread byte came before this.
@@ -93,12 +107,14 @@ impl ArrivalLog {
     }
 
     pub fn forget_awaiting(&mut self) {
-        self.awaited_since = None;
+        (self.awaited_since, self.was_unwatched) = (None, true);
     }
 
     pub fn stop_awaiting(&mut self) {
         let heard = AWAY_SINCE.get().unwrap_or_else(|| self.ticker.last());
-        if self.awaited_since.take().is_some_and(|since| since < heard) {
+        let Some(since) = self.awaited_since.take() else { return };
+        self.was_unwatched = self.ticker.is_slow();
+        if since < heard {
             self.mark(0, heard);
         }
     }
@@ -125,13 +141,19 @@ impl ArrivalLog {
         newer.map_or(usize::MAX, |&(start, _)| (start - self.read) as usize)
     }
 
-    /// Takes note of a read, with the kernel's `stamp` on it.
-    pub fn take(&mut self, bytes: usize, stamp: Option<Instant>) -> Arrival {
+    /// Takes note of a read, with what the kernel said of it.
+    pub fn take(&mut self, bytes: usize, &Received { stamp, unread }: &Received) -> Arrival {
         let (unseen_since, latest) = (self.unseen_since(), stamp.unwrap_or_else(Instant::now));
         self.read += bytes as u64;
         self.ticker.note_read();
         self.forget_passed();
         let earliest = if latest - unseen_since > PAUSE { unseen_since } else { latest };
-        Arrival { earliest, latest, is_stamped: stamp.is_some() }
+        if std::mem::take(&mut self.was_unwatched) && latest.elapsed() <= PAUSE {
+            self.awake_at = latest;
+        }
+        let is_large = bytes as u64 + unread.unwrap_or(0) > ONE_FLIGHT_BYTES;
+        let away_since = unseen_since.max(self.awake_at);
+        let held_since = (is_large && latest - away_since > SHORTEST_HOLD).then_some(away_since);
+        Arrival { earliest, latest, is_stamped: stamp.is_some(), held_since }
     }
 }

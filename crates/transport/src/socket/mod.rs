@@ -23,7 +23,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
 use self::arrival::{Arrival, ArrivalLog};
 use self::reads::ReadState;
 use self::records::ENCRYPTED;
-use self::sys::{Received, receive};
+use self::sys::receive;
 
 pub struct Socket {
     fd: Arc<AsyncFd<OwnedFd>>,
@@ -81,7 +81,7 @@ impl Socket {
             let peek =
                 |fd: &AsyncFd<OwnedFd>| receive(fd.as_fd(), self.is_tcp, buf, room, libc::MSG_PEEK);
             match ready.try_io(peek) {
-                Ok(received) => return Poll::Ready(Ok(self.arrivals.take(0, received?.stamp))),
+                Ok(received) => return Poll::Ready(Ok(self.arrivals.take(0, &received?))),
                 Err(_) => self.arrivals.mark(0, before),
             }
         }
@@ -200,15 +200,15 @@ impl AsyncRead for Socket {
                 this.arrivals.mark(0, before);
                 continue;
             };
-            let (Received { stamp, unread }, read) = (received?, &buf.filled()[start..]);
+            let (received, read) = (received?, &buf.filled()[start..]);
             let is_full = read.len() == room;
             this.reads.note(
-                this.arrivals.take(read.len(), stamp),
+                this.arrivals.take(read.len(), &received),
                 read.len(),
                 is_limited && is_full,
             );
             this.reads.with_records(|records| records.follow(read));
-            let ask = || unread.or_else(|| rustix::io::ioctl_fionread(&this.fd).ok());
+            let ask = || received.unread.or_else(|| rustix::io::ioctl_fionread(&this.fd).ok());
             if let Some(unread) = if is_full { ask() } else { Some(0) } {
                 this.arrivals.mark(unread, before);
                 // Telling tokio that the socket is empty saves the read that would find nothing.

@@ -123,6 +123,7 @@ impl ReadState {
         if let Some(ReadTurn { read, left }) = turn {
             if *read > 0 {
                 arrival.earliest = arrival.earliest.min(last.earliest);
+                arrival.held_since = last.held_since.or(arrival.held_since);
             }
             (*read, *left) =
                 (*read + bytes, if ends_turn { 0 } else { left.saturating_sub(bytes) });
