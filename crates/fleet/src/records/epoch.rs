@@ -217,7 +217,16 @@ impl Announcement {
             && self.is_known_partner(server)
             && self.vouched.as_ref().is_none_or(|all| all.contains_key(&digest));
         (self.has_lease || server.has_lease || may_do_without)
+            && !self.is_stranger_to(server)
             && self.keeps_to(server, since, &digest)
+    }
+
+    /// Whether the two have read only different stores. Another fleet's server may have come to the
+    /// address of one of ours.
+    pub fn is_stranger_to(&self, other: &Self) -> bool {
+        !self.stores.is_empty()
+            && !other.stores.is_empty()
+            && self.stores.is_disjoint(&other.stores)
     }
 
     /// Those of this frontend's bundles for which a `server` that has just announced this votes.
@@ -304,6 +313,18 @@ mod tests {
             );
             assert_eq!(heard.allow(&ours, BUNDLE), is_allowed);
         }
+    }
+
+    #[test]
+    fn another_fleets_server_is_not_used_though_it_has_the_same_bundle() {
+        let node = |ids: &[u8]| {
+            let stores = ids.iter().map(|it| [*it; 16]).collect();
+            Announcement { stores, ..at(5, Some(1), 0.0) }
+        };
+        let uses = |ours, theirs| node(ours).may_use(&node(theirs), Instant::now(), BUNDLE);
+        assert!(!uses(&[1], &[2]));
+        // A wipe gives one fleet a second store.
+        assert!(uses(&[1], &[1]) && uses(&[1, 2], &[2]) && uses(&[1], &[1, 2]));
     }
 
     #[test]

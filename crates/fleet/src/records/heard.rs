@@ -14,11 +14,7 @@ pub struct HeardTerms(BTreeMap<String, (Terms, Instant)>);
 impl HeardTerms {
     /// Says whether any of the `server`'s terms are later than `ours` and than all that we had heard.
     pub fn note(&mut self, ours: &Announcement, server: &Announcement, now: Instant) -> bool {
-        // Another fleet's server may have come to the address of one of ours.
-        if !ours.stores.is_empty()
-            && !server.stores.is_empty()
-            && ours.stores.is_disjoint(&server.stores)
-        {
+        if ours.is_stranger_to(server) {
             return false;
         }
         let mut is_news = false;
