@@ -150,6 +150,21 @@ def test_a_bundle_that_crashes_its_loader_is_refused_while_another_serves(nodes,
     assert_refused(nodes, fleet, images, "loading it ended with signal: 11")
 
 
+def test_a_server_whose_loader_ends_fetches_a_damaged_model_again(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.server(f"--cache={nodes.folder}/own", lanes=1)).ready()
+    fleet = nodes.frontend()
+    [cached] = nodes.folder.glob("own/**/model.onnx")
+    with cached.open("r+b") as file:
+        file.write(bytes(4096))
+    for loader in named("loader", server.process.pid):
+        os.kill(loader, signal.SIGKILL)
+    server.wait_for_log("cannot be loaded again")
+    assert "is damaged" in server.log.read_text()
+    server.wait_for_log("serves again")
+    wait_until(lambda: scores(fleet, images[:1]), "an answer")
+
+
 def assert_refused(nodes, fleet, images, reason: str):
     def is_refused() -> bool:
         assert scores(fleet, images[:1])

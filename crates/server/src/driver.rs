@@ -362,7 +362,11 @@ impl Driver {
         let serving = serving.filter(|it| !it.is_on_trial.load(Relaxed));
         let serving = serving.map(|it| it.bundle.digest_hex().to_owned());
         let on_cpu = serving.filter(|it| withdrawn.contains_key(it)).collect();
-        self.findings.send_modify(|it| (it.withdrawn, it.on_cpu) = (withdrawn, on_cpu));
+        let cannot_reload = self.models.iter().filter(|it| it.examiner.cannot_reload());
+        let cannot_reload = cannot_reload.map(|it| it.bundle.digest_hex().to_owned()).collect();
+        self.findings.send_modify(|it| {
+            (it.withdrawn, it.on_cpu, it.cannot_reload) = (withdrawn, on_cpu, cannot_reload)
+        });
     }
 
     /// An older frontend would take the CPU's answer as proof that an input harms no backend.

@@ -171,7 +171,14 @@ impl Embedded {
 
     fn load_again(&self, probes: &[&Probe], priority: Priority) -> Result<()> {
         let Self { bundle, settings, .. } = self;
-        let mut fresh = Runner::load(bundle, settings.device, settings, priority)?;
+        let load = |bundle: &Arc<Bundle>| Runner::load(bundle, settings.device, settings, priority);
+        let mut fresh = match load(bundle) {
+            // If the files that we hold are damaged, the cache gets new ones.
+            Err(error) if !error.is::<NoMemory>() => {
+                bundle.held_open().ok().and_then(|it| load(&it.into()).ok()).ok_or(error)?
+            }
+            loaded => loaded?,
+        };
         let pool = start_pool(
             &mut fresh,
             settings,

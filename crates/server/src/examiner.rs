@@ -65,6 +65,8 @@ struct Standing {
     /// That is only for giving no answers, and not for wrong ones.
     is_only_down: bool,
     is_logged: bool,
+    /// Its loader has ended, and the last try to load it again has failed.
+    cannot_reload: bool,
     /// What another thread has found, until ours has dealt with it.
     charge: Option<Error>,
     /// Those that it has yet to pass.
@@ -116,6 +118,10 @@ impl Examiner {
 
     pub fn is_accused(&self) -> bool {
         self.shared.standing.lock().unwrap().is_accused()
+    }
+
+    pub fn cannot_reload(&self) -> bool {
+        self.shared.standing.lock().unwrap().cannot_reload
     }
 
     pub fn check_soon(&self) {
@@ -284,13 +290,11 @@ impl Exam {
             Err(error) if error.is::<NoRoom>() => return,
             Err(error) => error,
         };
-        self.shared.withdraw_to_judge(&mut self.standing(), &error);
         if error.is::<LoaderEnded>() {
-            return match self.reload_all() {
-                Ok(()) => self.pass(),
-                Err(error) => self.shared.withdraw(&mut self.standing(), error),
-            };
-        } else if !is_a_fault(&error) {
+            return self.replace_loader(&error);
+        }
+        self.shared.withdraw_to_judge(&mut self.standing(), &error);
+        if !is_a_fault(&error) {
             return;
         } else if std::mem::replace(&mut self.is_wrong, true) {
             return self.lapses.start_again();
@@ -314,6 +318,18 @@ impl Exam {
         self.reload_to_serve();
     }
 
+    /// If that fails, the failure becomes the reason why the model is out of service.
+    fn replace_loader(&mut self, ended: &Error) {
+        if !self.standing().cannot_reload {
+            self.shared.withdraw_to_judge(&mut self.standing(), ended);
+        }
+        let Err(error) = self.reload_all() else { return self.pass() };
+        let standing = &mut *self.standing();
+        standing.is_logged &= std::mem::replace(&mut standing.cannot_reload, true);
+        self.shared.withdraw(standing, format!("it cannot be loaded again: {error:#}"));
+        (self.shared.tell)(News::Changed);
+    }
+
     fn reload_all(&self) -> Result<()> {
         self.engine.reload(&Vec::from_iter(self.engine.probes()), Priority::normal())
     }
@@ -329,6 +345,7 @@ impl Exam {
     fn pass(&mut self) {
         self.is_wrong = false;
         let standing = &mut *self.shared.standing.lock().unwrap();
+        standing.cannot_reload = false;
         if standing.is_clear() && self.lapses.is_over() && standing.trouble.take().is_some() {
             standing.is_only_down = false;
             (standing.is_rechecking, standing.is_logged, self.was_contradicted) =

@@ -60,7 +60,7 @@ impl Loader {
                 Ok(bundle) => {
                     attempts.send_replace(Some(Ok(bundle)));
                     self.tried.notify_one();
-                    return pending().await;
+                    return self.mend_cache(&version).await;
                 }
                 Err(error) => error,
             };
@@ -84,6 +84,19 @@ impl Loader {
             }
             sleep(wait).await;
         }
+    }
+
+    /// Verifies the cached files whenever the host cannot load them again, and fetches them if they
+    /// are damaged. It never ends.
+    async fn mend_cache(&self, version: &Version) {
+        let (mut findings, digest) = (self.context.host.findings(), &version.digest);
+        while findings.wait_for(|it| it.cannot_reload.contains(digest)).await.is_ok() {
+            if let Err(error) = self.fetch(version, None, false).await {
+                tracing::warn!("cannot fetch bundle {digest} again: {error:#}");
+            }
+            sleep(jittered(RETRY_BAD_BUNDLE)).await;
+        }
+        pending().await
     }
 
     /// `None` if the cache cannot be written, which is no matter if it has the bundle already.

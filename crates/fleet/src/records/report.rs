@@ -125,6 +125,9 @@ pub struct Findings {
     /// A server with which no frontend has yet agreed on a version of the wire.
     #[serde(skip)]
     pub awaits_greeting: bool,
+    /// The bundles that a server has failed to load again, whose cached files may be damaged.
+    #[serde(skip)]
+    pub cannot_reload: BTreeSet<String>,
 }
 
 /// The bundles that a server has loaded and does not serve, each with the reason.
