@@ -90,7 +90,9 @@ def test_a_pipelined_request_does_not_take_the_stamp_of_the_next(fleet, images, 
 
 def test_a_large_photo_does_not_take_the_stamp_of_packets_that_a_freeze_held_back(fleet):
     photo = (ROOT / "demo/photo.jpg").read_bytes().ljust(30_000, b"\0")
-    head = b"POST /classify?timeout=300000 HTTP/1.1\r\nHost: tailcut\r\nContent-Length: 30000\r\n\r\n"
+    head = (
+        b"POST /classify?timeout=300000 HTTP/1.1\r\nHost: tailcut\r\nContent-Length: 30000\r\n\r\n"
+    )
     with connect(fleet.http) as connection:
         with frozen(*fleet.pids("frontends")):
             time.sleep(0.1)
