@@ -190,9 +190,7 @@ def test_no_code_that_comes_with_a_model_is_run(tmp_path):
 
 def test_a_timeout_that_is_too_long_for_the_system_does_not_stop_a_download(tmp_path):
     """Nothing listens at the port, which only a client that got as far as connecting finds out."""
-    program = (
-        "from tailcut.export import hub; hub.snapshot_download = ask; hub.download('hf://a/b')"
-    )
+    program = "from tailcut.export import hub; hub.model_info = ask; hub.download('hf://a/b')"
     ask = "import huggingface_hub as it; ask = lambda *_, **__: it.hf_hub_download('a/b', 'c')"
     environment = os.environ | {"HF_HUB_ETAG_TIMEOUT": "1500000000", "HF_HUB_OFFLINE": "0"}
     environment["HF_ENDPOINT"] = f"http://127.0.0.1:{free_ports(1)[0]}"

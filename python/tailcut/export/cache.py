@@ -46,6 +46,8 @@ def _export(files: list[Path], scratch: Path, kept: Path) -> None:
     for file in files:
         (source / file.name).symlink_to(file.resolve())
     export(source, draft / MODEL)
+    if _digest(files) != kept.name:
+        raise CannotExport("its files changed while it was exported", "run the command again")
     for file in draft.iterdir():
         with file.open("rb") as written:
             os.fsync(written)
