@@ -197,11 +197,12 @@ def test_timms_configuration_does_not_show_a_tagger_to_be_a_classifier(
         assert Model(model, labels=labels).form.may_be_tags == bool(level)
 
 
-def test_nor_does_that_of_the_classifier_that_it_was_made_from(nodes, tmp_path):
+def test_a_base_models_configuration_does_not_show_a_tagger_to_be_a_classifier(nodes, tmp_path):
     recipe = {"input_size": [3, 12, 12]}
     config = {"architecture": "resnet18", "num_classes": 1000, "pretrained_cfg": recipe}
     (tmp_path / "config.json").write_text(json.dumps(config))
-    assert leaves_the_form_open(nodes, write_tagger(tmp_path / "m.onnx", "Identity"))
+    model = write_tagger(tmp_path / "m.onnx", "Identity")
+    assert leaves_the_form_open(nodes, model, "--resize=squeeze")
 
 
 def test_a_bare_version_of_a_classifier_keeps_its_probabilities(nodes, tmp_path):

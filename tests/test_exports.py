@@ -3,6 +3,7 @@
 import json
 
 import numpy as np
+import onnx
 import pytest
 from onnx import TensorProto, helper
 from PIL import Image
@@ -54,6 +55,28 @@ def test_fp16_and_scores_with_sides_of_one_give_labels(nodes, tmp_path, green, e
     odds = np.exp([3, 0.6, 0])
     assert answer["classes"] == request(fleet, "/classify", green)[1]["classes"] == [1, 2, 0]
     np.testing.assert_allclose(answer["scores"], odds / odds.sum(), atol=1e-3)
+
+
+@pytest.mark.parametrize(("element", "zero"), [(TensorProto.UINT8, 0), (TensorProto.INT8, -128)])
+def test_scores_in_8_bits_give_labels_if_a_flag_names_them(nodes, tmp_path, green, element, zero):
+    model = onnx.load(path := colours(tmp_path / "m.onnx"))
+    steps = [
+        constant("step", np.float32(1 / 256)),
+        constant("zero", np.array(zero, helper.tensor_dtype_to_np_dtype(element))),
+        node("Softmax", ["logits"], ["shares"]),
+        node("QuantizeLinear", ["shares", "step", "zero"], ["y"]),
+    ]
+    model.graph.node.extend(steps)
+    model.graph.output[0].CopyFrom(port("y", element, ["N", 3]))
+    onnx.save(model, path)
+    deploy = "deploy", path, "--mean=0", "--std=255"
+    assert "`--output`" in nodes.run(*deploy, "--name=untold").stderr
+    nodes.run(*deploy, "--form=probabilities")
+    nodes.server().ready()
+    _, answer = request(nodes.frontend(), "/v2/models/m/classify", green)
+    odds = np.exp([3, 0.6, 0])
+    assert answer["classes"] == [1, 2, 0]
+    np.testing.assert_allclose(answer["scores"], odds / odds.sum(), atol=1 / 256)
 
 
 def test_such_a_model_is_trained_too(nodes, tmp_path, green):

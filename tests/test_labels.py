@@ -2,11 +2,13 @@
 
 import json
 
+import onnx
 import pytest
 
 from tailcut.train import Unusable
 from tailcut.train.model import Model
 from test_recipes import deployed, saved_model
+from test_upgrade import PREVIOUS
 from variants import bare_ending_in, widened
 
 NAMES = ["red, scarlet", "lime's green", "bleu pâle"]
@@ -33,6 +35,14 @@ READABLE = {
     "CSV": lines('{number},"{name}"'),
     "CSV with a heading": "id,name\n" + lines('{number},"{name}"'),
     "CSV with empty rows": "id,name\n,\n" + lines('{number},"{name}"') + ",\n",
+    "CSV with more columns": "id,name,note\n" + lines('{number},"{name}",x'),
+    "CSV under a title": "Colours,,\n,,\nName,tag_id,count\n"
+    + lines('"{name}",4{number},7', range(3)),
+    "CSV with no heading": lines('4{number},"{name}",0,9', range(3)),
+    "CSV of one column": "label\n" + lines('"{name}"', range(3)),
+    "CSV from pandas": ",0\n" + lines('{number},"{name}"', range(3)),
+    "semicolons": "class;name;synset\n" + lines("{number};{name};n0144076{number}"),
+    "numbered with a comma": lines("{number}, {name}"),
     "numbers last": lines("{name}: {number}"),
     "numbers last, from 1": lines("{name}: {number}", range(3), first=1),
     "YAML list": lines("  - {name}", range(3)),
@@ -41,6 +51,8 @@ READABLE = {
     "Python list": repr(NAMES)[:-1] + ",\n]",
     "Python assignment": "classes = " + repr(NAMES).replace("', ", "',\n").replace('", ', '",\n'),
     "Python tuple": "CLASSES: tuple[str, ...] = " + repr(tuple(NAMES)),
+    "Python 2, with comments": "classes = [" + "".join(f"u{x!r},  # it's\n" for x in NAMES) + "]",
+    "Python escapes": ascii(NAMES),
     "JSON list": json.dumps(NAMES, indent=1),
     "id2label": json.dumps({"model_type": "vit", "id2label": {x: NAMES[x] for x in (2, 0, 1)}}),
     "class_to_idx": json.dumps({name: NAMES.index(name) for name in sorted(NAMES)}),
@@ -48,6 +60,7 @@ READABLE = {
 }
 WITH_NUMBERS = [["2", "0", "1"], ["0-2", "3-9", "10-19"], ["50 km/h", "30 km/h", "stop"]]
 WITH_NUMBERS += [["age: [0, 18)", "size=[5-9]", "sad :("]]
+WITH_NUMBERS += [[",", "'", "["], ["Smith, Ann", "Lee, Bo", "Roe, Cy"], ['"Heroes"', "'a'", "b,"]]
 WITH_NUMBERS += [["001.Cat", "002.Dog", "003.Cow"], ["Boeing 747", "Airbus 320", "ATR 72"]]
 
 
@@ -56,6 +69,8 @@ WITH_NUMBERS += [["001.Cat", "002.Dog", "003.Cow"], ["Boeing 747", "Airbus 320",
     [pytest.param(text, NAMES, id=form) for form, text in READABLE.items()]
     + [("\n".join(names), names) for names in WITH_NUMBERS]
     + [('{"id2label": {"0": 1, "1": 2, "2": 3}}', list("123")), ("[3, 1, 2]", list("312"))]
+    + [("[1.10, 1e3, -0]", ["1.10", "1e3", "-0"]), ("[00, 01, 1.50]", ["00", "01", "1.50"])]
+    + [("id,name\n0,00\n1,01\n2,1.0", ["00", "01", "1.0"])]
     + [("{0: 5, 1: 7, 2: 9}", list("579")), ("{5: 0, 7: 1, 9: 2}", list("579"))],
 )
 def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
@@ -73,7 +88,15 @@ def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
         (b"0: a\n1: b\n1: c", "shares the number 1"),
         (b"0: a\n1: b\n3: c", "no line has the number 2"),
         (b"0: a\nb\n2: c", 'the line "b" has none'),
-        (b"id,name\n0,a\n2,c", "2 numbered lines after"),
+        (b"id,name\n0,a\n2,c", "no line has the number 1"),
+        (b"id,name\n0,a\n1,b", "2 names for 3 classes"),
+        (b"7,a,x\n8,b,y\n9,c,z", "table of 3 columns"),
+        (b"cat\tKatze\ndog\tHund\ncow\tKuh", "table of 2 columns"),
+        (b"70,a,x\n80,b\n90,c,x", "same number of columns"),
+        (b'{"0": "a", "1": "b", "1": "c", "2": "d"}', "shares the number 1"),
+        (b'{"a": 3, "b": 1, "c": 2}', "another column"),
+        (b"{'a', 'b', 'c'}", "no order"),
+        (b'["a", null, "c"]', "where a name should be"),
         (b"1 star\n2 stars\n3 stars", "or a part of its name"),
         (b"cat 2\ndog 0\ncow 1", "or a part of its name"),
         (b"2-cow\n0-cat\n1-dog", "or a part of its name"),
@@ -82,11 +105,11 @@ def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
         (b"1:1\n2:3\n3:2", "or a part of its name"),
         (b"name,count\ncat,3\ndog,1\ncow,2", "another column"),
         (b"count,name\n3,cat\n1,dog\n2,cow", "another column"),
-        (b"id,name,note\n0,cat,x\n1,dog,y\n2,cow,z", "another column"),
+        (b"id,kind,note\n0,cat,x\n1,dog,y\n2,cow,z", "table of 3 columns"),
         (b",name,id\n0,cow,2\n1,cat,0\n2,dog,1", "another column"),
         (b'{"a": "b", "c": "d", "e": "f"}', "where a class's number should be"),
         (b"[('2', 'c'), ('0', 'a'), ('1', 'b')]", "where a name should be"),
-        (b"classes = [u'a',\nu'b',\nu'c']", "source code"),
+        (b"import os\nclasses = ['a',\n'b', 'c']", "source code"),
         (b"train: a\nnc: 3\nnames: ['a', 'b', 'c']", "source code"),
         (b"{0: 1, 1: 2, 2: 3}", "keys or the values"),
         (b"np.array(['a',\n'b',\n'c'])", "source code"),
@@ -106,8 +129,10 @@ def test_a_file_that_leaves_a_doubt_is_refused(nodes, tmp_path, content, phrase)
         Model(model, mean=0, std=255).read_labels(file)
 
 
-@pytest.mark.parametrize(("form", "first"), [("{}. {}", 1), ("{} - {}", 1), ("{} {}", 0)])
-def test_so_are_numbered_lines_that_are_sorted_as_folders_are(nodes, tmp_path, form, first):
+@pytest.mark.parametrize(
+    ("form", "first"), [("{}. {}", 1), ("{} - {}", 1), ("{} {}", 0), ("{}: {}", 1), ("{},{}", 0)]
+)
+def test_numbered_lines_that_are_sorted_as_folders_are_refused(nodes, tmp_path, form, first):
     model = bare_ending_in(tmp_path / "m.onnx", widened("raw", "y", 12), ["y"])
     names, file = list("lkjihgfedcba"), tmp_path / "labels"
     numbered = [form.format(*it) for it in enumerate(names, first)]
@@ -116,6 +141,52 @@ def test_so_are_numbered_lines_that_are_sorted_as_folders_are(nodes, tmp_path, f
     assert "or a part of its name" in said and "JSON list" in said
     file.write_text("\n".join(numbered))
     assert Model(model, form="logits").read_labels(file) == names
+
+
+@pytest.mark.parametrize(
+    ("file", "write"),
+    [
+        ("labels.json", json.dumps),
+        ("labels.py", lambda names: repr({int(key): name for key, name in names.items()})),
+        ("labels.yaml", lambda names: "".join(f"{key}: {name}\n" for key, name in names.items())),
+    ],
+)
+def test_a_map_whose_keys_could_be_folders_is_never_reordered(tmp_path, file, write):
+    model = Model(
+        bare_ending_in(tmp_path / "m.onnx", widened("raw", "y", 12), ["y"]), form="logits"
+    )
+
+    def read(keys):
+        (tmp_path / file).write_text(write({str(key): f"name {key}" for key in keys}))
+        return model.read_labels(tmp_path / file)
+
+    for keys in sorted(range(1, 13), key=str), sorted(range(12), key=str), range(12, 0, -1):
+        with pytest.raises(Unusable, match="sorts as 1, 10, 2"):
+            read(keys)
+    assert read(range(1, 13)) == [f"name {key}" for key in range(1, 13)]
+    assert read(range(11, -1, -1)) == [f"name {key}" for key in range(12)]
+
+
+def test_id2label_is_read_by_its_keys_as_transformers_sorts_them(tmp_path):
+    model = bare_ending_in(tmp_path / "m.onnx", widened("raw", "y", 12), ["y"])
+    names = {str(key): f"name {key}" for key in range(12)}
+    (config := tmp_path / "config.json").write_text(json.dumps({"id2label": names}, sort_keys=True))
+    for file in None, config:
+        assert Model(model, form="logits").read_labels(file) == list(names.values())
+
+
+def test_names_in_the_files_metadata_are_its_labels(nodes, tmp_path):
+    proto = onnx.load(model := saved_model(tmp_path / "model", {}, SHAPE))
+    onnx.helper.set_model_props(proto, {"names": str(dict(enumerate(NAMES)))})
+    onnx.save(proto, model)
+    assert deployed(nodes, model)["output"]["labels"] == NAMES
+    assert Model(model, mean=0, std=255).read_labels(None) == NAMES
+
+    # Release 0.5 read no names there, and its command can be given again.
+    nodes.run("deploy", model, "--name=old", program=PREVIOUS)
+    assert "stored already, with no labels" in nodes.run("deploy", model, "--name=old").stderr
+    model.with_name("config.json").write_text(json.dumps({"label_names": NAMES[::-1]}))
+    assert "has others" in nodes.run("deploy", model, "--name=new", check=False).stderr
 
 
 @pytest.mark.parametrize("form", ["Grade - {}", "Stage: {}", "{} stars"])
@@ -155,3 +226,12 @@ def test_a_data_sets_yaml_names_the_classes(nodes, tmp_path, names):
     (file := tmp_path / "data.yaml").write_text(f"---\n# Pets\ntrain: images\nnames:{names}\n")
     manifest = deployed(nodes, saved_model(tmp_path / "model", {}, SHAPE), labels=file)
     assert manifest["output"]["labels"] == ["cat", "no", "a # b"]
+
+
+@pytest.mark.parametrize(
+    "names", [["00", "01", "1.10"], ["0x1F", "1e3", "1_0"], ["null", "True", "~"]]
+)
+def test_names_in_yaml_keep_their_spelling(tmp_path, names):
+    (file := tmp_path / "data.yaml").write_text(f"names: [{', '.join(names)}]\n")
+    model = Model(saved_model(tmp_path / "model", {}, SHAPE), mean=0, std=255)
+    assert model.read_labels(file) == names

@@ -151,6 +151,7 @@ pub struct Tensor {
 
 /// `Tensor::element`, and what `Cast` casts to.
 pub const FLOAT: i32 = 1;
+pub const UINT8: i32 = 2;
 pub const INT8: i32 = 3;
 pub const INT64: i32 = 7;
 pub const BOOL: i32 = 9;

@@ -14,8 +14,8 @@ use super::recipe;
 #[derive(Debug, Default, PartialEq, clap::Args)]
 #[group(skip)]
 pub struct Flags {
-    /// Ignore the configuration beside the file. Otherwise it gives the labels, the form of the
-    /// scores and what the next flags do, and a flag overrides it
+    /// Ignore the configuration beside the file, and names in its metadata. Otherwise those give
+    /// the labels, the form of the scores and what the next flags do, and a flag overrides them
     #[arg(long)]
     no_model_config: bool,
     /// A float input is (pixel - mean) / std, for pixels of 0-255: one number, or one for each

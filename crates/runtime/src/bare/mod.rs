@@ -40,7 +40,7 @@ pub struct Args {
     input: input::Flags,
     #[command(flatten)]
     outputs: outputs::Flags,
-    /// Class names: one a line, numbered or not, or as JSON [default: the configuration's]
+    /// Class names: one a line, numbered or not, or as CSV, JSON or YAML [default: the model's]
     #[arg(long, value_name = "FILE")]
     labels: Option<PathBuf>,
 }
@@ -209,7 +209,7 @@ fn describe(
         ensure!(args.labels.is_none(), "{why}");
         notes.push(format!("it gives no labels, since {why}"));
     } else {
-        output.labels = labels::choose(args.labels.as_deref(), &config, output.classes)?;
+        output.labels = labels::choose(args.labels.as_deref(), &config.labels, output.classes)?;
     }
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let (name, version) =
@@ -234,8 +234,17 @@ fn describe(
         let is_stored = |it: &Manifest| sha256(&to_json(it)).to_string() == digest;
         let mut earlier = manifest.clone();
         earlier.input.reduce_to = args.input.recipe.reduction_in_0_4(&manifest.input);
+        let mut unnamed = manifest.clone();
+        unnamed.output.labels = None;
         if is_stored(&manifest) {
             return Ok(manifest);
+        } else if config.has_only_metadata && args.labels.is_none() && is_stored(&unnamed) {
+            notes.push(format!(
+                "version {} is stored already, with no labels; for the names in the file's \
+                 metadata, pass a new `--version`",
+                unnamed.version
+            ));
+            return Ok(unnamed);
         } else if is_stored(&earlier) {
             notes.push(format!(
                 "version {} is stored already, and reduces large JPEGs; to decode them whole, pass \

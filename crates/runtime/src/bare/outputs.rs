@@ -23,7 +23,8 @@ const SAMPLES: usize = 4;
 type Samples = BTreeMap<String, Vec<Vec<f32>>>;
 
 pub const NO_SCORES: &str = "it has no class scores\n\
-    hint: if it has, name an FP32 output of shape [N, classes] with `--output`, and its `--form`";
+    hint: if it has, name an output of shape [N, classes] with `--output`, and its `--form`. It \
+    must hold floats, or 8 bits whose scale the graph gives";
 
 #[derive(Debug, Default, PartialEq, clap::Args)]
 #[group(skip)]
@@ -66,6 +67,7 @@ pub fn read(
         || flags.threshold.is_some();
     let (mut scores, doubt) = match choose(graph, &samples, flags, head) {
         Ok(Some((name, form))) => {
+            config.check_classes(samples[name][0].len())?;
             (checked(graph, name, &samples[name], form, flags.threshold)?, None)
         }
         Ok(None) if wants_scores => bail!("the flags are for class scores, and {NO_SCORES}"),

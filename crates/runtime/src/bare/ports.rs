@@ -1,12 +1,12 @@
 //! Gives an ordinary export the ports that a bundle needs: FP32 in place of an FP16 input, and class
-//! scores of FP32 `[N, classes]` in place of FP16 or `[N, classes, 1, 1]`. Each keeps its name, and
-//! what the model computes between them is unchanged.
+//! scores of FP32 `[N, classes]` in place of FP16, 8 bits or `[N, classes, 1, 1]`. Each keeps its
+//! name, and what the model computes between them is unchanged.
 
 use anyhow::{Context, Result, ensure};
 use prost::Message;
 use tailcut_bundle::form::{self, Meaning};
 use tailcut_bundle::onnx::{
-    self, Attribute, FLOAT, FLOAT16, GRAPH, Graph, INPUT, NODE, Node, OUTPUT, Port,
+    self, Attribute, FLOAT, FLOAT16, GRAPH, Graph, INPUT, INT8, NODE, Node, OUTPUT, Port, UINT8,
 };
 use tailcut_bundle::protobuf::{Field, MOST_DEPTH, fields, put};
 
@@ -29,10 +29,15 @@ pub fn adapt(
     }
     for port in odd_scores(&graph, output, form) {
         let floats = format!("{}.fp32", inner(&port.name));
-        last.extend([
-            cast(&inner(&port.name), &floats, FLOAT),
-            node("Flatten", &floats, &port.name),
-        ]);
+        let to_floats = match quantisation(&graph, port) {
+            Some(scale_and_zero) => {
+                let mut step = node("DequantizeLinear", &inner(&port.name), &floats);
+                step.inputs.extend_from_slice(scale_and_zero);
+                step
+            }
+            None => cast(&inner(&port.name), &floats, FLOAT),
+        };
+        last.extend([to_floats, node("Flatten", &floats, &port.name)]);
         notes.push(format!("clients will get `{}` as FP32 [N, classes]", port.name));
         changed.push(port);
     }
@@ -77,7 +82,11 @@ fn odd_scores<'a>(graph: &'a Graph, output: Option<&str>, form: Option<FormFlag>
             (None, Some(_)) => true,
             (None, None) => matches!(form::guess(graph, &port.name, &[row]), Meaning::Scores(_)),
         };
-        is_meant && [FLOAT, FLOAT16].contains(&port.element()) && ones.iter().all(|&it| it == 1)
+        // Whole numbers could be anything, so only a flag makes scores of them.
+        let is_quantised =
+            (output.is_some() || form.is_some()) && quantisation(graph, port).is_some();
+        let is_float = [FLOAT, FLOAT16].contains(&port.element());
+        is_meant && (is_float || is_quantised) && ones.iter().all(|&it| it == 1)
     };
     let is_plain = |port: &Port| {
         output.is_none_or(|name| name == port.name)
@@ -89,6 +98,28 @@ fn odd_scores<'a>(graph: &'a Graph, output: Option<&str>, form: Option<FormFlag>
         true => Vec::new(),
         false => graph.outputs.iter().filter(is_scores).collect(),
     }
+}
+
+/// The names of the scale and the zero point of an output in 8 bits, if the graph gives them.
+fn quantisation<'a>(graph: &'a Graph, port: &'a Port) -> Option<&'a [String]> {
+    let mut name = [INT8, UINT8].contains(&port.element()).then_some(&port.name)?;
+    for node in graph.nodes.iter().rev() {
+        if node.outputs.contains(name) {
+            let at = match &*node.operator {
+                "Identity" | "Reshape" | "Flatten" | "Squeeze" | "Unsqueeze" | "Transpose" => {
+                    name = node.inputs.first()?;
+                    continue;
+                }
+                "QuantizeLinear" => 1,
+                "QLinearSoftmax" | "QLinearSigmoid" | "QLinearGlobalAveragePool" => 3,
+                "QLinearConv" | "QLinearMatMul" | "QLinearAdd" => 6,
+                "QGemm" => 7,
+                _ => return None,
+            };
+            return node.inputs.get(at..node.inputs.len().min(at + 2));
+        }
+    }
+    None
 }
 
 fn inner(name: &str) -> String {

@@ -154,8 +154,8 @@ fn in_words(input: &InputSpec, recipe: Recipe, config: &Config) -> String {
         false => format!(" and {then} to {}x{}", size.height, size.width),
     };
     let source = match config.geometry {
-        Some(_) => format!("going by `{}`, ", config.path.display()),
-        None => String::new(),
+        Some(Ok(_)) => format!("going by `{}`, ", config.path.display()),
+        _ => String::new(),
     };
     format!(
         "{source}a photo is resized ({interpolation}) to {verb}{height}x{width}{then}, with the \

@@ -117,7 +117,8 @@ impl Step {
                 serde_json::to_writer(&mut out, &(found, notes))?;
             }
             Self::ReadLabels { model, classes, labels, flags } => {
-                let names = labels::choose(labels.as_deref(), &flags.config(&model)?, classes)?;
+                let names =
+                    labels::choose(labels.as_deref(), &flags.config(&model)?.labels, classes)?;
                 write!(out, "{}", json!(names))?;
             }
             Self::ReadPhotos { files, input } => {

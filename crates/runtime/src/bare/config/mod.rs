@@ -1,18 +1,28 @@
 //! The configuration that timm or Hugging Face's `transformers` keeps beside a model.
 
+mod graph;
 mod timm;
 mod transformers;
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
+use prost::Message;
 use serde::de::DeserializeOwned;
-use serde_json::{Map, Value};
-use tailcut_bundle::manifest::{Channels, Interpolation, Resize, Rounding};
-use tailcut_bundle::{Bundle, Form, MODEL_FILE};
+use serde_json::Value;
+use tailcut_bundle::manifest::{Channels, Interpolation, Layout, Resize, Rounding};
+use tailcut_bundle::{Bundle, Form, MODEL_FILE, onnx};
+
+use self::graph::{Contradiction, Expected};
+use super::labels::{Listed, Tree};
 
 const FILES: [&str; 3] = ["config.json", "preprocessor_config.json", "processor_config.json"];
+/// Where `python/tailcut/export` keeps its exports, each of which it has checked against the library.
+const OWN_EXPORTS: &str = "tailcut/exports";
+
+const RECIPE_FLAGS: &str = "`--resize` with any `--crop-share` and `--interpolation`, `--mean` \
+    and `--std` if it takes floats, and `--channels bgr` if it takes blue first";
 
 /// One thing that a configuration says, or why it cannot be followed. That is an error only if no
 /// flag says the thing in its place.
@@ -36,8 +46,10 @@ pub struct Config {
     pub rounding: Rounding,
     pub scale: Stated<Scale>,
     pub channels: Channels,
-    /// The field that names the classes, in words, and its value.
-    pub labels: Option<(String, Value)>,
+    expected: Option<Expected>,
+    pub labels: Vec<Listed>,
+    /// Whether only the ONNX file's metadata names the classes.
+    pub has_only_metadata: bool,
     pub head: Stated<Head>,
     /// How many that has. A model that was given a new head often keeps its base's configuration.
     classes: Option<usize>,
@@ -80,9 +92,10 @@ impl Default for Scale {
 
 impl Config {
     pub fn beside(model: &Path) -> Result<Self> {
-        let model = std::path::absolute(model)?;
-        let bundled = is_bundled_classifier(&model).then_some(Ok(Head::Classes));
-        let mut folder = model.parent().unwrap_or(&model);
+        let file = std::path::absolute(model)?;
+        let onnx = onnx::Model::decode(bytes::Bytes::from(std::fs::read(&file)?))?;
+        let bundled = is_bundled_classifier(&file).then_some(Ok(Head::Classes));
+        let mut folder = file.parent().unwrap_or(&file);
         // A repository on the hub keeps its exports in `onnx/`, and their configuration above.
         if folder.ends_with("onnx") && !FILES.iter().any(|name| folder.join(name).exists()) {
             folder = folder.parent().unwrap_or(folder);
@@ -94,18 +107,67 @@ impl Config {
             true => Fields { values: nested.values["image_processor"].clone(), ..nested },
             false => alone?,
         };
-        let config = match timm::fields(&model) {
+        let mut config = match timm::fields(&model) {
             Some(fields) => timm::read(&fields),
             None if processor.values.is_null() => Self::default(),
-            None => transformers::read(&processor, &model),
+            None => {
+                let is_last = processor.values["data_format"] == "channels_last";
+                let layout = if is_last { Layout::Hwc } else { Layout::Chw };
+                let channels = model.values["num_channels"].as_i64().unwrap_or(3);
+                let expected = Some(Expected { layout, channels });
+                Self { expected, ..transformers::read(&processor, &model) }
+            }
         };
-        let labels = ["label_names", "id2label"].into_iter().find(|field| model.has(field));
-        let labels = labels.map(|field| (model.name(field), model.values[field].clone()));
-        let names = labels.as_ref().map(|it| &it.1);
+        if !folder.parent().is_some_and(|it| it.ends_with(OWN_EXPORTS)) {
+            config = config.held_against(&onnx.graph.unwrap_or_default());
+        }
+        let field = ["label_names", "id2label"].into_iter().find(|field| model.has(field));
+        let names = field.map(|field| &model.values[field]);
         let head = transformers::head(&model).or(bundled).or(timm::head(&model).map(Ok));
-        let named =
-            names.and_then(|it| it.as_array().map(Vec::len).or(it.as_object().map(Map::len)));
-        Ok(Self { labels, head, classes: named.or(timm::classes(&model)), ..config })
+        let count = |it: &Value| it.as_array().map(Vec::len).or(it.as_object().map(|it| it.len()));
+        let classes = names.and_then(count).or(timm::classes(&model));
+
+        let mut labels = Vec::new();
+        if let Some(field) = field.filter(|field| !are_made_up(&model.values[field])) {
+            let names = Tree::json(&super::read_text(&model.path)?)?.field(field).cloned();
+            let other = || Tree::Other(model.values[field].to_string());
+            labels.push((model.name(field), names.unwrap_or_else(other)));
+        }
+        // Ultralytics writes them there, as a Python dict.
+        let metadata = onnx.metadata.iter().find(|entry| entry.key == "names");
+        let metadata = metadata.and_then(|entry| Tree::literal(&entry.value));
+        let has_only_metadata = labels.is_empty() && metadata.is_some();
+        labels.extend(metadata.map(|it| ("`names` in the ONNX file's metadata".into(), it)));
+        Ok(Self { labels, has_only_metadata, head, classes, ..config })
+    }
+
+    /// Without the parts of its recipe that the graph contradicts.
+    fn held_against(self, graph: &onnx::Graph) -> Self {
+        let why =
+            |fact| format!("the model {fact}, so `{}` was not written for it", self.path.display());
+        match self.expected.and_then(|it| graph::contradiction(graph, it)) {
+            Some(Contradiction::Scale(fact)) => Self { scale: Some(Err(why(fact))), ..self },
+            Some(Contradiction::Whole(fact)) => {
+                let why = format!("{}. For photos it needs {RECIPE_FLAGS}", why(fact));
+                let (geometry, scale) = (Some(Err(why.clone())), Some(Err(why)));
+                Self { path: self.path, geometry, scale, ..Self::default() }
+            }
+            None => self,
+        }
+    }
+
+    /// Fails if its recipe is that of a classifier with another number of classes.
+    pub fn check_classes(&self, classes: usize) -> Result<()> {
+        let has_both = self.expected.is_some() && self.head.is_some();
+        let stated = self.classes.filter(|&it| has_both && it > 0).unwrap_or(classes);
+        ensure!(
+            stated == classes,
+            "the model has {classes} classes, and the configuration beside it is for one with \
+             {stated}\n\
+             hint: if the model was trained with that recipe, mend the classes in its config.json. \
+             Otherwise pass `--no-model-config`, {RECIPE_FLAGS}"
+        );
+        Ok(())
     }
 
     /// Whether it shows that so many logits, which the file `labels` may name, are a classifier's.
@@ -117,7 +179,7 @@ impl Config {
         };
         let names = match labels {
             Some(file) => super::read_text(file).ok(),
-            None => self.labels.as_ref().map(|it| it.1.to_string()),
+            None => self.labels.first().map(|it| format!("{:?}", it.1)),
         };
         self.classes.is_none_or(|it| it == classes)
             && match self.head {
@@ -140,6 +202,16 @@ impl Config {
             })
         };
         self.geometry.clone().map(|geometry| geometry.and_then(fitting))
+    }
+}
+
+/// Hugging Face makes names up for classes that nobody named.
+fn are_made_up(names: &Value) -> bool {
+    let is_made_up = |name: &Value, class: &dyn Display| *name == format!("LABEL_{class}");
+    match names {
+        Value::Array(list) => list.iter().enumerate().all(|(class, it)| is_made_up(it, &class)),
+        Value::Object(map) => map.iter().all(|(class, it)| is_made_up(it, class)),
+        _ => false,
     }
 }
 

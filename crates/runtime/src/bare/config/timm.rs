@@ -1,9 +1,9 @@
 //! timm's `config.json`, read as its transform for evaluation reads it.
 
 use serde_json::json;
-use tailcut_bundle::manifest::Resize;
+use tailcut_bundle::manifest::{Layout, Resize};
 
-use super::{Config, Fields, Geometry, Head};
+use super::{Config, Expected, Fields, Geometry, Head};
 
 /// The part that describes photos, if the file is timm's. Early ones have no part of its own.
 pub fn fields(file: &Fields) -> Option<Fields> {
@@ -35,7 +35,9 @@ pub fn read(fields: &Fields) -> Config {
         "std": [0.229, 0.224, 0.225],
     }));
     let test_share = if fields.has("test_crop_pct") { "test_crop_pct" } else { "crop_pct" };
+    let channels = fields.values["input_size"][0].as_i64().unwrap_or(3);
     Config {
+        expected: Some(Expected { layout: Layout::Chw, channels }),
         geometry: Some(geometry(&fields, "input_size", "crop_pct")),
         test_geometry: geometry(&fields, "test_input_size", test_share).ok(),
         interpolation: Some(fields.get("interpolation")),

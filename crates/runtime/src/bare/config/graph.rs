@@ -1,0 +1,98 @@
+//! What a model's own file shows of its input, to hold against a configuration.
+
+use std::collections::HashSet;
+
+use tailcut_bundle::manifest::Layout;
+use tailcut_bundle::onnx::{Graph, UINT8};
+
+/// Operators that hand pixels on with their values and colours as they were.
+const PASSING: &[&str] = &[
+    "Identity",
+    "Cast",
+    "CastLike",
+    "Transpose",
+    "Reshape",
+    "Flatten",
+    "Squeeze",
+    "Unsqueeze",
+    "Pad",
+    "QuantizeLinear",
+    "DequantizeLinear",
+];
+const SCALING: &[&str] = &[
+    "Add",
+    "Sub",
+    "Mul",
+    "Div",
+    "Sum",
+    "Neg",
+    "Pow",
+    "Clip",
+    "QLinearAdd",
+    "QLinearMul",
+    "BatchNormalization",
+    "InstanceNormalization",
+    "MeanVarianceNormalization",
+];
+/// These resize or crop a photo, or take its colours apart.
+const REARRANGING: &[&str] =
+    &["Resize", "Upsample", "CenterCropPad", "Slice", "Split", "Gather", "ReverseSequence"];
+
+/// The input that a configuration's library gives its model.
+#[derive(Clone, Copy)]
+pub struct Expected {
+    pub layout: Layout,
+    pub channels: i64,
+}
+
+/// Each holds a clause that says what the graph does.
+pub enum Contradiction {
+    /// It is the library's model behind a scaling of its own, so the rest of the recipe holds.
+    Scale(String),
+    /// Something other than the library shaped its input, so none of the recipe can be trusted.
+    Whole(String),
+}
+
+pub fn contradiction(graph: &Graph, expected: Expected) -> Option<Contradiction> {
+    let is_weight = |name: &String| graph.initializers.iter().any(|it| it.name == *name);
+    let input = graph.inputs.iter().find(|it| !is_weight(&it.name))?;
+    let (layout, channels) = match input.shape()?[..] {
+        [_, channels @ (1 | 3), _, _] => (Layout::Chw, channels),
+        [_, _, _, channels @ (1 | 3)] => (Layout::Hwc, channels),
+        _ => (Layout::Chw, expected.channels),
+    };
+    let steps = before_first_layer(graph, &input.name);
+    let step = |kinds: &[&str]| steps.iter().find(|it| kinds.contains(it));
+    let whole = if layout != expected.layout {
+        let place = if layout == Layout::Hwc { "last" } else { "first" };
+        format!("takes its channels {place}")
+    } else if channels != expected.channels {
+        format!("has a channel count of {channels}, and not {}", expected.channels)
+    } else if let Some(step) = step(REARRANGING) {
+        format!("prepares photos itself, with `{step}`")
+    } else if let Some(step) = step(SCALING) {
+        return Some(Contradiction::Scale(format!("scales pixels itself, with `{step}`")));
+    } else if input.element() == UINT8 {
+        "takes uint8, and does not normalise it".into()
+    } else {
+        return None;
+    };
+    Some(Contradiction::Whole(whole))
+}
+
+/// The operators that pixels go through before any other kind reads them.
+fn before_first_layer<'a>(graph: &'a Graph, input: &'a String) -> Vec<&'a str> {
+    let (mut pixels, mut steps) = (HashSet::from([input]), Vec::new());
+    for node in &graph.nodes {
+        let operator = &*node.operator;
+        // `CastLike` takes only a type from its second input.
+        let read = if SCALING.contains(&operator) { usize::MAX } else { 1 };
+        if [PASSING, SCALING, REARRANGING].iter().any(|kinds| kinds.contains(&operator))
+            && node.inputs.iter().take(read).any(|name| pixels.contains(name))
+        {
+            pixels.extend(&node.outputs);
+            steps.push(operator);
+        }
+    }
+    steps
+}
