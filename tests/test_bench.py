@@ -11,6 +11,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
+from PIL import Image
 
 from fleets import TAILCUT, wait_until
 from linear_bundle import Linear
@@ -21,6 +22,12 @@ OUTCOMES = ["exact", "reconstructed", "refused", "late", "broken"]
 SHARES = ["missed", "good", "worst_second_missed", "worst_frontend_missed"]
 FIGURES = ["p50_ms", "p99_ms", "p999_ms", "work", "cost", "servers", "rollouts_finished"]
 COSTS = ["frontend_cpu_us", "server_cpu_us", "frontend_rss_mb", "server_rss_mb"]
+
+needs_network = pytest.mark.skipif(
+    not os.access("/dev/net/tun", os.W_OK)
+    or subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode != 0,
+    reason="a network between nodes needs /dev/net/tun and namespaces",
+)
 
 EVERY_FAULT = """
     { kind = "stalls", share = 0.05, median_ms = 200, sigma = 0.8 },
@@ -132,6 +139,43 @@ def test_clients_that_are_short_of_files_count_what_they_cannot_send_as_missed(t
     assert report["broken"] > 0 and sum(report[it] for it in endings) == report["offered"]
 
 
+def test_a_query_that_is_retried_counts_once_by_its_last_attempt(tmp_path):
+    faults = '{ kind = "kill", target = "frontend", count = "all", at_s = 0.5, for_s = 0.2 }'
+    file, out = workload(tmp_path, faults, 1, deadline_ms=20_000, median_ms=1), tmp_path / "out"
+    keys = ["--set=traffic.retries=10", "--set=traffic.retry_after_ms=1000"]
+    summary = checked("bench", file, "--out", out, *keys)
+    assert summary["missed"] == 0 < summary["first_try_missed"]
+    assert summary["retries"] >= round(summary["first_try_missed"] * summary["offered"])
+    assert summary["offered"] == checked("bench", file)["offered"]
+    assert checked("check", out / "record.bin") == summary
+
+
+def test_each_stream_has_its_own_files_deadline_tenant_and_results(tmp_path):
+    (photos := tmp_path / "photos").mkdir()
+    for name in ["a.jpg", "b.png"]:
+        Image.new("L", (28, 28), 9).save(photos / name)
+    streams = """[
+        { name = "patient", files = "*.png", tenant = "a", share = 0.2, deadline_ms = 20_000 },
+        { name = "hasty", files = "*.jpg", tenant = "b", qps = [[0, 200]] },
+    ]"""
+    file = workload(tmp_path, duration_s=1, deadline_ms=20, median_ms=100)
+    flags = ["bench", file, "--photos", "--data", photos, f"--set=traffic.streams={streams}"]
+    summary = checked(*flags)
+    patient, hasty = summary["streams"]["patient"], summary["streams"]["hasty"]
+    assert (patient["missed"], hasty["missed"]) == (0, 1)
+    assert 0 < 2 * patient["offered"] < hasty["offered"] == summary["offered"] - patient["offered"]
+
+    (photos / "b.png").unlink()
+    assert "the stream `patient` sends `*.png`" in tailcut(*flags).stderr
+
+
+def test_the_simulator_names_what_it_cannot_play(tmp_path):
+    file = workload(tmp_path, '{ kind = "link", target = "server", at_s = 0, mbit = 50 }')
+    result = tailcut("sim", file, "--set=traffic.retries=1", "--set=network.loss=0.01")
+    assert result.returncode == 1
+    assert "`network.loss`, or `traffic.retries`, or `link` faults" in result.stderr
+
+
 def test_a_bundle_with_another_input_gets_synthetic_images(tmp_path):
     bundle = Linear("FP32", "HWC", "N").write(tmp_path / "bundle")
     file = workload(tmp_path, duration_s=1, deadline_ms=20_000, median_ms=20)
@@ -210,6 +254,7 @@ def test_behind_proxies_no_fault_breaks_a_connection_or_a_promise(tmp_path):
     assert summary["exact"] > 0 and summary["proxy_rss_mb"] > 0
 
 
+@needs_network
 def test_traffic_stays_in_its_zone_until_that_goes_dark(tmp_path):
     def cross_zone(faults):
         path = workload(tmp_path, faults, duration_s=3, deadline_ms=3000, median_ms=20)

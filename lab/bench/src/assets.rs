@@ -14,7 +14,7 @@ use tailcut_bundle::{Bundle, Manifest, Size, demo_dir};
 use tailcut_core::Role;
 use tailcut_photo::Dataset;
 use tailcut_runtime::Runtime;
-use tailcut_workload::Workload;
+use tailcut_workload::{Stream, Workload};
 
 use crate::stamp::{JpegStamp, Stamp, TensorStamp};
 
@@ -94,19 +94,32 @@ pub struct Images {
     pub are_photos: bool,
     /// Whether each query's image gets a [`Stamp`], so that no two are the same.
     pub are_stamped: bool,
+    /// By stream, the images that its `files` allow. Empty if it may send any.
+    pub of_streams: Vec<Vec<u32>>,
 }
 
 impl Images {
-    pub fn load(bundle: &Bundle, data: Option<&Path>, are_photos: bool, seed: u64) -> Result<Self> {
-        let each = if are_photos {
-            photos(
-                bundle,
-                data.context("photos were asked for\nhint: pass a folder of them as `--data`")?,
-            )
+    pub fn load(
+        bundle: &Bundle,
+        data: Option<&Path>,
+        are_photos: bool,
+        workload: &Workload,
+    ) -> Result<Self> {
+        let (names, each) = if are_photos {
+            let hint = "photos were asked for\nhint: pass a folder of them as `--data`";
+            photos(bundle, data.context(hint)?)?.into_iter().unzip()
         } else {
-            tensors(bundle, data, seed)
+            (Vec::new(), tensors(bundle, data, workload.seed)?)
         };
-        Ok(Self { each: each?, are_photos, are_stamped: !are_photos })
+        let of_streams = workload.traffic.streams.iter().map(|stream| matching(stream, &names));
+        let of_streams = of_streams.collect::<Result<_>>()?;
+        Ok(Self { each, are_photos, are_stamped: !are_photos, of_streams })
+    }
+
+    /// The image that a stream sends when it draws the one of this rank in popularity.
+    pub fn choose(&self, stream: u16, rank: u32) -> u32 {
+        let allowed = self.of_streams.get(usize::from(stream)).filter(|it| !it.is_empty());
+        allowed.map_or(rank, |allowed| allowed[rank as usize % allowed.len()])
     }
 
     /// One for each photo, or one for all tensors. A photo that can take none is sent as it is.
@@ -129,6 +142,23 @@ impl Images {
     }
 }
 
+/// The places of the `names` that fit a stream's `files`.
+fn matching(stream: &Stream, names: &[String]) -> Result<Vec<u32>> {
+    let Stream { name, files: Some(files), .. } = stream else { return Ok(Vec::new()) };
+    let pattern = glob::Pattern::new(files)
+        .with_context(|| format!("the `files` of the stream `{name}` is not a glob pattern"))?;
+    let found = (0..).zip(names).filter(|(_, name)| pattern.matches(name));
+    let found = Vec::from_iter(found.map(|(place, _)| place));
+    ensure!(
+        !found.is_empty(),
+        "the stream `{name}` sends `{files}`, and none of the {} photos that were read has such a name\n\
+         hint: pass `--photos`, and a folder of up to {} MiB as `--data`",
+        names.len(),
+        MAX_IMAGE_BYTES >> 20
+    );
+    Ok(found)
+}
+
 /// Test images as tensors for `bundle`: those in `data`, or else the demo's if
 /// they are of the model's size, or else synthetic ones.
 pub fn tensors(bundle: &Bundle, data: Option<&Path>, seed: u64) -> Result<Vec<Bytes>> {
@@ -149,8 +179,8 @@ pub fn tensors(bundle: &Bundle, data: Option<&Path>, seed: u64) -> Result<Vec<By
     chosen.map(|index| dataset.input(index).map(tensor)).collect::<Result<_, _>>()
 }
 
-/// The photos in `dir` as they are.
-fn photos(bundle: &Bundle, dir: &Path) -> Result<Vec<Bytes>> {
+/// The photos in `dir` as they are, with their files' names.
+fn photos(bundle: &Bundle, dir: &Path) -> Result<Vec<(String, Bytes)>> {
     let dataset = Dataset::open(dir, bundle)?;
     // The checker holds each one's pixels too.
     let (pixels, mut photos, mut bytes) = (bundle.manifest().input.size().values(), Vec::new(), 0);
@@ -168,7 +198,8 @@ fn photos(bundle: &Bundle, dir: &Path) -> Result<Vec<Bytes>> {
         }
         let file = fs::read(path)?;
         bytes += file.len() + pixels;
-        photos.push(file.into());
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        photos.push((name.into_owned(), file.into()));
         if bytes > MAX_IMAGE_BYTES {
             break;
         }

@@ -3,21 +3,25 @@
 //! A program of the user's runs that system. `docs/benchmarking.md` has the JSON lines that we
 //! exchange with it on its stdin and stdout.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tailcut_workload::{Change, Node, Spent};
+use tailcut_workload::{Change, FaultEvent, Node, Spent};
 
+use crate::certificates::Authority;
 use crate::cluster::{Setup, raise_open_file_limit};
+use crate::hardware::{Hardware, Machine};
 use crate::record::Usage;
 use crate::system::System;
+use crate::tenants;
 
 const GONE: &str = "the `--external` program has ended\nhint: its own message is above";
 
@@ -25,12 +29,23 @@ pub struct External {
     program: Child,
     replies: BufReader<ChildStdout>,
     ready: Ready,
+    hardware: Hardware,
 }
 
 #[derive(Default, Deserialize)]
 struct Ready {
     name: String,
     frontends: Vec<SocketAddr>,
+    /// By node. They are needed to starve one, and to see that it is on its machine.
+    #[serde(default)]
+    pids: BTreeMap<String, u32>,
+    /// Whether it uses the certificates.
+    #[serde(default)]
+    tls: bool,
+}
+
+fn describe(machine: &Machine) -> Value {
+    json!({"address": machine.address, "prefix": machine.command_prefix()})
 }
 
 #[derive(Deserialize)]
@@ -44,18 +59,25 @@ struct Used {
 
 impl External {
     /// Runs `command` in a shell, and returns once it says that its system is ready.
-    pub fn start(command: &str, setup: &Setup) -> Result<Self> {
+    pub fn start(command: &str, setup: &Setup, faults: &[FaultEvent]) -> Result<Self> {
         let workload = setup.workload;
         ensure!(workload.rollouts.is_empty(), "`--external` cannot play a workload with rollouts");
         raise_open_file_limit()?;
         std::fs::create_dir_all(setup.dir)?;
+        let hardware = setup.hardware(faults)?;
+        let mut nodes = setup.servers_here();
+        nodes.extend(setup.frontends_here().map(Node::Frontend));
+        let machines = nodes.iter().map(|&it| (it.to_string(), describe(hardware.machine(it))));
+        let machines = BTreeMap::from_iter(machines);
+        let authority =
+            workload.fleet.tls.then(|| Authority::create(&setup.dir.join("certificates")));
 
         // It is not killed with us, since it has processes of its own to stop. Its stdin ends when we do.
         let mut shell = Command::new("sh");
         shell.args(["-c", command]).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
         let mut program = shell.spawn().context("cannot start the `--external` program")?;
         let replies = BufReader::new(program.stdout.take().expect("piped"));
-        let mut external = Self { program, replies, ready: Ready::default() };
+        let mut external = Self { program, replies, ready: Ready::default(), hardware };
         external.ready = external.ask(json!({
             "do": "start",
             "servers": setup.servers(),
@@ -72,10 +94,33 @@ impl External {
             "seed": workload.seed,
             "bundle": std::path::absolute(setup.bundles[0].dir())?,
             "dir": std::path::absolute(setup.dir)?,
+            "machines": machines,
+            "certificates": authority.transpose()?.map(|it| it.dir),
+            "tokens": tenants::tokens(workload),
         }))?;
         let (given, wanted) = (external.ready.frontends.len(), workload.fleet.frontends);
         ensure!(given == wanted, "the `--external` program gave {given} frontends, not {wanted}");
+        ensure!(
+            external.ready.tls || !workload.fleet.tls,
+            "the `--external` program does not say that it uses TLS\nhint: pass `--set fleet.tls=false`"
+        );
+        for node in nodes {
+            let machine = external.hardware.machine(node);
+            ensure!(
+                machine.command_prefix().is_empty() || machine.holds(external.pid(node)?)?,
+                "the `--external` program did not start {node} with its machine's `prefix`"
+            );
+        }
         Ok(external)
+    }
+
+    fn pid(&self, node: Node) -> Result<u32> {
+        self.ready.pids.get(&node.to_string()).copied().with_context(|| {
+            format!(
+                "this workload needs the pid of {node}, and the `--external` program has given none \
+                 since it last started\nhint: see docs/benchmarking.md"
+            )
+        })
     }
 
     pub fn name(&self) -> &str {
@@ -106,13 +151,23 @@ impl System for External {
     }
 
     fn apply(&mut self, node: Node, change: Change) -> Result<()> {
+        let pid = matches!(change, Change::Starve { .. }).then(|| self.pid(node)).transpose()?;
+        self.hardware.apply(node, change, pid)?;
+        let is_on_switch = self.hardware.has_network() && !matches!(node, Node::Control(_));
         let mut order = match change {
-            Change::Kill => json!({"do": "kill"}),
+            Change::Starve { .. } | Change::Link { .. } => return Ok(()),
+            Change::Cut | Change::Reconnect if is_on_switch => return Ok(()),
+            Change::Kill => {
+                self.ready.pids.remove(&node.to_string());
+                json!({"do": "kill"})
+            }
+            Change::Replace => {
+                json!({"do": "replace", "machine": describe(self.hardware.machine(node))})
+            }
             Change::Restart { wipe } => json!({"do": "restart", "wipe": wipe}),
             Change::Pause => json!({"do": "pause"}),
             Change::Resume => json!({"do": "resume"}),
             Change::Slow { factor } => json!({"do": "slow", "factor": factor}),
-            Change::Starve { .. } => bail!("only a tailcut fleet can be starved of CPU"),
             Change::Cut => json!({"do": "cut"}),
             Change::Reconnect => json!({"do": "reconnect"}),
             Change::StallModel => json!({"do": "stall_model"}),
@@ -120,6 +175,10 @@ impl System for External {
         };
         order["node"] = node.to_string().into();
         self.tell(order)
+    }
+
+    fn hardware(&self) -> &Hardware {
+        &self.hardware
     }
 
     fn usage(&mut self) -> Result<Usage> {
@@ -139,6 +198,7 @@ impl System for External {
 impl Drop for External {
     /// Waiting closes the program's stdin first, which tells it to stop.
     fn drop(&mut self) {
+        self.hardware.stop_starving();
         let _ = self.program.wait();
     }
 }

@@ -3,6 +3,18 @@
 use std::fs;
 
 use serde::{Deserialize, Serialize};
+use thread_priority::{
+    RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy,
+    set_thread_priority_and_policy, thread_native_id,
+};
+
+/// Real clients and switches have machines of their own. Here they would wait milliseconds for a core
+/// behind the very nodes that they wake. Without the right to jump that queue, the lags in the summary
+/// show it.
+pub fn run_before_the_fleet() {
+    let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
+    let _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, policy);
+}
 
 /// Clock ticks, summed over all cores.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use tailcut_bundle::Bundle;
 use tailcut_workload::{Counts, Row, Summary, Tally, Workload, table};
 
 use crate::check::{Verdict, check};
-use crate::record::{LinkTraffic, Record, Usage};
+use crate::record::{LinkTraffic, Packets, Record, Usage};
 use crate::split::{Kind, share};
 
 #[derive(Serialize)]
@@ -27,12 +27,36 @@ pub struct Report {
     pub proxy_cpu_us: f64,
     pub proxy_rss_mb: f64,
     pub generator_lag_p999_ms: f64,
+    /// `None` if the nodes talked over loopback.
+    pub network: Option<NetworkReport>,
     /// For each rollout that finished, the time from its order to its end.
     pub rollout_s: Vec<f64>,
     pub crashes: Vec<String>,
     pub hosts: Vec<Host>,
     #[serde(skip)]
     pub verdict: Verdict,
+}
+
+/// Of the packets between nodes, from the fleet's start.
+#[derive(Serialize)]
+pub struct NetworkReport {
+    pub packets: u64,
+    /// Shares of those.
+    pub lost: f64,
+    pub overflowed: f64,
+    /// How long after it was due a packet was handed over, on average.
+    pub lag_ms: f64,
+}
+
+impl NetworkReport {
+    fn new(Packets { sent, lost, overflowed, lag }: Packets) -> Option<Self> {
+        (sent > 0).then(|| Self {
+            packets: sent,
+            lost: lost as f64 / sent as f64,
+            overflowed: overflowed as f64 / sent as f64,
+            lag_ms: lag.as_secs_f64() * 1e3 / (sent - lost - overflowed).max(1) as f64,
+        })
+    }
 }
 
 #[derive(Serialize)]
@@ -88,6 +112,7 @@ impl Report {
         let (bytes, queries) = (total(|it| it.bytes), total(|it| it.queries));
         Ok(Self {
             bytes_per_query: (queries > 0.0).then(|| bytes / queries),
+            network: NetworkReport::new(records[0].packets),
             policy: records[0].policy.clone(),
             seed: records[0].seed,
             frontend_cpu_us: per_query_us(usage.frontend_cpu),
@@ -126,6 +151,11 @@ impl Report {
             ("busiest machine", format!("{:.0}%", most(|host| host.busy) * 100.0)),
             ("generator lag, p99.9", format!("{:.2} ms", self.generator_lag_p999_ms)),
         ]);
+        if let Some(NetworkReport { lost, overflowed, lag_ms, .. }) = self.network {
+            rows.push(("network lag, mean", format!("{lag_ms:.2} ms")));
+            rows.push(("packets lost", format!("{:.2}%", lost * 100.0)));
+            rows.push(("packets overflowed", format!("{:.2}%", overflowed * 100.0)));
+        }
         if self.proxy_rss_mb > 0.0 {
             rows.push(("proxy CPU per query", format!("{:.0} us", self.proxy_cpu_us)));
             rows.push(("largest proxy", format!("{:.0} MB", self.proxy_rss_mb)));
@@ -138,6 +168,8 @@ impl Report {
             println!("{}", serde_json::to_string(self)?);
         } else {
             print!("{}", table(&[(&self.policy, self.rows())]));
+            let streams = self.summary.streams.iter().map(|(name, it)| (name.as_str(), it.rows()));
+            print!("{}", table(&Vec::from_iter(streams)));
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tailcut_fleet::store::LocalEtcd;
-use tailcut_workload::{Change, Client, FaultEvent, Network, Node};
+use tailcut_workload::{Change, Client, FaultEvent, Node};
 
 use crate::assets::Images;
 use crate::cluster::{Cluster, Setup};
@@ -36,12 +36,6 @@ pub fn run(setup: &Setup, workload_text: &str, images: &Images) -> Result<Record
         homes.len(),
         setup.policy
     );
-    let Network { zone_round_trip_ms, packet_us, frontend_us, .. } = workload.network;
-    if zone_round_trip_ms + packet_us + frontend_us > 0.0 {
-        eprintln!(
-            "warning: of `[network]`, real processes get only `round_trip_ms` and `jitter_ms`"
-        );
-    }
     let launched = Instant::now();
     let mut cluster = Cluster::start(setup, &faults)?;
     let startup = launched.elapsed();
@@ -51,7 +45,7 @@ pub fn run(setup: &Setup, workload_text: &str, images: &Images) -> Result<Record
     record.usage.server_rss_kib = record.usage.server_rss_kib.max(cluster.largest_server_kib());
     let proxies =
         (setup.client == Client::Tailcut && setup.other_proxy.is_none()).then(|| cluster.proxies());
-    let nodes = cluster.frontends().into_iter().chain(proxies.into_iter().flatten());
+    let nodes = cluster.monitors().into_iter().chain(proxies.into_iter().flatten());
     record.traffic = nodes.filter_map(link_traffic).collect();
     record.audit_logs = cluster.audit_logs()?;
     Ok(record)
@@ -66,7 +60,7 @@ pub fn run_external(
 ) -> Result<Record> {
     let faults = setup.workload.fault_schedule(setup.servers(), LocalEtcd::MEMBERS);
     eprintln!("starting `{command}`");
-    let mut external = External::start(command, setup)?;
+    let mut external = External::start(command, setup, &faults)?;
     let record = play(&mut external, setup, &faults, workload_text, images)?;
     Ok(Record { policy: external.name().into(), is_external: true, ..record })
 }
@@ -79,6 +73,11 @@ fn play(
     images: &Images,
 ) -> Result<Record> {
     let (workload, homes) = (setup.workload, setup.clients_here());
+    if workload.network.packet_us + workload.network.frontend_us > 0.0 {
+        eprintln!(
+            "warning: `packet_us` and `frontend_us` are left out, as real nodes have their own"
+        );
+    }
     let manifest = setup.bundles[0].manifest();
     let load = Load {
         workload,
@@ -132,7 +131,7 @@ fn play(
         }
         interrupt::check()
     })?;
-    Ok(record)
+    Ok(Record { packets: system.hardware().packets(), ..record })
 }
 
 /// Returns the run's start, shortly before it comes.
@@ -222,7 +221,7 @@ impl Director<'_> {
 
         // Once the last deadline has passed, every frontend is woken and reconnected. From then on
         // none has an excuse for a query that it took and never answered.
-        let last_deadline = workload.end() + workload.deadline();
+        let last_deadline = workload.end() + workload.longest_deadline();
         let (mut paused, mut cut) = (BTreeMap::new(), BTreeMap::new());
         for &FaultEvent { at, node, change } in
             faults.iter().take_while(|event| event.at < last_deadline)
@@ -236,6 +235,8 @@ impl Director<'_> {
                 Change::Restart { .. }
                 | Change::Slow { .. }
                 | Change::Starve { .. }
+                | Change::Link { .. }
+                | Change::Replace
                 | Change::StallModel
                 | Change::ResumeModel => None,
             };

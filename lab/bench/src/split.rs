@@ -95,6 +95,16 @@ impl Args {
             "a split run cannot fault an etcd that it did not start\n\
              hint: take the faults on `control` out of the workload, and make them by hand"
         );
+        ensure!(
+            !workload.needs_network(),
+            "a split run has a real network, so it cannot play `[network]`, `link` or `vanish`\n\
+             hint: take them out of the workload, as with `--set network={{}}`"
+        );
+        ensure!(
+            !workload.fleet.tls,
+            "the hosts of a split run cannot each make their own certificates\n\
+             hint: pass `--set fleet.tls=false` and `--certificates DIR`"
+        );
         for (place, part) in parts.iter().enumerate() {
             ensure!(
                 part.kind != Kind::Clients || client == Client::Tailcut,

@@ -6,6 +6,7 @@ use anyhow::Result;
 use tailcut_workload::{Change, Node};
 
 use crate::cluster::Cluster;
+use crate::hardware::Hardware;
 use crate::record::Usage;
 
 pub trait System {
@@ -16,6 +17,8 @@ pub trait System {
 
     /// What all nodes have used since the start.
     fn usage(&mut self) -> Result<Usage>;
+
+    fn hardware(&self) -> &Hardware;
 
     /// Only our own fleet has rollouts, rolling restarts, crash reports and audit logs.
     fn cluster(&mut self) -> Option<&mut Cluster> {
@@ -34,6 +37,10 @@ impl System for Cluster {
 
     fn usage(&mut self) -> Result<Usage> {
         Cluster::usage(self)
+    }
+
+    fn hardware(&self) -> &Hardware {
+        &self.hardware
     }
 
     fn cluster(&mut self) -> Option<&mut Cluster> {

@@ -138,6 +138,7 @@ impl Run {
                 due: DUE,
                 at: DUE + self.pause,
                 image: query as u32,
+                stream: 0,
                 frontend: Some(0),
             });
         }

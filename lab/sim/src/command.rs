@@ -7,8 +7,9 @@ use anyhow::{Context, ensure};
 use tailcut_bundle::{Bundle, Manifest, demo_dir};
 use tailcut_core::Code;
 use tailcut_core::frontend::{Config, Policy};
-use tailcut_workload::{Client, FaultKind, Job, Service, Workload, WorkloadArgs, share, table};
+use tailcut_workload::{Client, Job, Service, Workload, WorkloadArgs, share, table};
 
+use crate::faults::playable;
 use crate::{Settings, simulate};
 
 /// A bundle measures no spread, and a real model's time is never the same twice.
@@ -65,15 +66,10 @@ impl Scenario {
     }
 
     pub fn load(&self, policy: Policy) -> anyhow::Result<(Workload, Settings)> {
-        let (mut workload, _) = self.workload.load()?;
+        let mut workload = playable(self.workload.load()?.0)?;
         let bundle = self.assumptions.bundle()?;
         let mut settings = self.assumptions.settings_for(&bundle, policy);
-        if workload.faults.iter().any(|fault| fault.kind == FaultKind::Starve) {
-            eprintln!(
-                "warning: the simulator leaves out `starve` faults; use short `stalls` with a `count`, or `tailcut bench`"
-            );
-        }
-        if workload.service.median_ms == 0.0 {
+        if workload.has_real_model() {
             take_measured_times(&bundle, &mut workload.service, &mut settings)?;
         }
         Ok((workload, settings))

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tailcut_workload::{Change, Node};
+use anyhow::{Result, ensure};
+use tailcut_workload::{Change, FaultKind, Node, Target, Thief, Workload};
 
 use crate::events::Event;
 use crate::world::World;
@@ -12,6 +13,37 @@ const BOOT_TIME: Duration = Duration::from_millis(100);
 const FETCH_TIME: Duration = Duration::from_millis(200);
 /// A new frontend fails its readiness probe until its links are up.
 const CONNECT_TIME: Duration = Duration::from_millis(100);
+
+/// Refuses a workload with anything that is not simulated. A neighbour on a real model's cores
+/// becomes the slowdown that it causes.
+pub fn playable(mut workload: Workload) -> Result<Workload> {
+    let has_real_model = workload.has_real_model();
+    for fault in workload.faults.iter_mut().filter(|it| it.kind == FaultKind::Starve) {
+        let is_simple = fault.target != Some(Target::Frontend) && fault.by != Some(Thief::Quota);
+        if has_real_model && is_simple {
+            fault.kind = FaultKind::Slow;
+            fault.factor = fault.share.map(|share| 1.0 / (1.0 - share));
+        }
+    }
+    let Workload { fleet, network, traffic, faults, .. } = &workload;
+    let has = |kind| faults.iter().any(|fault| fault.kind == kind);
+    let keys = [
+        ("`fleet.tls`", fleet.tls),
+        ("`network.loss`", network.loss > 0.0),
+        ("`network.mbit`", network.mbit.is_some()),
+        ("`traffic.retries`", traffic.retries > 0),
+        ("`traffic.streams`", !traffic.streams.is_empty()),
+        ("`link` faults", has(FaultKind::Link)),
+        ("`starve` faults, but for a neighbour of a real model", has(FaultKind::Starve)),
+    ];
+    let refused = Vec::from_iter(keys.into_iter().filter(|it| it.1).map(|it| it.0));
+    ensure!(
+        refused.is_empty(),
+        "the simulator cannot play {}\nhint: use `tailcut bench`, or change the workload with `--set`",
+        refused.join(", or ")
+    );
+    Ok(workload)
+}
 
 impl World<'_> {
     /// The node whose fault keeps this event from happening now.
@@ -53,8 +85,10 @@ impl World<'_> {
             Change::Pause => (condition.paused, condition.held_up_at) = (true, now),
             Change::Cut => (condition.cut, condition.held_up_at) = (true, now),
             Change::Slow { factor } => condition.slowdown = Some(factor),
-            // Nodes here share no cores. Short `stalls` stand in for a neighbour.
-            Change::Starve { .. } => {}
+            // `playable` has refused these, or turned them into others.
+            Change::Starve { .. } | Change::Link { .. } => {}
+            // The new server takes the old one's place among the frontends' links.
+            Change::Replace => {}
             Change::StallModel | Change::ResumeModel => {
                 self.set_model_stalled(node, change == Change::StallModel)
             }

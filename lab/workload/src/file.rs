@@ -58,6 +58,11 @@ pub struct Fleet {
     pub racks: usize,
     #[serde(default = "one_zone")]
     pub zones: usize,
+    /// How many cores each has to itself. With `None`, they share whatever is left.
+    pub server_cores: Option<usize>,
+    pub frontend_cores: Option<usize>,
+    #[serde(default)]
+    pub tls: bool,
 }
 
 /// What lies between nodes, on top of what the machine or the simulator has anyway.
@@ -67,6 +72,10 @@ pub struct Network {
     pub round_trip_ms: f64,
     pub jitter_ms: f64,
     pub zone_round_trip_ms: f64,
+    /// The share of packets between two nodes that are lost.
+    pub loss: f64,
+    /// What each node's link carries in a second, each way.
+    pub mbit: Option<f64>,
     pub packet_us: f64,
     pub frontend_us: f64,
 }
@@ -80,10 +89,6 @@ impl Network {
             ms += self.jitter_ms * rng.sample::<f64, _>(Exp1);
         }
         Duration::from_secs_f64(ms / 1e3)
-    }
-
-    pub fn delays(&self) -> bool {
-        self.round_trip_ms + self.jitter_ms > 0.0
     }
 }
 
@@ -101,6 +106,30 @@ pub struct Traffic {
     /// How busy each zone's frontends are, beside the others'.
     #[serde(default)]
     pub zone_weights: Vec<f64>,
+    /// How often a client sends a query again that was refused, or whose connection broke.
+    #[serde(default)]
+    pub retries: u8,
+    #[serde(default)]
+    pub retry_after_ms: f64,
+    /// Empty if all queries are alike.
+    #[serde(default)]
+    pub streams: Vec<Stream>,
+}
+
+/// One kind of query, with its own arrivals and its own results.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stream {
+    pub name: String,
+    /// Replaces the traffic's.
+    pub qps: Option<Vec<(f64, f64)>>,
+    /// Multiplies the rate.
+    #[serde(default = "one")]
+    pub share: f64,
+    pub deadline_ms: Option<f64>,
+    /// A glob pattern for the names of the photos that it sends.
+    pub files: Option<String>,
+    pub tenant: Option<String>,
 }
 
 /// One `[[faults]]` table. Which keys must or may be present depends on `kind`; loading checks it.
@@ -119,6 +148,8 @@ pub struct Fault {
     pub median_ms: Option<f64>,
     pub sigma: Option<f64>,
     pub by: Option<Thief>,
+    pub loss: Option<f64>,
+    pub mbit: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -130,6 +161,15 @@ pub enum FaultKind {
     Slow,
     Cut,
     Starve,
+    Link,
+    Vanish,
+}
+
+impl FaultKind {
+    /// As in the file.
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
 }
 
 /// What takes a starved node's CPU.
@@ -207,6 +247,29 @@ impl Workload {
         Duration::from_secs_f64(self.deadline_ms / 1e3)
     }
 
+    /// The deadline of the queries of one of `traffic.streams`.
+    pub fn deadline_of(&self, stream: u16) -> Duration {
+        let own = self.traffic.streams.get(usize::from(stream)).and_then(|it| it.deadline_ms);
+        Duration::from_secs_f64(own.unwrap_or(self.deadline_ms) / 1e3)
+    }
+
+    pub fn longest_deadline(&self) -> Duration {
+        let streams = 0..self.traffic.streams.len() as u16;
+        streams.map(|stream| self.deadline_of(stream)).max().unwrap_or(self.deadline())
+    }
+
+    /// Whether only the model takes time, with no delay injected.
+    pub fn has_real_model(&self) -> bool {
+        self.service.median_ms == 0.0
+    }
+
+    /// Whether packets are to be delayed or lost, which loopback does not do.
+    pub fn needs_network(&self) -> bool {
+        let of_packets = Network { packet_us: 0.0, frontend_us: 0.0, ..self.network };
+        of_packets != Network::default()
+            || self.faults.iter().any(|it| matches!(it.kind, FaultKind::Link | FaultKind::Vanish))
+    }
+
     /// The same, with the first zone lost as measuring starts. No other has more nodes.
     pub fn losing_a_zone(&self) -> Self {
         let loss = "kind = 'kill'\ntarget = 'zone'\nzone = 0\nat_s = 0";
@@ -273,7 +336,21 @@ impl Traffic {
         weight(frontend) / (0..frontends).map(weight).sum::<f64>()
     }
 
+    /// Each stream's `qps`, with its share applied. A workload that names no stream has one.
+    pub fn rates(&self) -> Vec<Vec<(f64, f64)>> {
+        let scaled = |stream: &Stream| {
+            let points = stream.qps.as_ref().unwrap_or(&self.qps);
+            points.iter().map(|&(second, rate)| (second, rate * stream.share)).collect()
+        };
+        match &self.streams[..] {
+            [] => vec![self.qps.clone()],
+            streams => streams.iter().map(scaled).collect(),
+        }
+    }
+
+    /// If all streams had their peaks together.
     pub fn peak_qps(&self) -> f64 {
-        self.qps.iter().map(|&(_, rate)| rate).fold(0.0, f64::max)
+        let peak = |points: &Vec<(f64, f64)>| points.iter().map(|it| it.1).fold(0.0, f64::max);
+        self.rates().iter().map(peak).sum()
     }
 }

@@ -22,14 +22,14 @@ pub use args::{WorkloadArgs, share};
 pub use arrivals::{Arrival, Arrivals};
 pub use client::Client;
 pub use file::{
-    Count, Fault, FaultKind, Fleet, Network, Rollout, Target, Thief, Traffic, Workload,
+    Count, Fault, FaultKind, Fleet, Network, Rollout, Stream, Target, Thief, Traffic, Workload,
     WorkloadError,
 };
 pub use histogram::Histogram;
 pub use schedule::{Change, FaultEvent, Node};
 pub use service::{Job, ModelClock, Service, Spent};
-pub use summary::{Counts, Row, Summary, table};
-pub use tally::{Ending, Tally};
+pub use summary::{Counts, Row, StreamSummary, Summary, table};
+pub use tally::{Attempt, Ending, Tally};
 pub use work_log::WorkLog;
 
 use rand::SeedableRng;

@@ -48,11 +48,19 @@ pub enum Change {
     /// Inference stands still, but the process keeps talking. A death ends it, as it does a pause.
     StallModel,
     ResumeModel,
-    /// The node has one core, less this share. 0 ends that, and so does a death.
+    /// The node loses this share of each of its cores. 0 ends that, and so does a death.
     Starve {
         share: f64,
         by: Thief,
     },
+    /// What its link loses and carries from now on, on top of the network's own limits. Like a
+    /// cut, this lasts through a death.
+    Link {
+        loss: f64,
+        mbit: Option<f64>,
+    },
+    /// A dead server gets a new machine, with a new name and address. The old one stays silent.
+    Replace,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,7 +107,7 @@ impl Workload {
 
         let mut events = Vec::new();
         for (node, edges) in edges {
-            merge(edges, |at_s, change| {
+            merge(edges, self.has_real_model(), |at_s, change| {
                 events.push(FaultEvent { at: self.moment(at_s), node, change })
             });
         }
@@ -184,10 +192,12 @@ struct State {
     cut: bool,
     factor: f64,
     starved: (f64, Thief),
+    link: (f64, Option<f64>),
+    vanished: bool,
 }
 
 impl State {
-    fn under(faults: &[&Fault]) -> Self {
+    fn under(faults: &[&Fault], has_real_model: bool) -> Self {
         let any = |kind| faults.iter().any(|fault| fault.kind == kind);
         let stalls = |of_model| {
             let is_of_model = |fault: &Fault| fault.target == Some(Target::Model);
@@ -195,43 +205,58 @@ impl State {
                 .iter()
                 .any(|fault| fault.kind == FaultKind::Stalls && is_of_model(fault) == of_model)
         };
-        let dead = any(FaultKind::Kill);
-        let thefts = faults.iter().filter(|fault| fault.kind == FaultKind::Starve && !dead);
+        let vanished = any(FaultKind::Vanish);
+        let dead = vanished || any(FaultKind::Kill);
+        let on_process = if dead { &[] } else { faults };
+
+        let thefts = on_process.iter().filter(|fault| fault.kind == FaultKind::Starve);
         let thefts = thefts.filter_map(|fault| Some((fault.share?, fault.by.unwrap_or_default())));
+        let factor: f64 = on_process.iter().filter_map(|fault| fault.factor).product();
+        // A real model has no delay to multiply, and slows when a neighbour takes its cores.
+        let (factor, neighbour) =
+            if has_real_model { (1.0, 1.0 - 1.0 / factor) } else { (factor, 0.0) };
+        let thefts = thefts.chain([(neighbour, Thief::Neighbour)]);
+
+        let delivered: f64 = faults.iter().filter_map(|it| Some(1.0 - it.loss?)).product();
         Self {
             dead,
+            vanished,
+            factor,
             starved: thefts.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default(),
             paused: !dead && (any(FaultKind::Pause) || stalls(false)),
             model_stalled: !dead && stalls(true),
-            cut: any(FaultKind::Cut),
-            factor: if dead {
-                1.0
-            } else {
-                faults.iter().filter_map(|fault| fault.factor).product()
-            },
+            cut: vanished || any(FaultKind::Cut),
+            link: (1.0 - delivered, faults.iter().filter_map(|it| it.mbit).reduce(f64::min)),
         }
     }
 }
 
 /// Turns one node's overlapping faults into changes of its state.
-fn merge(mut edges: Vec<Edge>, mut emit: impl FnMut(f64, Change)) {
+fn merge(mut edges: Vec<Edge>, has_real_model: bool, mut emit: impl FnMut(f64, Change)) {
     edges.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     let mut active: Vec<&Fault> = Vec::new();
-    let mut before = State::under(&active);
+    let mut before = State::under(&active, has_real_model);
     let mut wipe = false;
     for edges in edges.chunk_by(|a, b| a.at_s == b.at_s) {
         for edge in edges {
             if edge.begins {
                 active.push(edge.fault);
-                wipe |= edge.fault.wipe == Some(true);
+                wipe |= edge.fault.wipe == Some(true) || edge.fault.kind == FaultKind::Vanish;
             } else if let Some(at) =
                 active.iter().position(|&fault| std::ptr::eq(fault, edge.fault))
             {
                 active.remove(at);
             }
         }
-        let now = State::under(&active);
+        let now = State::under(&active, has_real_model);
         let mut emit = |change| emit(edges[0].at_s, change);
+        if before.vanished && !now.vanished {
+            emit(Change::Replace);
+        }
+        if now.link != before.link {
+            let (loss, mbit) = now.link;
+            emit(Change::Link { loss, mbit });
+        }
         if now.cut != before.cut {
             emit(if now.cut { Change::Cut } else { Change::Reconnect });
         }

@@ -70,17 +70,63 @@ pub struct Summary {
     pub rollouts_finished: usize,
     /// Queries by the measured second in which they were due.
     pub seconds: Vec<Counts>,
+    /// Queries that were sent again, each time counted.
+    pub retries: u64,
+    /// What `missed` would be if only each query's first attempt counted.
+    pub first_try_missed: f64,
+    /// By name, each of the workload's `traffic.streams`.
+    pub streams: BTreeMap<String, StreamSummary>,
+}
+
+/// One stream's part of a [`Summary`], whose fields mean the same.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct StreamSummary {
+    pub deadline_ms: f64,
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub missed: f64,
+    pub missed_by: BTreeMap<&'static str, u64>,
+    pub rebuilt: f64,
+    pub worst_second_missed: f64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
 }
 
 /// A label and its value, as printed.
 pub type Row = (&'static str, String);
 
+fn percent(share: f64) -> String {
+    format!("{:.4}%", share * 100.0)
+}
+
+fn ms(latency: Option<f64>, none: &str) -> String {
+    latency.map_or(none.into(), |ms| format!("{ms:.1} ms"))
+}
+
+fn causes(missed_by: &BTreeMap<&'static str, u64>) -> impl Iterator<Item = Row> {
+    let count = |cause: Cause| missed_by.get(cause.name()).map(u64::to_string);
+    Cause::ALL.map(|it| (it.name(), count(it).unwrap_or_default())).into_iter()
+}
+
+impl StreamSummary {
+    pub fn rows(&self) -> Vec<Row> {
+        let mut rows = vec![
+            ("deadline", ms(Some(self.deadline_ms), "")),
+            ("offered", self.counts.offered.to_string()),
+            ("missed", percent(self.missed)),
+            ("missed, worst second", percent(self.worst_second_missed)),
+            ("rebuilt", percent(self.rebuilt)),
+            ("p50", ms(self.p50_ms, "missed")),
+            ("p99", ms(self.p99_ms, "missed")),
+        ];
+        rows.splice(3..3, causes(&self.missed_by));
+        rows
+    }
+}
+
 impl Summary {
     pub fn rows(&self) -> Vec<Row> {
-        let percent = |share: f64| format!("{:.4}%", share * 100.0);
-        let ms = |latency: Option<f64>, none: &str| {
-            latency.map_or(none.into(), |ms| format!("{ms:.1} ms"))
-        };
+        let if_retried = |value| if self.retries > 0 { value } else { String::new() };
         let mut rows = vec![
             ("missed", percent(self.missed)),
             ("good", percent(self.good)),
@@ -95,6 +141,8 @@ impl Summary {
             ("  refused", self.counts.refused.to_string()),
             ("  late", self.counts.late.to_string()),
             ("  broken", self.counts.broken.to_string()),
+            ("retries", if_retried(self.retries.to_string())),
+            ("missed, first try", if_retried(percent(self.first_try_missed))),
             ("missed, worst second", percent(self.worst_second_missed)),
             ("missed, worst frontend", percent(self.worst_frontend_missed)),
             ("time to refuse, p50", ms(self.refusal_p50_ms, "-")),
@@ -107,8 +155,7 @@ impl Summary {
             ("servers", self.servers.to_string()),
             ("rollouts finished", self.rollouts_finished.to_string()),
         ];
-        let count = |cause: Cause| self.missed_by.get(cause.name()).map(u64::to_string);
-        rows.splice(3..3, Cause::ALL.map(|it| (it.name(), count(it).unwrap_or_default())));
+        rows.splice(3..3, causes(&self.missed_by));
         rows
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{Count, Fault, FaultKind, Network, Service, Target, Workload, WorkloadError};
+use crate::{Count, Fault, FaultKind, Service, Stream, Target, Workload, WorkloadError};
 
 type Checked = Result<(), WorkloadError>;
 
@@ -11,8 +11,14 @@ const LENGTH_S: RangeInclusive<f64> = 0.001..=1e6;
 const SIGMA: RangeInclusive<f64> = 0.0..=5.0;
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const FACTOR: RangeInclusive<f64> = 0.001..=1e4;
+/// A real model is slowed by about that many threads that never sleep.
+const REAL_FACTOR: RangeInclusive<f64> = 1.0..=100.0;
 const ZIPF: RangeInclusive<f64> = 0.0..=20.0;
 const NODES: RangeInclusive<f64> = 1.0..=1e6;
+const DEADLINE_MS: RangeInclusive<f64> = 0.001..=600_000.0;
+/// A link that loses everything is a `cut`.
+const LOSS: RangeInclusive<f64> = 0.0..=0.5;
+const MBIT: RangeInclusive<f64> = 1.0..=1e6;
 
 fn impossible(key: &str, problem: impl Into<String>) -> Checked {
     Err(WorkloadError::Impossible { key: key.into(), problem: problem.into() })
@@ -23,6 +29,47 @@ fn within(key: &str, value: f64, range: RangeInclusive<f64>) -> Checked {
         return Ok(());
     }
     impossible(key, format!("must be from {} to {}, but is {value}", range.start(), range.end()))
+}
+
+fn within_if_set(key: &str, value: Option<f64>, range: RangeInclusive<f64>) -> Checked {
+    value.map_or(Ok(()), |value| within(key, value, range))
+}
+
+fn validate_rates(key: &str, points: &[(f64, f64)]) -> Checked {
+    if points.is_empty() {
+        return impossible(key, "needs at least one [second, rate] point");
+    }
+    for (index, &(second, rate)) in points.iter().enumerate() {
+        within(&format!("{key}[{index}][0]"), second, SECONDS)?;
+        within(&format!("{key}[{index}][1]"), rate, 0.0..=1e9)?;
+    }
+    if !points.is_sorted_by(|a, b| a.0 <= b.0) {
+        return impossible(key, "must list its points in order of time");
+    }
+    Ok(())
+}
+
+fn validate_streams(streams: &[Stream]) -> Checked {
+    within("traffic.streams", streams.len() as f64, 0.0..=1000.0)?;
+    let is_word = |it: &str| {
+        !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+    };
+    for (index, stream) in streams.iter().enumerate() {
+        let key = |name| format!("traffic.streams[{index}].{name}");
+        if streams[..index].iter().any(|other| other.name == stream.name) {
+            return impossible(&key("name"), "is that of an earlier stream");
+        }
+        if stream.tenant.is_some() != streams[0].tenant.is_some() {
+            return impossible(&key("tenant"), "must be set for every stream, or for none");
+        }
+        if !stream.tenant.as_deref().is_none_or(is_word) {
+            return impossible(&key("tenant"), "must be made of letters, digits and hyphens");
+        }
+        stream.qps.as_ref().map_or(Ok(()), |points| validate_rates(&key("qps"), points))?;
+        within(&key("share"), stream.share, 0.0..=1e4)?;
+        within_if_set(&key("deadline_ms"), stream.deadline_ms, DEADLINE_MS)?;
+    }
+    Ok(())
 }
 
 impl Service {
@@ -42,7 +89,7 @@ impl Workload {
     pub(crate) fn validate(&self) -> Checked {
         within("duration_s", self.duration_s, LENGTH_S)?;
         within("warmup_s", self.warmup_s, SECONDS)?;
-        within("deadline_ms", self.deadline_ms, 0.001..=600_000.0)?;
+        within("deadline_ms", self.deadline_ms, DEADLINE_MS)?;
 
         within("fleet.servers", self.fleet.servers as f64, NODES)?;
         within("fleet.spare", self.fleet.spare, 0.0..=10.0)?;
@@ -50,17 +97,25 @@ impl Workload {
         within("fleet.racks", self.fleet.racks as f64, 1.0..=self.fleet.with_spares() as f64)?;
         within("fleet.zones", self.fleet.zones as f64, 1.0..=self.fleet.racks as f64)?;
 
-        let Network { round_trip_ms, jitter_ms, zone_round_trip_ms, packet_us, frontend_us } =
-            self.network;
+        for (name, cores) in [
+            ("server_cores", self.fleet.server_cores),
+            ("frontend_cores", self.fleet.frontend_cores),
+        ] {
+            within_if_set(&format!("fleet.{name}"), cores.map(|it| it as f64), 1.0..=1024.0)?;
+        }
+
+        let network = self.network;
         for (name, value) in [
-            ("round_trip_ms", round_trip_ms),
-            ("jitter_ms", jitter_ms),
-            ("zone_round_trip_ms", zone_round_trip_ms),
-            ("packet_us", packet_us),
-            ("frontend_us", frontend_us),
+            ("round_trip_ms", network.round_trip_ms),
+            ("jitter_ms", network.jitter_ms),
+            ("zone_round_trip_ms", network.zone_round_trip_ms),
+            ("packet_us", network.packet_us),
+            ("frontend_us", network.frontend_us),
         ] {
             within(&format!("network.{name}"), value, 0.0..=1e4)?;
         }
+        within("network.loss", network.loss, LOSS)?;
+        within_if_set("network.mbit", network.mbit, MBIT)?;
 
         self.service.validate()?;
         self.validate_traffic()?;
@@ -78,16 +133,8 @@ impl Workload {
 
     fn validate_traffic(&self) -> Checked {
         let traffic = &self.traffic;
-        if traffic.qps.is_empty() {
-            return impossible("traffic.qps", "needs at least one [second, rate] point");
-        }
-        for (index, &(second, rate)) in traffic.qps.iter().enumerate() {
-            within(&format!("traffic.qps[{index}][0]"), second, SECONDS)?;
-            within(&format!("traffic.qps[{index}][1]"), rate, 0.0..=1e9)?;
-        }
-        if !traffic.qps.is_sorted_by(|a, b| a.0 <= b.0) {
-            return impossible("traffic.qps", "must list its points in order of time");
-        }
+        validate_rates("traffic.qps", &traffic.qps)?;
+        validate_streams(&traffic.streams)?;
         if ![0, self.fleet.zones].contains(&traffic.zone_weights.len()) {
             return impossible(
                 "traffic.zone_weights",
@@ -99,6 +146,8 @@ impl Workload {
         }
         within("traffic.frontend_zipf", traffic.frontend_zipf, ZIPF)?;
         within("traffic.image_zipf", traffic.image_zipf, ZIPF)?;
+        within("traffic.retries", traffic.retries.into(), 0.0..=10.0)?;
+        within("traffic.retry_after_ms", traffic.retry_after_ms, 0.0..=10_000.0)?;
         within("traffic.burst", traffic.burst, 1.0..=10_000.0)
     }
 
@@ -119,9 +168,12 @@ impl Workload {
             FaultKind::Kill => (&["target", "at_s"], &["count", "wipe"]),
             FaultKind::Slow => (&["target", "at_s", "factor"], &["count"]),
             FaultKind::Starve => (&["target", "at_s", "share"], &["count", "by"]),
-            FaultKind::Pause | FaultKind::Cut => (&["target", "at_s"], &["count"]),
+            FaultKind::Link => (&["target", "at_s"], &["count", "loss", "mbit"]),
+            FaultKind::Pause | FaultKind::Cut | FaultKind::Vanish => {
+                (&["target", "at_s"], &["count"])
+            }
         };
-        let kind = format!("{:?}", fault.kind).to_lowercase();
+        let kind = fault.kind.name();
         for (name, present) in [
             ("at_s", fault.at_s.is_some()),
             ("target", fault.target.is_some()),
@@ -132,6 +184,8 @@ impl Workload {
             ("median_ms", fault.median_ms.is_some()),
             ("sigma", fault.sigma.is_some()),
             ("by", fault.by.is_some()),
+            ("loss", fault.loss.is_some()),
+            ("mbit", fault.mbit.is_some()),
         ] {
             if required.contains(&name) && !present {
                 return impossible(&key(name), format!("is needed by a `{kind}` fault"));
@@ -141,6 +195,13 @@ impl Workload {
             }
         }
 
+        if fault.kind == FaultKind::Link && fault.loss.or(fault.mbit).is_none() {
+            return impossible(&key("loss"), "or `mbit` is needed by a `link` fault");
+        }
+        if self.has_real_model() {
+            within_if_set(&key("factor"), fault.factor, REAL_FACTOR)?;
+        }
+
         self.validate_start(&key("at_s"), fault.at_s.unwrap_or(0.0))?;
         for (name, value, range) in [
             ("for_s", fault.for_s, LENGTH_S),
@@ -148,20 +209,26 @@ impl Workload {
             ("share", fault.share, 0.0..=0.999),
             ("median_ms", fault.median_ms, 0.01..=1e6),
             ("sigma", fault.sigma, SIGMA),
+            ("loss", fault.loss, LOSS),
+            ("mbit", fault.mbit, MBIT),
             ("zone", fault.zone.map(|zone| zone as f64), 0.0..=(self.fleet.zones - 1) as f64),
         ] {
-            value.map_or(Ok(()), |value| within(&key(name), value, range))?;
+            within_if_set(&key(name), value, range)?;
         }
 
         let available = match (fault.kind, fault.target) {
-            (FaultKind::Slow, Some(target)) if !matches!(target, Target::Server | Target::Rack) => {
-                return impossible(&key("target"), "must be `server` or `rack` for a `slow` fault");
+            (FaultKind::Slow | FaultKind::Vanish, Some(target))
+                if !matches!(target, Target::Server | Target::Rack) =>
+            {
+                let problem = format!("must be `server` or `rack` for a `{kind}` fault");
+                return impossible(&key("target"), problem);
             }
-            (FaultKind::Starve, Some(Target::Control | Target::Model | Target::Zone)) => {
-                return impossible(
-                    &key("target"),
-                    "must be `server`, `rack` or `frontend` for `starve`",
-                );
+            (
+                FaultKind::Starve | FaultKind::Link,
+                Some(Target::Control | Target::Model | Target::Zone),
+            ) => {
+                let problem = format!("must be `server`, `rack` or `frontend` for `{kind}`");
+                return impossible(&key("target"), problem);
             }
             (FaultKind::Stalls, Some(Target::Control)) => {
                 return impossible(

@@ -10,7 +10,7 @@ use tailcut_bundle::Input;
 use tailcut_core::{Code, Role, SizeId};
 
 use super::oracle::{TOLERANCE, Upload, on_all_cores, scores};
-use super::{Checker, Rebuilt, Violation};
+use super::{Checker, Query, Rebuilt, Violation};
 use crate::record::QueryId;
 
 #[derive(Deserialize)]
@@ -120,8 +120,16 @@ impl<'a> Checker<'a> {
         let same_members = *seen.of_group.entry(line.group).or_insert_with(|| ids.clone()) == ids;
         let one_frontend =
             self.queries_move || queries.iter().all(|query| query.frontend == queries[0].frontend);
+        let tenant = |query: &Query| {
+            self.workload.traffic.streams.get(usize::from(query.attempt.stream))?.tenant.as_ref()
+        };
+        let one_tenant = queries.iter().all(|query| tenant(query) == tenant(&queries[0]));
         require(
-            one_place_each && same_members && one_frontend && ids.len() <= bundle.group_size(),
+            one_place_each
+                && same_members
+                && one_frontend
+                && one_tenant
+                && ids.len() <= bundle.group_size(),
             Violation::CrossGroup,
         )?;
 

@@ -7,6 +7,7 @@ mod groups;
 mod oracle;
 mod pauses;
 mod responses;
+mod retries;
 mod violations;
 
 use std::fmt::Display;
@@ -15,10 +16,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustc_hash::FxHashSet;
 use tailcut_bundle::Bundle;
-use tailcut_workload::{Client, FaultEvent, Histogram, Node, Tally, Workload};
+use tailcut_workload::{Attempt, Client, FaultEvent, Histogram, Node, Tally, Workload};
 
 use self::oracle::{Upload, Version};
 use self::pauses::Pauses;
+use self::retries::Retries;
 pub use self::violations::{Violation, Violations};
 use crate::record::{Entry, QueryId, Record};
 use crate::split::{Kind, share};
@@ -51,7 +53,8 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
     );
     let workload = first.workload()?;
 
-    let uploads = uploads(records)?;
+    let retries = Retries::of(records)?;
+    let uploads = uploads(records, &retries)?;
     let mut versions = Vec::new();
     for digest in &first.bundles {
         let bundle = bundles.iter().find(|bundle| bundle.digest().to_string() == *digest).with_context(|| {
@@ -77,7 +80,8 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
         queries_move: first.client == Client::Tailcut,
         lost_audit_logs: lost_audit_logs(records, &workload),
         pauses: Pauses::default(),
-        deadline: workload.deadline(),
+        retries,
+        workload: &workload,
         verdict: Verdict {
             violations: Violations::default(),
             tally: Tally::new(&workload),
@@ -96,10 +100,12 @@ pub fn check(records: &[Record], bundles: &[Bundle]) -> Result<Verdict> {
 }
 
 /// Each different input that was sent.
-fn uploads(records: &[Record]) -> Result<Vec<Upload>> {
+fn uploads(records: &[Record], retries: &Retries) -> Result<Vec<Upload>> {
     let (images, mut uploads) = (&records[0].images, FxHashSet::default());
     for entry in records.iter().flat_map(|record| &record.logs).flat_map(|log| log.entries()) {
-        if let Entry::Sent { query, image, .. } = entry? {
+        if let Entry::Sent { query, image, .. } = entry?
+            && retries.before(query).is_none()
+        {
             ensure!((image as usize) < images.each.len(), "the record does not fit its images");
             uploads.insert(Upload { image, stamp: images.are_stamped.then_some(query) });
         }
@@ -134,13 +140,15 @@ struct Checker<'a> {
     lost_audit_logs: Vec<String>,
     /// Of the thread whose log is being read.
     pauses: Pauses,
-    deadline: Duration,
+    retries: Retries,
+    workload: &'a Workload,
     verdict: Verdict,
 }
 
 #[derive(Clone, Copy)]
 struct Query {
     due: Duration,
+    attempt: Attempt,
     upload: Upload,
     frontend: Option<u32>,
     ended: bool,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tailcut_core::frontend::Cause;
-use tailcut_workload::{Change, Ending, Node};
+use tailcut_workload::{Attempt, Change, Ending, Node};
 
 use super::oracle::{Upload, resembles, scores};
 use super::{Checker, Query, Rebuilt, Violation};
@@ -16,7 +16,25 @@ const RECOVERY: Duration = Duration::from_secs(2);
 impl<'a> Checker<'a> {
     pub(super) fn read(&mut self, entry: Entry<'a>) -> Result<()> {
         match entry {
-            Entry::Sent { query: id, due, at, image, frontend } => {
+            Entry::Sent { query: id, due, at, image, stream, frontend } => {
+                let earlier = self.retries.before(id).map(|earlier| self.query(earlier).copied());
+                let earlier = earlier.map(|it| it.context("a retry's query was never sent"));
+                let earlier = earlier.transpose()?;
+                let upload = Upload { image, stamp: self.are_stamped.then_some(id) };
+                let query = Query {
+                    due,
+                    attempt: Attempt {
+                        frontend: frontend.unwrap_or(id.home) as usize,
+                        stream,
+                        first_due: earlier.map_or(due, |it| it.attempt.first_due),
+                        is_first: earlier.is_none(),
+                        is_last: self.retries.is_last(id),
+                    },
+                    upload: earlier.map_or(upload, |it| it.upload),
+                    frontend,
+                    ended: frontend.is_none(),
+                    version: None,
+                };
                 let queries = self.queries.get_mut(id.home as usize);
                 let queries = queries.context("the record does not fit its workload")?;
                 ensure!(
@@ -24,26 +42,15 @@ impl<'a> Checker<'a> {
                     "two records hold frontend-{}'s queries",
                     id.home
                 );
-                queries.push(Query {
-                    due,
-                    upload: Upload { image, stamp: self.are_stamped.then_some(id) },
-                    frontend,
-                    ended: frontend.is_none(),
-                    version: None,
-                });
+                queries.push(query);
                 if self.verdict.tally.measures(due) {
                     self.verdict.generator_lag.record(at.saturating_sub(due));
                 }
                 if frontend.is_none() {
-                    self.verdict.tally.record(
-                        id.home as usize,
-                        due,
-                        Duration::ZERO,
-                        Ending::Broken,
-                        Cause::Socket,
-                    );
+                    self.count(query, due, Ending::Broken, Cause::Socket);
                 }
             }
+            Entry::Retry { .. } => {}
             Entry::Received { query: id, at, response } => {
                 if let Some(query) = self.end(id)? {
                     let ending = self.judge(id, query, response);
@@ -99,14 +106,8 @@ impl<'a> Checker<'a> {
     }
 
     fn count(&mut self, query: Query, at: Duration, ending: Ending, cause: Cause) {
-        let frontend = query.frontend.expect("only a query that was sent can end later");
-        self.verdict.tally.record(
-            frontend as usize,
-            query.due,
-            at.saturating_sub(query.due),
-            ending,
-            cause,
-        );
+        let latency = at.saturating_sub(query.due);
+        self.verdict.tally.record_attempt(query.attempt, latency, ending, cause);
     }
 
     /// What to blame if this response is a miss. A refusal says, but no frontend can know that its
@@ -114,9 +115,10 @@ impl<'a> Checker<'a> {
     /// client or on the way.
     fn blame(&self, query: Query, at: Duration, response: Response) -> Cause {
         let paused = self.pauses.within(query.due..at);
-        let was_late_anyway = at > query.due + self.deadline + paused;
+        let deadline = self.workload.deadline_of(query.attempt.stream);
+        let was_late_anyway = at > query.due + deadline + paused;
         match response.cause.and_then(Cause::named) {
-            Some(cause) if was_late_anyway || paused < self.deadline / 4 => cause,
+            Some(cause) if was_late_anyway || paused < deadline / 4 => cause,
             None if was_late_anyway => Cause::Socket,
             _ => Cause::Client,
         }
@@ -205,6 +207,8 @@ impl<'a> Checker<'a> {
                 | Change::Resume
                 | Change::Slow { .. }
                 | Change::Starve { .. }
+                | Change::Link { .. }
+                | Change::Replace
                 | Change::StallModel
                 | Change::ResumeModel => continue,
             }

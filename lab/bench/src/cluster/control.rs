@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use tailcut_fleet::commands::deploy::deploy_to;
-use tailcut_fleet::store::{Address, LocalEtcd};
+use tailcut_fleet::store::{Address, Credentials, LocalEtcd};
 use tailcut_fleet::{Kind, Model, Report, Settings};
 use tailcut_runtime::recorder;
 use tailcut_workload::{Change, FaultEvent, Node};
@@ -19,18 +20,36 @@ use super::port::LOOPBACK;
 use super::process::Process;
 use super::relay::Relay;
 use super::{READY_LIMIT, Setup, die_with_parent};
+use crate::certificates::Authority;
 use crate::interrupt;
 
 pub struct ControlPlane {
     pub address: Address,
     /// Holds the store, the deployed bundles and each node's disk.
-    dir: PathBuf,
+    pub dir: PathBuf,
     logs: PathBuf,
     etcd: Option<LocalEtcd>,
+    /// The folder of our own etcd's certificate.
+    etcd_tls: Option<PathBuf>,
+    /// For a workload with `fleet.tls`.
+    pub authority: Option<Authority>,
     members: BTreeMap<usize, Process>,
     paused: BTreeSet<usize>,
     cut: BTreeSet<usize>,
     runtime: Runtime,
+}
+
+/// Gives our own etcd a certificate, and `address` the means to use it. Returns that certificate's folder.
+fn secure(etcd: &LocalEtcd, authority: &Authority, address: &mut Address) -> Result<PathBuf> {
+    let version = Command::new(etcd.command(0).get_program()).arg("--version").output()?.stdout;
+    let version = String::from_utf8(version)?;
+    let release = version.split_whitespace().nth(2).context("etcd does not say its release")?;
+    if let Address::Etcd { credentials, .. } = address {
+        credentials.cluster_tls = Some(authority.dir.join("operator"));
+        // It is thrown away with the run, so neither its roles nor its release's flaws matter.
+        credentials.allow_etcd = vec![Credentials::NO_ROLES.into(), release.into()];
+    }
+    authority.certify("etcd", [etcd.endpoint(0).parse::<SocketAddr>()?.ip(), LOOPBACK.ip()])
 }
 
 impl ControlPlane {
@@ -52,16 +71,21 @@ impl ControlPlane {
         };
         let own_etcd = setup.split.is_none() && faults.iter().any(needs_etcd);
         let etcd = own_etcd.then(|| LocalEtcd::new(&dir)).transpose()?;
-        let (address, bundle_store) = match (setup.split, &etcd) {
+        let (mut address, bundle_store) = match (setup.split, &etcd) {
             (Some(split), _) => {
                 (split.store.clone().confirming_nothing(), Some(split.bundle_store.clone()))
             }
             (None, Some(etcd)) => (etcd.address(), Some(dir.join("bundles"))),
             (None, None) => (Address::Folder(dir.join("store")), None),
         };
+        let tls = setup.workload.fleet.tls;
+        let authority = tls.then(|| Authority::create(&dir.join("certificates"))).transpose()?;
+        let etcd_tls = authority.as_ref().zip(etcd.as_ref());
+        let etcd_tls = etcd_tls.map(|(it, etcd)| secure(etcd, it, &mut address)).transpose()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (members, paused, cut) = Default::default();
-        let mut control = Self { address, dir, logs, etcd, members, paused, cut, runtime };
+        let mut control =
+            Self { address, dir, logs, etcd, etcd_tls, authority, members, paused, cut, runtime };
         if control.etcd.is_some() {
             (0..LocalEtcd::MEMBERS).try_for_each(|member| control.launch(member, false))?;
             control.wait_for_quorum()?;
@@ -94,7 +118,20 @@ impl ControlPlane {
         let etcd = self.etcd.as_ref().context("this fleet has no etcd")?;
         let plain = etcd.command(member);
         let mut command = die_with_parent::command(plain.get_program())?;
-        command.args(plain.get_args());
+        // The client's URL comes twice, and members talk to each other without TLS.
+        let url = format!("http://{}", etcd.endpoint(member));
+        let scheme = if self.etcd_tls.is_some() { "https:" } else { "http:" };
+        for argument in plain.get_args() {
+            match argument == &*url {
+                true => command.arg(url.replace("http:", scheme)),
+                false => command.arg(argument),
+            };
+        }
+        if let Some(folder) = &self.etcd_tls {
+            ensure!(!wipe, "with `fleet.tls`, a member of etcd cannot be wiped");
+            command.arg("--cert-file").arg(folder.join("tls.crt"));
+            command.arg("--key-file").arg(folder.join("tls.key"));
+        }
         if wipe {
             command.args(self.runtime.block_on(etcd.wipe(member))?);
         }
@@ -150,11 +187,7 @@ impl ControlPlane {
         };
         let relay = |endpoint: &String| {
             let member = endpoint.to_socket_addrs()?.find(SocketAddr::is_ipv4);
-            Ok(Relay::start(
-                LOOPBACK,
-                member.context("etcd has no IPv4 address")?,
-                Default::default(),
-            )?)
+            Ok(Relay::start(LOOPBACK, member.context("etcd has no IPv4 address")?)?)
         };
         endpoints.iter().map(relay).collect()
     }
@@ -175,6 +208,8 @@ impl ControlPlane {
             Change::Reconnect => _ = self.cut.remove(&member),
             Change::Slow { .. }
             | Change::Starve { .. }
+            | Change::Link { .. }
+            | Change::Replace
             | Change::StallModel
             | Change::ResumeModel => {}
         }

@@ -2,18 +2,16 @@
 
 mod control;
 pub mod die_with_parent;
-mod footprint;
 mod launch;
 mod port;
 mod process;
 mod proxies;
 mod relay;
-mod starve;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -25,13 +23,13 @@ use tailcut_fleet::store::Address;
 use tailcut_workload::{Change, Client, FaultEvent, Node, Workload};
 
 use self::control::ControlPlane;
-use self::footprint::Footprint;
 pub use self::launch::rack_name;
 use self::launch::{Home, Launcher};
 use self::port::Addresses;
 use self::process::Process;
 use self::proxies::Proxies;
-use self::starve::Starved;
+use crate::footprint::{self, Footprint};
+use crate::hardware::Hardware;
 use crate::record::Usage;
 use crate::split::{Kind, Part, Split, share};
 use crate::{interrupt, load};
@@ -46,6 +44,8 @@ pub struct Setup<'a> {
     pub client: Client,
     /// A shell command that stands in for `tailcut proxy`.
     pub other_proxy: Option<&'a str>,
+    /// The build of tailcut that the nodes run, if not this one.
+    pub program: Option<&'a Path>,
     /// The fleet starts on the first.
     pub bundles: &'a [Bundle],
     /// For the nodes' files and logs.
@@ -86,6 +86,23 @@ impl Setup<'_> {
         }
     }
 
+    fn program(&self) -> std::io::Result<PathBuf> {
+        self.program.map_or_else(std::env::current_exe, std::path::absolute)
+    }
+
+    /// Whether frontends take only TLS, which proxies speak and the load generator does not.
+    fn has_edge_tls(&self) -> bool {
+        self.workload.fleet.tls && self.client == Client::Tailcut
+    }
+
+    /// Starts the machines for all that runs on this host.
+    pub(crate) fn hardware(&self, faults: &[FaultEvent]) -> Result<Hardware> {
+        let mut nodes = self.servers_here();
+        nodes.extend(self.frontends_here().map(Node::Frontend));
+        let proxies = self.clients_here().filter(|_| self.client == Client::Tailcut);
+        Hardware::start(self.workload, &nodes, proxies, faults)
+    }
+
     pub fn parts(&self) -> &[Part] {
         self.split.map_or(&[], |split| &split.parts)
     }
@@ -99,7 +116,6 @@ pub fn raise_open_file_limit() -> Result<()> {
 
 /// Every process ends when this is dropped, or when the thread that made it does.
 pub struct Cluster {
-    starved: BTreeMap<Node, Starved>,
     running: BTreeMap<Node, Process>,
     /// Reaping waits until the restart, so that killing a rack takes no time.
     killed: BTreeMap<Node, Process>,
@@ -111,28 +127,31 @@ pub struct Cluster {
     launcher: Launcher,
     proxies: Proxies,
     control: ControlPlane,
+    pub(crate) hardware: Hardware,
 }
 
 impl Cluster {
-    /// Returns once every frontend is ready. Nodes that `faults` will cut are put behind relays.
+    /// Returns once every frontend is ready.
     pub fn start(setup: &Setup, faults: &[FaultEvent]) -> Result<Self> {
         raise_open_file_limit()?;
 
         let servers = setup.servers_here();
         let frontends: Vec<_> = setup.frontends_here().map(Node::Frontend).collect();
+        let hardware = setup.hardware(faults)?;
         let control = ControlPlane::start(setup, faults)?;
         let (mut homes, mut addresses) = (BTreeMap::new(), Addresses::new(setup.split));
         for &node in servers.iter().chain(&frontends) {
             let will_be_cut =
                 faults.iter().any(|event| event.node == node && event.change == Change::Cut);
-            let home = Home::reserve(node, will_be_cut, setup, &control, &mut addresses)
+            let (machine, is_relayed) =
+                (hardware.machine(node).clone(), will_be_cut && !hardware.has_network());
+            let home = Home::reserve(node, machine, is_relayed, setup, &control, &mut addresses)
                 .with_context(|| format!("cannot get a port for {node}"));
             homes.insert(node, home?);
         }
 
-        let launcher = Launcher::new(setup, &homes)?;
+        let launcher = Launcher::new(setup, &homes, &control)?;
         let mut cluster = Self {
-            starved: BTreeMap::new(),
             running: BTreeMap::new(),
             killed: BTreeMap::new(),
             restarting: BTreeSet::new(),
@@ -141,17 +160,20 @@ impl Cluster {
             launcher,
             proxies: Proxies::default(),
             control,
+            hardware,
         };
         cluster.start_all(&servers)?;
         cluster.start_all(&frontends)?;
-        cluster.wait_until_ready(cluster.frontends())?;
+        let path = if cluster.monitors() == cluster.frontends() { load::READY } else { "/ready" };
+        cluster.wait_until_ready(cluster.monitors(), path)?;
         if setup.client == Client::Tailcut && !setup.clients_here().is_empty() {
             let frontends = match setup.split {
                 Some(_) => cluster.control.wait_for_frontends(setup.workload.fleet.frontends)?,
                 None => cluster.frontends().iter().map(ToString::to_string).collect(),
             };
-            cluster.proxies = Proxies::start(setup, &frontends)?;
-            cluster.wait_until_ready(cluster.proxies.addresses())?;
+            let edge = cluster.launcher.edge.as_deref();
+            cluster.proxies = Proxies::start(setup, &cluster.hardware, &frontends, edge)?;
+            cluster.wait_until_ready(cluster.proxies.addresses(), load::READY)?;
         }
         Ok(cluster)
     }
@@ -169,10 +191,10 @@ impl Cluster {
         Ok(())
     }
 
-    fn wait_until_ready(&mut self, addresses: Vec<SocketAddr>) -> Result<()> {
+    fn wait_until_ready(&mut self, addresses: Vec<SocketAddr>, path: &str) -> Result<()> {
         let started = Instant::now();
         for address in addresses {
-            while !load::is_ready(address) {
+            while !load::is_ready(address, path) {
                 interrupt::check()?;
                 if let Some(crash) = self.crashes().pop() {
                     bail!(crash);
@@ -196,6 +218,14 @@ impl Cluster {
         self.homes
             .range(Node::Frontend(0)..Node::Control(0))
             .map(|(_, home)| home.address())
+            .collect()
+    }
+
+    /// Where each of them shows its metrics to anyone.
+    pub fn monitors(&self) -> Vec<SocketAddr> {
+        let frontends = self.homes.range(Node::Frontend(0)..).map(|(_, home)| home);
+        frontends
+            .map(|home| home.metrics.as_ref().map_or(home.address(), |it| it.address))
             .collect()
     }
 
@@ -231,7 +261,14 @@ impl Cluster {
         if let Node::Control(member) = node {
             return self.control.apply(member, change);
         }
+        self.hardware.apply(node, change, self.running.get(&node).map(Process::pid))?;
         match (change, self.running.get_mut(&node)) {
+            (Change::Starve { .. } | Change::Link { .. }, _) => {}
+            (Change::Cut | Change::Reconnect, _) if self.hardware.has_network() => {}
+            (Change::Replace, _) => {
+                let home = self.homes.get_mut(&node).expect("it runs on this host");
+                home.move_to(self.hardware.machine(node).clone())?
+            }
             (Change::Cut | Change::Reconnect, _) => {
                 self.homes[&node].set_cut(change == Change::Cut)?
             }
@@ -251,15 +288,7 @@ impl Cluster {
             (Change::Slow { factor }, Some(process)) => process.tell(&format!("slow {factor}")),
             (Change::StallModel, Some(process)) => process.tell("stall"),
             (Change::ResumeModel, Some(process)) => process.tell("resume"),
-            (Change::Starve { share, by }, Some(process)) => {
-                self.starved.remove(&node);
-                let (Node::Server(number) | Node::Frontend(number) | Node::Control(number)) = node;
-                if share > 0.0 {
-                    self.starved.insert(node, Starved::start(process.pid(), number, share, by)?);
-                }
-            }
             (Change::Kill, Some(process)) => {
-                self.starved.remove(&node);
                 let spent = self.spent.entry(node).or_default();
                 *spent = spent.plus(process.footprint());
                 process.signal(Signal::KILL)?;
@@ -350,7 +379,7 @@ impl Cluster {
 impl Drop for Cluster {
     /// Kills all before each is waited for, so that they die side by side.
     fn drop(&mut self) {
-        self.starved.clear();
+        self.hardware.stop_starving();
         for process in self.running.values().rev() {
             let _ = process.signal(Signal::KILL);
         }

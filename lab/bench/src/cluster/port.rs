@@ -3,6 +3,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use tokio::net::TcpSocket;
 
+use crate::hardware::Machine;
 use crate::split::Split;
 
 pub const LOOPBACK: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
@@ -23,7 +24,7 @@ impl Addresses {
     pub fn next(&mut self) -> SocketAddr {
         let port = self.next_port.unwrap_or(0);
         self.next_port = self.next_port.map(|port| port.saturating_add(1));
-        if self.host.is_some() { (Ipv4Addr::UNSPECIFIED, port).into() } else { LOOPBACK }
+        (Ipv4Addr::UNSPECIFIED, port).into()
     }
 }
 
@@ -37,9 +38,9 @@ pub struct Port {
 }
 
 impl Port {
-    /// Any free port on loopback.
-    pub fn reserve() -> io::Result<Self> {
-        Self::reserve_at(LOOPBACK)
+    /// Any free port.
+    pub fn reserve_on(machine: &Machine) -> anyhow::Result<Self> {
+        machine.run(|| Ok(Self::reserve_at((machine.address, 0).into())?))
     }
 
     pub fn reserve_at(address: SocketAddr) -> io::Result<Self> {
@@ -58,12 +59,12 @@ mod tests {
 
     #[test]
     fn a_node_can_come_and_go_and_nobody_else_gets_its_port() {
-        let port = Port::reserve().unwrap();
+        let port = Port::reserve_at(LOOPBACK).unwrap();
         for _ in 0..2 {
             assert!(TcpStream::connect(port.address).is_err());
             let _node = TcpListener::bind(port.address).unwrap();
             TcpStream::connect(port.address).unwrap();
         }
-        assert!((0..50_000).all(|_| Port::reserve().unwrap().address != port.address));
+        assert!((0..50_000).all(|_| Port::reserve_at(LOOPBACK).unwrap().address != port.address));
     }
 }

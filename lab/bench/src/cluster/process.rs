@@ -14,7 +14,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process_group};
 
-use super::footprint::Footprint;
+use crate::footprint::Footprint;
 use crate::interrupt;
 
 const STARTUP_LIMIT: Duration = Duration::from_secs(120);

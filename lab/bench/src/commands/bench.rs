@@ -10,7 +10,7 @@ use crate::assets::{BundleArgs, Images};
 use crate::cluster::Setup;
 use crate::record::Record;
 use crate::report::Report;
-use crate::{interrupt, split};
+use crate::{hardware, interrupt, split};
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
@@ -30,6 +30,10 @@ pub struct Args {
     /// listen on $TAILCUT_HTTP, and $TAILCUT_FRONTENDS lists the frontends.
     #[arg(long, value_name = "COMMAND", requires = "client")]
     proxy: Option<String>,
+    /// Another build of tailcut for the servers, frontends and proxies to run, such as the last
+    /// release [default: this one].
+    #[arg(long, value_name = "PROGRAM")]
+    nodes: Option<PathBuf>,
     #[command(flatten)]
     bundles: BundleArgs,
     /// Images to send: a folder of photos or of IDX files [default: the demo's, or synthetic ones
@@ -55,7 +59,7 @@ pub struct Args {
     rolling_restart: bool,
     /// Plays the workload on another serving system, which this shell command runs. See
     /// docs/benchmarking.md.
-    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["policy", "client", "rolling_restart", "parts"])]
+    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["policy", "client", "rolling_restart", "parts", "nodes"])]
     external: Option<String>,
     /// Prints the summary as one JSON object.
     // Gives output that a program can parse. Off, as people read the usual form more easily: use it
@@ -70,8 +74,9 @@ pub fn run(args: Args) -> Result<()> {
     interrupt::catch()?;
     let (workload, text) = args.workload.load()?;
     let split = args.split.resolve(&workload, args.client)?;
+    hardware::prepare_for(&workload)?;
     let bundles = args.bundles.open(&workload)?;
-    let mut images = Images::load(&bundles[0], args.data.as_deref(), args.photos, workload.seed)?;
+    let mut images = Images::load(&bundles[0], args.data.as_deref(), args.photos, &workload)?;
     images.are_stamped = !args.repeat_images.unwrap_or(split.is_some());
 
     let scratch = tempfile::tempdir()?;
@@ -85,6 +90,7 @@ pub fn run(args: Args) -> Result<()> {
         most_rebuilt: args.most_rebuilt,
         client: args.client,
         other_proxy: args.proxy.as_deref(),
+        program: args.nodes.as_deref(),
         bundles: &bundles,
         dir,
         audited: true,

@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<()> {
             eprintln!("warning: no record holds {unplayed}");
         }
         let are_photos = records[0].images.are_photos;
-        let images = Images::load(&bundles[0], args.data.as_deref(), are_photos, workload.seed)?;
+        let images = Images::load(&bundles[0], args.data.as_deref(), are_photos, &workload)?;
         ensure!(
             digest_of(&images) == records[0].images_digest,
             "the run sent other images than these\nhint: pass the `--data` and `--bundle` that it had"

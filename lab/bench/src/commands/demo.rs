@@ -69,8 +69,9 @@ pub fn run(args: Args) -> Result<()> {
             (WORKLOAD.parse()?, WORKLOAD.into())
         }
     };
+    crate::hardware::prepare_for(&workload)?;
     let bundles = BundleArgs { dirs: Vec::from_iter(bundle) }.open(&workload)?;
-    let images = Images::load(&bundles[0], data.as_deref(), data.is_some(), workload.seed)?;
+    let images = Images::load(&bundles[0], data.as_deref(), data.is_some(), &workload)?;
     let images = Images { are_stamped: true, ..images };
     eprintln!(
         "The deadline is {} ms, and servers freeze at random.\n\
@@ -92,6 +93,7 @@ pub fn run(args: Args) -> Result<()> {
             audited: true,
             client: tailcut_workload::Client::Stock,
             other_proxy: None,
+            program: None,
             rolling_restart: false,
             split: None,
         };

@@ -60,6 +60,12 @@ pub fn run(args: Args) -> Result<()> {
     let mut workload =
         args.workload.as_ref().map_or_else(|| SMALL_FLEET.parse(), Workload::load)?;
     workload.rollouts.clear();
+    workload.faults.clear();
+    workload.traffic.streams.clear();
+    if workload.needs_network() || workload.fleet.tls {
+        eprintln!("note: this fleet is on loopback, without `[network]` or `fleet.tls`");
+        (workload.network, workload.fleet.tls) = Default::default();
+    }
     workload.deadline_ms = args.deadline_ms.map_or(workload.deadline_ms, Into::into);
     let scratch = tempfile::tempdir()?;
     let open = |path: &PathBuf| {
@@ -119,6 +125,7 @@ pub fn run(args: Args) -> Result<()> {
         audited: false,
         client: tailcut_workload::Client::Stock,
         other_proxy: None,
+        program: None,
         rolling_restart: false,
         split: None,
     };

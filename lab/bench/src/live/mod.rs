@@ -61,7 +61,7 @@ pub fn run(Args { port, open, bundle, data }: Args) -> Result<()> {
         .with_context(|| format!("cannot listen on port {port}; pass another `--port`"))?;
     let mut workload: Workload = WORKLOAD.parse()?;
     let bundles = BundleArgs { dirs: Vec::from_iter(bundle) }.open(&workload)?;
-    let images = Images::load(&bundles[0], data.as_deref(), data.is_some(), workload.seed)?;
+    let images = Images::load(&bundles[0], data.as_deref(), data.is_some(), &workload)?;
     let mut inference = Duration::from_secs_f64(workload.service.median_ms / 1e3);
     if images.are_photos {
         inference = inference_time(&bundles[0], 1)?.wall;
@@ -77,6 +77,7 @@ pub fn run(Args { port, open, bundle, data }: Args) -> Result<()> {
         audited: false,
         client: tailcut_workload::Client::Stock,
         other_proxy: None,
+        program: None,
         rolling_restart: false,
         split: None,
     };

@@ -7,11 +7,10 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Registry, Token};
 use slab::Slab;
-use tailcut_workload::Arrival;
 
 use super::Load;
 use super::balancer::{Balancer, Health};
-use super::connection::{Connection, Task};
+use super::connection::{Attempt, Connection, Retry, Task};
 use super::http::{self, Parsed, Template};
 use crate::record::{Entry, Log, LogWriter, QueryId};
 
@@ -24,8 +23,10 @@ pub struct Clients<'a> {
     /// For each frontend, its free connections.
     idle: Vec<Vec<usize>>,
     balancer: Balancer,
-    /// One for each photo, or one for all tensors.
-    templates: Vec<Template>,
+    /// By stream, one for each photo, or one for all tensors.
+    templates: Vec<Vec<Template>>,
+    /// Each attempt that failed, and the one that is to follow it.
+    retries: Vec<(QueryId, Attempt)>,
     scratch: Vec<u8>,
     log: LogWriter,
     /// Each waiting query holds a file. Past this many the next ones fail at once, as they do in a
@@ -45,8 +46,9 @@ impl<'a> Clients<'a> {
             registry,
             connections: Slab::with_capacity(4096),
             idle: vec![Vec::new(); load.frontends.len()],
-            balancer: Balancer::new(load.frontends.len(), load.workload.deadline()),
+            balancer: Balancer::new(load.frontends.len(), load.workload.longest_deadline()),
             templates: Template::all(load),
+            retries: Vec::new(),
             scratch: vec![0; 16 << 10],
             log,
             most_waiting,
@@ -69,13 +71,12 @@ impl<'a> Clients<'a> {
     }
 
     /// Never waits: with no connection free, it opens one more.
-    pub fn send(
-        &mut self,
-        query: QueryId,
-        Arrival { due, image }: Arrival,
-        now: Duration,
-    ) -> io::Result<()> {
-        self.load.progress.sent.fetch_add(1, Relaxed);
+    pub fn send(&mut self, query: QueryId, attempt: Attempt, now: Duration) -> io::Result<()> {
+        let Attempt { due, image, stream, retry } = attempt;
+        match retry {
+            Some(Retry { of, .. }) => self.log.push(Entry::Retry { query, of }),
+            None => _ = self.load.progress.sent.fetch_add(1, Relaxed),
+        }
         let first = self.load.first_frontend;
         let frontend = self.balancer.choose(query.home as usize - first, now);
         let frontend = frontend.filter(|_| self.waiting() < self.most_waiting);
@@ -84,15 +85,16 @@ impl<'a> Clients<'a> {
             due,
             at: now,
             image,
+            stream,
             frontend: frontend.map(|index| (first + index) as u32),
         });
         match frontend {
             Some(frontend) => {
                 self.balancer.sent(frontend, now);
                 let free = self.idle[frontend].pop();
-                self.begin(frontend, free, Task::Query { query, due, image }, now)?;
+                self.begin(frontend, free, Task::Query { query, attempt }, now)?;
             }
-            None => _ = self.load.progress.missed.fetch_add(1, Relaxed),
+            None => self.retry_or_give_up(query, attempt, now),
         }
         while let Some(frontend) = self.balancer.poll_probe() {
             self.begin(frontend, None, Task::Probe, now)?;
@@ -128,10 +130,12 @@ impl<'a> Clients<'a> {
         match connection.task {
             Task::Idle { .. } => Ok(()),
             Task::Probe => connection.write(http::PROBE, &[]),
-            Task::Query { query, image, .. } => {
-                let (image, count) = (image as usize, self.templates.len());
-                let template = &mut self.templates[image % count];
-                let (head, rest) = template.for_query(query, &self.load.images.each[image]);
+            Task::Query { query, attempt: Attempt { image, stream, retry, .. } } => {
+                let templates = &mut self.templates[usize::from(stream)];
+                let (image, count) = (image as usize, templates.len());
+                let stamp = retry.map_or(query, |retry| retry.first);
+                let (head, rest) =
+                    templates[image % count].for_query(query, stamp, &self.load.images.each[image]);
                 connection.write(head, rest)
             }
         }
@@ -173,8 +177,10 @@ impl<'a> Clients<'a> {
                 }
             };
             self.log.push(Entry::Received { query, at: now, response });
-            if let Task::Query { due, .. } = task {
-                if response.status != 200 || now > due + self.load.workload.deadline() {
+            if let Task::Query { attempt, .. } = task {
+                if response.status != 200 {
+                    self.retry_or_give_up(query, attempt, now);
+                } else if now > attempt.due + self.load.workload.deadline_of(attempt.stream) {
                     self.load.progress.missed.fetch_add(1, Relaxed);
                 }
                 self.balancer.ended(frontend, now);
@@ -207,12 +213,29 @@ impl<'a> Clients<'a> {
         match task {
             Task::Idle { .. } => {}
             Task::Probe => self.balancer.probed(frontend, Health::Dead, now),
-            Task::Query { query, .. } => {
+            Task::Query { query, attempt } => {
                 self.log.push(Entry::Broken { query, at: now });
-                self.load.progress.missed.fetch_add(1, Relaxed);
+                self.retry_or_give_up(query, attempt, now);
                 self.balancer.ended(frontend, now);
             }
         }
+    }
+
+    fn retry_or_give_up(&mut self, failed: QueryId, attempt: Attempt, now: Duration) {
+        let traffic = &self.load.workload.traffic;
+        let (first, number) = attempt.retry.map_or((failed, 1), |it| (it.first, it.number + 1));
+        if number > traffic.retries {
+            self.load.progress.missed.fetch_add(1, Relaxed);
+            return;
+        }
+        let due = now + Duration::from_secs_f64(traffic.retry_after_ms / 1e3);
+        let retry = Some(Retry { of: failed, first, number });
+        self.retries.push((failed, Attempt { due, retry, ..attempt }));
+    }
+
+    /// An attempt that has failed, and its retry, which the caller is to send when it is due.
+    pub fn poll_retry(&mut self) -> Option<(QueryId, Attempt)> {
+        self.retries.pop()
     }
 
     pub fn waiting(&self) -> usize {

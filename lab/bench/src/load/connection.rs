@@ -7,9 +7,28 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use crate::record::QueryId;
+
+/// One sending of a query. They sort by when they are due.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Attempt {
+    pub due: Duration,
+    pub image: u32,
+    pub stream: u16,
+    pub retry: Option<Retry>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Retry {
+    /// The attempt that failed.
+    pub of: QueryId,
+    /// The query's first attempt, whose stamp every retry's image has too.
+    pub first: QueryId,
+    /// From 1.
+    pub number: u8,
+}
 
 #[derive(Clone, Copy)]
 pub enum Task {
@@ -19,8 +38,7 @@ pub enum Task {
     },
     Query {
         query: QueryId,
-        due: Duration,
-        image: u32,
+        attempt: Attempt,
     },
     Probe,
 }
@@ -34,12 +52,19 @@ pub struct Connection {
     written: usize,
 }
 
+/// Finds out about a connection whose end was lost in a black hole, and outlasts any hole.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(10))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(127);
+
 /// BBR paces what is sent, and now and then holds the end of a photo back for 60 ms, which would
 /// count against the system under test. Any user may choose Reno, which does not pace.
 fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_tcp_congestion(b"reno")?;
     socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&KEEPALIVE)?;
     match socket.connect(&address.into()) {
         Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
         _ => Ok(TcpStream::from_std(socket.into())),

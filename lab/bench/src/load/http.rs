@@ -2,7 +2,7 @@
 //!
 //! A general client would allocate for every request and decide by itself when to connect.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
@@ -13,29 +13,29 @@ use tailcut_bundle::Manifest;
 use super::Load;
 use crate::record::{LinkTraffic, QueryId, Response};
 use crate::stamp::Stamp;
+use crate::tenants::token_of;
 
 pub const PROBE: &[u8] = b"GET /v2/health/ready HTTP/1.1\r\nhost: tailcut\r\n\r\n";
+/// The path that [`PROBE`] asks for.
+pub const READY: &str = "/v2/health/ready";
 
-/// Asks a frontend whether it is ready, and waits up to a second to hear.
-pub fn is_ready(address: SocketAddr) -> bool {
-    let ask = || {
-        let mut stream = TcpStream::connect(address)?;
-        stream.set_read_timeout(Some(Duration::from_secs(1)))?;
-        stream.write_all(PROBE)?;
-        let mut start = [0; 12];
-        stream.read_exact(&mut start).map(|()| &start == b"HTTP/1.1 200")
-    };
-    ask().unwrap_or(false)
+/// The whole response, if it comes within a second.
+fn get(address: SocketAddr, path: &str) -> Option<String> {
+    let patience = Duration::from_secs(1);
+    let mut stream = TcpStream::connect_timeout(&address, patience).ok()?;
+    stream.set_read_timeout(Some(patience)).ok()?;
+    let request = format!("GET {path} HTTP/1.1\r\nhost: tailcut\r\nconnection: close\r\n\r\n");
+    stream.write_all(request.as_bytes()).ok()?;
+    std::io::read_to_string(stream).ok()
+}
+
+pub fn is_ready(address: SocketAddr, path: &str) -> bool {
+    get(address, path).is_some_and(|response| response.starts_with("HTTP/1.1 200"))
 }
 
 /// Reads two of a frontend's metrics, if it answers within a second.
 pub fn link_traffic(address: SocketAddr) -> Option<LinkTraffic> {
-    let (mut stream, mut text) = (TcpStream::connect(address).ok()?, String::new());
-    stream.set_read_timeout(Some(Duration::from_secs(1))).ok()?;
-    stream
-        .write_all(b"GET /metrics HTTP/1.1\r\nhost: tailcut\r\nconnection: close\r\n\r\n")
-        .ok()?;
-    stream.read_to_string(&mut text).ok()?;
+    let text = get(address, "/metrics")?;
     let total = |name: &str| {
         let series = text.lines().filter(|line| line.starts_with(name));
         series.filter_map(|line| line.rsplit(' ').next()?.parse().ok()).reduce(|a: u64, b| a + b)
@@ -58,20 +58,32 @@ pub struct Template {
 }
 
 impl Template {
-    pub fn all(load: &Load) -> Vec<Self> {
-        let Load { manifest, images, .. } = load;
+    /// By stream.
+    pub fn all(load: &Load) -> Vec<Vec<Self>> {
+        let streams = load.workload.traffic.streams.len().max(1) as u16;
+        (0..streams).map(|stream| Self::of_stream(load, stream)).collect()
+    }
+
+    fn of_stream(load: &Load, stream: u16) -> Vec<Self> {
+        let Load { workload, manifest, images, .. } = load;
+        let named = workload.traffic.streams.get(usize::from(stream));
+        let token = named.and_then(|it| it.tenant.as_deref()).map(token_of);
+        let headers = token.map(|it| format!("authorization: Bearer {it}\r\n")).unwrap_or_default();
+        // Without a `timeout`, the time spent on decoding would be added to the deadline.
+        let parameters = match images.are_photos || named.is_some() {
+            true => json!({"timeout": workload.deadline_of(stream).as_micros() as u64}),
+            false => json!({}),
+        };
         let mut stamps = images.stamps(manifest);
         if !images.are_photos {
             let ([a, b, c], bytes) = (manifest.input.shape, manifest.input.row_bytes());
             let tensor = json!({"datatype": manifest.input.datatype.name(), "shape": [1, a, b, c]});
-            let template = Self::new(manifest, tensor, json!({}), &[], bytes);
+            let template = Self::new(manifest, &headers, tensor, parameters, &[], bytes);
             return vec![template.stamped(stamps.remove(0), &vec![0; bytes])];
         }
-        // Without a `timeout`, the time spent on decoding would be added to the deadline.
-        let timeout = json!({"timeout": load.workload.deadline().as_micros() as u64});
         let template = |bytes: usize| {
             let (tensor, length) = (json!({"datatype": "BYTES", "shape": [1]}), bytes as u32);
-            Self::new(manifest, tensor, timeout.clone(), &length.to_le_bytes(), bytes)
+            Self::new(manifest, &headers, tensor, parameters.clone(), &length.to_le_bytes(), bytes)
         };
         let photos = images.each.iter().zip(stamps);
         photos.map(|(photo, stamp)| template(photo.len()).stamped(stamp, photo)).collect()
@@ -86,6 +98,7 @@ impl Template {
     /// The tensor's data is `prefix`, and then an image of this many `bytes`.
     fn new(
         manifest: &Manifest,
+        headers: &str,
         mut tensor: Value,
         mut parameters: Value,
         prefix: &[u8],
@@ -98,7 +111,7 @@ impl Template {
         let header = json!({"id": placeholder, "inputs": [tensor], "parameters": parameters});
         let header = header.to_string();
         let text = format!(
-            "POST /v2/models/{}/infer HTTP/1.1\r\nhost: tailcut\r\ncontent-length: {}\r\n\
+            "POST /v2/models/{}/infer HTTP/1.1\r\nhost: tailcut\r\n{headers}content-length: {}\r\n\
              inference-header-content-length: {}\r\n\r\n{header}",
             manifest.model,
             header.len() + bytes,
@@ -112,12 +125,17 @@ impl Template {
         self.stamp.as_ref().map_or(0, Stamp::bytes)
     }
 
-    /// The whole request, in two parts.
-    pub fn for_query<'a>(&'a mut self, query: QueryId, image: &'a [u8]) -> (&'a [u8], &'a [u8]) {
+    /// The whole request, in two parts. Its image is stamped with `stamp_id`.
+    pub fn for_query<'a>(
+        &'a mut self,
+        query: QueryId,
+        stamp_id: QueryId,
+        image: &'a [u8],
+    ) -> (&'a [u8], &'a [u8]) {
         write!(&mut self.bytes[self.id_at..], "{query}").expect("ids have one length");
         if let Some(stamp) = &self.stamp {
             let stamp_at = self.bytes.len() - stamp.bytes();
-            stamp.apply(query, &mut self.bytes[stamp_at..]);
+            stamp.apply(stamp_id, &mut self.bytes[stamp_at..]);
         }
         (&self.bytes, &image[self.stamped_bytes()..])
     }

@@ -22,15 +22,13 @@ use rustix::process::{Resource, getrlimit};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tailcut_bundle::Manifest;
 use tailcut_workload::{Arrival, Arrivals, Workload};
-use thread_priority::{
-    RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy,
-    set_thread_priority_and_policy, thread_native_id,
-};
 
 use self::clients::Clients;
-pub use self::http::{is_ready, link_traffic};
+use self::connection::Attempt;
+pub use self::http::{READY, is_ready, link_traffic};
 use crate::assets::Images;
 use crate::interrupt;
+use crate::machine::run_before_the_fleet;
 use crate::record::{Log, LogWriter, QueryId};
 
 /// Keeps a thread mostly idle, since whatever it waits for counts against the fleet.
@@ -94,13 +92,6 @@ impl Load<'_> {
     }
 }
 
-/// Real clients have machines of their own. Here they would wait milliseconds for a core behind the
-/// very nodes that they wake. Without the right to jump that queue, the lag in the summary shows it.
-fn run_before_the_fleet() {
-    let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
-    let _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, policy);
-}
-
 fn file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16)
 }
@@ -110,7 +101,8 @@ fn since(start: Instant) -> Duration {
     Duration::from_micros(start.elapsed().as_nanos().div_ceil(1000) as u64)
 }
 
-struct Stream {
+/// The clients of one frontend.
+struct Home {
     arrivals: Arrivals,
     next: QueryId,
 }
@@ -121,9 +113,9 @@ pub struct Player<'a> {
     poll: Poll,
     timer: OwnedFd,
     clients: Clients<'a>,
-    streams: Vec<Stream>,
-    /// Each stream's next arrival, as due time, stream and image.
-    upcoming: BinaryHeap<Reverse<(Duration, usize, u32)>>,
+    homes: Vec<Home>,
+    /// Each home's next arrival, and every retry that waits, with its home.
+    upcoming: BinaryHeap<Reverse<(Attempt, usize)>>,
 }
 
 impl<'a> Player<'a> {
@@ -134,43 +126,58 @@ impl<'a> Player<'a> {
         // The kernel takes milliseconds to grow a threaded process's table of files. Have it do so now.
         rustix::io::fcntl_dupfd_cloexec(&timer, file_limit() as i32 - 1)?;
 
-        let stream = |&home| Stream {
+        let clients_of = |&home| Home {
             arrivals: load.workload.arrivals(home, load.images.each.len()),
             next: QueryId { home: home as u32, number: 0 },
         };
-        let streams: Vec<_> = homes.iter().map(stream).collect();
-        let queries: usize = streams.iter().map(|stream| stream.arrivals.clone().count()).sum();
+        let each: Vec<_> = homes.iter().map(clients_of).collect();
+        let queries: usize = each.iter().map(|home| home.arrivals.clone().count()).sum();
+        let attempts = queries * (1 + usize::from(load.workload.traffic.retries));
         let log = LogWriter::with_room(
-            queries * (LOG_BYTES_PER_QUERY + 4 * load.manifest.output.classes),
+            attempts * (LOG_BYTES_PER_QUERY + 4 * load.manifest.output.classes),
         );
 
         let mut clients = Clients::new(load, poll.registry().try_clone()?, log, most_waiting);
         homes.iter().try_for_each(|&home| {
             clients.open_pool(home - load.first_frontend, load.pool_size(home))
         })?;
-        let mut player = Self { load, poll, timer, clients, streams, upcoming: BinaryHeap::new() };
-        (0..homes.len()).for_each(|stream| player.queue_next(stream));
+        let mut player =
+            Self { load, poll, timer, clients, homes: each, upcoming: BinaryHeap::new() };
+        (0..homes.len()).for_each(|home| player.queue_next(home));
         Ok(player)
     }
 
-    fn queue_next(&mut self, stream: usize) {
-        let next = self.streams[stream].arrivals.next();
-        self.upcoming.extend(next.map(|Arrival { due, image }| Reverse((due, stream, image))));
+    fn queue_next(&mut self, home: usize) {
+        let Some(Arrival { due, image, stream }) = self.homes[home].arrivals.next() else { return };
+        let image = self.load.images.choose(stream, image);
+        self.upcoming.push(Reverse((Attempt { due, image, stream, retry: None }, home)));
+    }
+
+    fn queue_retries(&mut self) {
+        while let Some((failed, retry)) = self.clients.poll_retry() {
+            let home = self.homes.iter().position(|home| home.next.home == failed.home);
+            self.upcoming.push(Reverse((retry, home.expect("we sent it"))));
+        }
     }
 
     /// Plays to the end of a run that begins at `start`, and waits for the last responses.
     pub fn play(mut self, start: Instant) -> io::Result<Log> {
         run_before_the_fleet();
-        let give_up = self.load.workload.end() + self.load.workload.deadline() + DRAIN_LIMIT;
+        let workload = self.load.workload;
+        // After a black hole, TCP may wait as long again before it next sends.
+        let backoff = if workload.needs_network() { workload.end() } else { Duration::ZERO };
+        let patience = workload.longest_deadline() + DRAIN_LIMIT + backoff;
+        let mut last_due = workload.end();
         let mut events = Events::with_capacity(256);
         let (mut armed_for, mut busy_at) = (None, Duration::ZERO);
         while !self.load.progress.stop.load(Relaxed) {
             let now = start.elapsed();
-            let due = self.upcoming.peek().map(|&Reverse((due, ..))| due);
+            let due = self.upcoming.peek().map(|Reverse((attempt, _))| attempt.due);
+            last_due = last_due.max(due.unwrap_or_default());
             if due.is_some() || self.clients.waiting() > 0 {
                 busy_at = now;
             }
-            if (due.is_none() && now > give_up) || now > busy_at + LINGER {
+            if (due.is_none() && now > last_due + patience) || now > busy_at + LINGER {
                 break;
             }
             if let Some(due) = due.filter(|&due| armed_for != Some(due)) {
@@ -186,6 +193,7 @@ impl<'a> Player<'a> {
                 self.clients.handle(event, since(start));
             }
             self.send_due(start)?;
+            self.queue_retries();
         }
         Ok(self.clients.finish())
     }
@@ -202,13 +210,15 @@ impl<'a> Player<'a> {
     fn send_due(&mut self, start: Instant) -> io::Result<()> {
         // What falls due meanwhile waits its turn, so that responses are read however far behind we are.
         let until = Instant::now();
-        while let Some(&Reverse((due, stream, image))) = self.upcoming.peek()
-            && start + due <= until
+        while let Some(&Reverse((attempt, home))) = self.upcoming.peek()
+            && start + attempt.due <= until
         {
             self.upcoming.pop();
-            self.clients.send(self.streams[stream].next, Arrival { due, image }, since(start))?;
-            self.streams[stream].next.number += 1;
-            self.queue_next(stream);
+            self.clients.send(self.homes[home].next, attempt, since(start))?;
+            self.homes[home].next.number += 1;
+            if attempt.retry.is_none() {
+                self.queue_next(home);
+            }
         }
         Ok(())
     }

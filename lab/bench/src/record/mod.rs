@@ -19,7 +19,7 @@ pub use crate::query_id::QueryId;
 use crate::split::Part;
 
 /// A record file is this line, then a [`Saved`] in postcard's encoding, under zstd.
-const MAGIC: &[u8] = b"tailcut record 10\n";
+const MAGIC: &[u8] = b"tailcut record 11\n";
 
 /// One host's part of a run. Its times count from the run's start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,6 +57,29 @@ pub struct Record {
     pub machine: Ticks,
     /// From each frontend and proxy that was there at the end.
     pub traffic: Vec<LinkTraffic>,
+    pub packets: Packets,
+}
+
+/// What became of the packets between nodes, if the workload has a network. Cuts are left out.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Packets {
+    pub sent: u64,
+    pub lost: u64,
+    /// Dropped by a capped link whose queue was full.
+    pub overflowed: u64,
+    /// How long after they were due they were handed over, added up.
+    pub lag: Duration,
+}
+
+impl Packets {
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            sent: self.sent + other.sent,
+            lost: self.lost + other.lost,
+            overflowed: self.overflowed + other.overflowed,
+            lag: self.lag + other.lag,
+        }
+    }
 }
 
 /// What one frontend or proxy has counted since it started.
@@ -117,7 +140,7 @@ impl Record {
             let logs = self.logs.iter().map(|log| packing::pack(log, &workload, count));
             // Every host has the same images, and they would be half of each one's record.
             let each = if self.parts.is_empty() { self.images.each.clone() } else { Vec::new() };
-            let images = Images { each, ..self.images };
+            let images = Images { each, ..self.images.clone() };
             let saved = Saved {
                 record: Self { images, logs: Vec::new(), ..self.clone() },
                 logs: logs.collect::<Result<_>>()?,
@@ -167,7 +190,16 @@ pub fn digest_of(images: &Images) -> [u8; 32] {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Entry<'a> {
     /// `frontend` is `None` if the client had nowhere to send it.
-    Sent { query: QueryId, due: Duration, at: Duration, image: u32, frontend: Option<u32> },
+    Sent {
+        query: QueryId,
+        due: Duration,
+        at: Duration,
+        image: u32,
+        stream: u16,
+        frontend: Option<u32>,
+    },
+    /// The `query` that is sent next is another attempt at `of`.
+    Retry { query: QueryId, of: QueryId },
     /// A response, on the connection that last carried `query`.
     Received {
         query: QueryId,

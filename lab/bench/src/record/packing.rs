@@ -22,6 +22,7 @@ pub struct Packed {
     // Of each query sent.
     due_errors_ns: Vec<i64>,
     image_errors: Vec<u32>,
+    stream_errors: Vec<u16>,
     lags_us: Vec<i64>,
     detours: Vec<Option<u32>>,
     // Of each response.
@@ -72,7 +73,7 @@ impl<'a> Guesses<'a> {
     }
 
     fn next_arrival(&mut self, home: u32) -> Arrival {
-        let none = Arrival { due: Duration::ZERO, image: 0 };
+        let none = Arrival { due: Duration::ZERO, image: 0, stream: 0 };
         let arrival = self.home(home).arrivals.next().unwrap_or(none);
         self.sum_of_images += u64::from(arrival.image);
         arrival
@@ -90,7 +91,7 @@ pub fn pack(log: &Log, workload: &Workload, images: usize) -> Result<Packed> {
     let mut places = FxHashMap::default();
     for entry in log.entries() {
         match entry? {
-            Entry::Sent { query, due, at, image, frontend } => {
+            Entry::Sent { query, due, at, image, stream, frontend } => {
                 let guess = guesses.next_arrival(query.home);
                 let sent = guesses.sent(query.home);
                 ensure!(sent.len() == query.number as usize, "query {query} is out of order");
@@ -99,6 +100,7 @@ pub fn pack(log: &Log, workload: &Workload, images: usize) -> Result<Packed> {
                 packed.homes.push(query.home);
                 packed.due_errors_ns.push(due.as_nanos() as i64 - guess.due.as_nanos() as i64);
                 packed.image_errors.push(image ^ guess.image);
+                packed.stream_errors.push(stream ^ guess.stream);
                 packed.lags_us.push(micros(at) - micros(due));
                 packed.detours.push(frontend.map(|frontend| frontend ^ query.home));
             }
@@ -152,10 +154,11 @@ fn replay(packed: &Packed, guesses: &mut Guesses) -> Option<Log> {
                 let due = Duration::from_nanos(due_ns.try_into().ok()?);
                 let at = from_micros(micros(due) + packed.lags_us.get(row)?)?;
                 let image = guess.image ^ packed.image_errors.get(row)?;
+                let stream = guess.stream ^ packed.stream_errors.get(row)?;
                 let frontend = packed.detours.get(row)?.map(|detour| detour ^ home);
                 let query = QueryId { home, number: guesses.sent(home).len() as u32 };
                 guesses.sent(home).push(image);
-                log.push(Entry::Sent { query, due, at, image, frontend });
+                log.push(Entry::Sent { query, due, at, image, stream, frontend });
             }
             Kind::Received => {
                 let (home, row) = (homes.next()?, responses.next()?);
@@ -206,11 +209,11 @@ mod tests {
     fn a_log_comes_back_byte_for_byte_however_odd() {
         let workload: Workload = WORKLOAD.parse().unwrap();
         let mut log = LogWriter::default();
-        for (number, Arrival { due, image }) in (0..).zip(workload.arrivals(1, 20)) {
+        for (number, Arrival { due, image, .. }) in (0..).zip(workload.arrivals(1, 20)) {
             let (query, at) = (QueryId { home: 1, number }, from_micros(micros(due) + 7).unwrap());
             let image = if number % 11 == 0 { 3 } else { image };
             let frontend = [Some(1), Some(0), None][number as usize % 3];
-            log.push(Entry::Sent { query, due, at, image, frontend });
+            log.push(Entry::Sent { query, due, at, image, stream: number as u16 % 2, frontend });
 
             let query = QueryId { number: number.saturating_sub(number % 4), ..query };
             let (id, scores) = (query.to_string(), [image as u8, u8::from(number % 7 == 0)]);
@@ -219,6 +222,7 @@ mod tests {
             log.push(Entry::Received { query, at, response });
             if number % 13 == 0 {
                 log.push(Entry::Broken { query, at });
+                log.push(Entry::Retry { query, of: query });
                 log.push(Entry::Stray { frontend: 0, bytes: b"junk" });
             }
         }
