@@ -24,7 +24,9 @@ fn assert_near(value: f64, expected: f64, share: f64) {
 
 #[test]
 fn every_shipped_workload_loads() {
-    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap();
+    let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
+    let folders = [root.to_owned(), format!("{root}/goals")];
+    let files = folders.iter().flat_map(|folder| std::fs::read_dir(folder).unwrap());
     for path in files.map(|file| file.unwrap().path()) {
         if path.extension().is_some_and(|extension| extension == "toml") {
             let workload = Workload::load(&path).unwrap();
@@ -66,6 +68,13 @@ fn errors_name_the_key() {
         (BASE.replace("[[0, 2000]]", "[[5, 1], [2, 1]]"), "traffic.qps"),
         (BASE.replace("sigma = 0.1", "sigma = 0.1\ncrowding = 2"), "service.crowding"),
         (with("kind = 'melt'"), "kind"),
+        (with("kind = 'link', target = 'server', at_s = 1"), "faults[0].loss"),
+        (with("kind = 'vanish', target = 'frontend', at_s = 1"), "faults[0].target"),
+        (format!("{BASE}[network]\nloss = 1"), "network.loss"),
+        (
+            format!("{BASE}streams = [{{ name = 'a', tenant = 'a' }}, {{ name = 'b' }}]"),
+            "[1].tenant",
+        ),
         (with("kind = 'pause', target = 'model', at_s = 1"), "faults[0].target"),
         (with("kind = 'kill', at_s = 1"), "faults[0].target"),
         (with("kind = 'kill', target = 'rack', at_s = 1, count = 6"), "faults[0].count"),
@@ -229,6 +238,21 @@ fn overlapping_faults_nest() {
 }
 
 #[test]
+fn a_server_that_vanishes_is_cut_off_before_it_dies() {
+    let events = workload(&fault("kind = 'vanish', target = 'server', at_s = 1, for_s = 2"));
+    assert_eq!(
+        Vec::from_iter(events.fault_schedule(10, 0).iter().map(|event| event.change)),
+        [
+            Change::Cut,
+            Change::Kill,
+            Change::Replace,
+            Change::Reconnect,
+            Change::Restart { wipe: true }
+        ]
+    );
+}
+
+#[test]
 fn a_missed_query_is_infinitely_slow() {
     let workload = workload("");
     let (ms, second) = (Duration::from_millis, Duration::from_secs);
@@ -255,6 +279,7 @@ fn a_missed_query_is_infinitely_slow() {
         "refusal_p50_ms": 1.0, "refusal_p99_ms": 1.0, "work": 1.25, "cost": 1.0625,
         "cross_zone": 0.0, "servers": 10, "rollouts_finished": 0, "rebuilt": 0.001,
         "missed_by": { "socket": 2, "no_room": 2 },
+        "retries": 0, "first_try_missed": 0.004, "streams": {},
     });
     assert_eq!(summary, expected);
 }
