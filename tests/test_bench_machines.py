@@ -74,13 +74,22 @@ def test_without_the_right_to_make_a_network_bench_says_so(tmp_path):
     assert "either root or user namespaces" in result.stderr
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="every other test here shows this")
+def test_a_user_namespace_stands_in_for_root(tmp_path):
+    bench = [TAILCUT, "bench", workload(tmp_path, duration_s=0.1), "--set=network.loss=0.01"]
+    powerless = ["setpriv", "--bounding-set=-all,+setfcap", "--inh-caps=-all"]
+    result = subprocess.run([*powerless, *bench, "--json"], capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    assert json.loads(result.stdout)["network"]["packets"] > 0
+
+
 def test_black_holes_and_loss_break_no_promise_behind_proxies_with_tls(tmp_path):
     keys = ["fleet.tls=true", "network.round_trip_ms=2", "network.loss=0.01"]
     file, out = workload(tmp_path, EVERY_FAULT), tmp_path / "out"
     flags = [f"--set={key}" for key in keys]
     summary = checked("bench", file, "--client=tailcut", "--out", out, *flags)
     assert summary["broken"] == 0 < summary["exact"]
-    # Loopback's 784 bytes of pixels are counted before TLS.
+    # The frontends' metrics are read though their HTTP ports take only TLS.
     assert summary["bytes_per_query"] > 784 / 2
     assert checked("check", out / "record.bin") == summary
 

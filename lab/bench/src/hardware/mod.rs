@@ -22,7 +22,7 @@ use self::starve::Starved;
 use self::switch::{Port, Switch};
 use crate::record::Packets;
 
-/// Call this before the process has a second thread. Afterwards it may have no network but its own.
+/// Call this first, since it may start the program again. Afterwards this thread may have no network.
 pub fn prepare_for(workload: &Workload) -> Result<()> {
     if workload.needs_network() { namespace::claim_rights().context(CANNOT) } else { Ok(()) }
 }

@@ -8,13 +8,13 @@ use std::io::Write;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::ioctl::{IntegerSetter, Opcode, Updater, ioctl, opcode};
-use rustix::process::{getgid, getuid};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 pub const CANNOT: &str = "cannot make the network that this workload's `[network]`, `link` or `vanish` needs\n\
@@ -24,25 +24,31 @@ pub const CANNOT: &str = "cannot make the network that this workload's `[network
 pub const RUNNER: Ipv4Addr = Ipv4Addr::new(127, 0, 128, 1);
 const DEVICE: &str = "wire";
 
-/// Gains the right to make namespaces, if this process lacks it. Call it before any thread starts.
+/// If this process may not make namespaces, it starts again in a user namespace, where it may. One
+/// that has threads cannot enter that in any other way.
 pub fn claim_rights() -> Result<()> {
-    let (user, group) = (getuid().as_raw(), getgid().as_raw());
-    match unshare(UnshareFlags::NEWNET) {
-        Err(Errno::PERM) => unshare(UnshareFlags::NEWUSER | UnshareFlags::NEWNET)?,
-        done => return Ok(done?),
+    if leave_network() != Err(Errno::PERM) {
+        return Ok(());
     }
-    fs::write("/proc/self/setgroups", "deny")?;
-    fs::write("/proc/self/uid_map", format!("0 {user} 1"))?;
-    Ok(fs::write("/proc/self/gid_map", format!("0 {group} 1"))?)
+    let as_root = || {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-root-user", "--"]);
+        unshare
+    };
+    let trial =
+        as_root().args(["unshare", "--net", "true"]).output().context("cannot run `unshare`")?;
+    ensure!(trial.status.success(), "{}", String::from_utf8_lossy(&trial.stderr).trim_end());
+    Err(as_root().arg(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
 }
 
+/// Moves this thread into a new, empty namespace.
 #[expect(
     unsafe_code,
     reason = "rustix has no safe form, since one flag can invalidate descriptors"
 )]
-fn unshare(flags: UnshareFlags) -> rustix::io::Result<()> {
-    // SAFETY: no caller passes that flag, `FILES`.
-    unsafe { unshare_unsafe(flags) }
+fn leave_network() -> rustix::io::Result<()> {
+    // SAFETY: that flag is `FILES`.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNET) }
 }
 
 pub struct Namespace(File);
@@ -51,7 +57,7 @@ impl Namespace {
     /// Moves this thread into a new namespace, and returns that with its device. The runner's keeps
     /// the rest of loopback for itself, since etcd is there.
     pub fn create(address: Ipv4Addr) -> Result<(Self, File)> {
-        unshare(UnshareFlags::NEWNET)?;
+        leave_network()?;
         let device = open_tun().context("cannot use /dev/net/tun")?;
         fs::write("/proc/sys/net/ipv4/conf/all/route_localnet", "1")?;
         let routes = match address {
