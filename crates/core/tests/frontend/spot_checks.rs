@@ -128,10 +128,8 @@ fn servers_with_no_idle_time_are_checked_as_often() {
     assert!((94..=100).contains(&live), "{live}");
 }
 
-/// Each check that yields expires behind a background job, and any other would stop that job.
 #[test]
-#[should_panic(expected = "too few checks ran")]
-fn known_issue_so_are_those_that_run_long_background_jobs() {
+fn servers_that_run_long_background_jobs_are_checked_as_often() {
     let h = &mut Harness::new(Policy::Plain, 5, 5);
     h.load.cores = Some(Cores { reports_changes: false, would_stop: Some(Duration::from_secs(2)) });
     let tries = checks_of_a_slow_model_in(h, false);

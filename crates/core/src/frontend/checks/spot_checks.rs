@@ -8,6 +8,7 @@
 //! can magnify that, as in a near tie. It then magnifies a small change in the input too, so the
 //! second server first runs some [nudged](Code::nudge) copies.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -25,17 +26,11 @@ use crate::{Code, Digest, Role, Time};
 
 /// It is drawn, so that no pattern of inputs goes unchecked, and bounded, so that no run of luck does.
 const JOBS_PER_CHECK: RangeInclusive<u32> = 30..=70;
-/// A check that was dropped is sent again after so many jobs, and so many times.
+/// A check that was dropped is sent again within so many jobs, and so many times.
 const JOBS_TO_REPEAT: u32 = 10;
 const MOST_REPEATS: usize = 200;
-/// Each check makes up for this many jobs.
-const MEAN_GAP: u32 = u32::midpoint(*JOBS_PER_CHECK.start(), *JOBS_PER_CHECK.end());
-/// Checks yield to queries until they are this many jobs behind. Then they catch up while any lane is free.
-const BEHIND: u32 = 2 * MEAN_GAP;
-/// From here on they keep pace on full servers too.
-const FAR_BEHIND: u32 = 6 * MEAN_GAP;
-/// Only then does one stop a job. It gets its turn when that ends, unless that takes seconds.
-const MOST_UNCHECKED: u32 = 1000;
+/// No more of one version's dropped checks than this wait to be sent again.
+const MOST_DROPPED: usize = 4;
 /// To stop a shorter job would cost a query more than to wait for it.
 const WORTH_STOPPING: Duration = Duration::from_millis(5);
 const NUDGES: u64 = 16;
@@ -53,40 +48,26 @@ pub struct SpotChecks<C: Code> {
 /// When one version is next checked, counted in its jobs.
 struct Turn<C: Code> {
     due_in: u32,
-    unchecked: u32,
-    dropped: Option<Case<C>>,
+    dropped: VecDeque<Case<C>>,
 }
 
-impl<C: Code> Turn<C> {
-    /// That of the check which is due on this server, or `None` if it waits for a lull.
-    fn priority<T>(
-        &mut self,
-        cx: &Context<C, T>,
-        (link, bundle): (LinkId, Digest),
-        now: Time,
-    ) -> Option<Priority> {
-        let timing = cx.versions.get(bundle).and_then(|it| it.latency.measured(Role::Model));
-        let takes = timing.map_or(Duration::ZERO, |it| it.turn);
-        let would_stop_a_job = cx.servers.has_job_to_stop(link);
-        if self.unchecked >= MOST_UNCHECKED || takes < WORTH_STOPPING && !would_stop_a_job {
-            self.unchecked = 0;
-            return Some(Priority::LIVE);
-        } else if self.unchecked < BEHIND || would_stop_a_job {
-            return Some(Priority::BACKGROUND);
-        } else if cx.servers.may_be_the_last_lane(link, bundle)
+/// A check has a live query's rights, so background work cannot make checks rarer. Like a slow
+/// model's query it is patient at first, and it never takes a quicker model's last lane.
+fn priority<C: Code, T>(
+    cx: &Context<C, T>,
+    (link, bundle): (LinkId, Digest),
+    is_repeat: bool,
+    now: Time,
+) -> Priority {
+    let timing = cx.versions.get(bundle).and_then(|it| it.latency.measured(Role::Model));
+    let takes = timing.map_or(Duration::ZERO, |it| it.turn);
+    let is_patient = if is_repeat {
+        cx.servers.may_be_the_last_lane(link, bundle)
             && cx.versions.would_hold_up_another((bundle, takes), &cx.servers, now)
-        {
-            // So would its own queries be.
-            return Some(Priority::PATIENT);
-        }
-        self.due_in = self.due_in * JOBS_TO_REPEAT / MEAN_GAP;
-        (self.unchecked >= FAR_BEHIND || cx.servers.has_lane_for(Priority::LIVE, false)).then(
-            || {
-                self.unchecked -= MEAN_GAP;
-                Priority::LIVE
-            },
-        )
-    }
+    } else {
+        takes >= WORTH_STOPPING || cx.servers.has_job_to_stop(link)
+    };
+    if is_patient { Priority::PATIENT } else { Priority::LIVE }
 }
 
 impl<C: Code> SpotChecks<C> {
@@ -106,28 +87,28 @@ impl<C: Code> SpotChecks<C> {
         let bundle = code.digest();
         let turn = self.turns.entry(bundle).or_insert_with(|| Turn {
             due_in: self.rng.random_range(JOBS_PER_CHECK),
-            unchecked: 0,
-            dropped: None,
+            dropped: VecDeque::new(),
         });
-        (turn.due_in, turn.unchecked) = (turn.due_in - 1, turn.unchecked.saturating_add(1));
-        if turn.due_in > 0 {
+        turn.due_in -= 1;
+        let (case, is_repeat) = if turn.due_in == 0 {
+            turn.due_in = self.rng.random_range(JOBS_PER_CHECK);
+            (case(), false)
+        } else if let Some(case) =
+            turn.dropped.pop_front_if(|_| turn.due_in.is_multiple_of(JOBS_TO_REPEAT))
+        {
+            (case, true)
+        } else {
             return;
-        }
-        turn.due_in = self.rng.random_range(JOBS_PER_CHECK);
-        let dropped =
-            turn.dropped.take().filter(|it| cx.servers.witness(it.first().link).is_some());
-        let first = dropped.as_ref().map_or(first, Case::first);
+        };
+        let first = if is_repeat { case.first() } else { first };
         let class = cx.servers.class_to_compare(first, code);
         let (_, peer) = cx.servers.peers(bundle, class, &[first.server], &mut self.rng);
-        match peer.map(|link| (link, turn.priority(cx, (link, bundle), now))) {
-            Some((link, Some(priority))) => {
-                let case = dropped.unwrap_or_else(case);
-                if !code.is_random(case.role) {
-                    self.ask(cx, case, (link, priority), now);
-                }
-            }
-            Some((_, None)) => turn.dropped = dropped,
-            None => turn.unchecked = 0,
+        if let Some(link) = peer
+            && (!is_repeat || cx.servers.witness(first.link).is_some())
+            && !code.is_random(case.role)
+        {
+            let priority = priority(cx, (link, bundle), is_repeat, now);
+            self.ask(cx, case, (link, priority), now);
         }
         self.turns.retain(|&it, _| it == bundle || cx.versions.get(it).is_some());
     }
@@ -156,14 +137,14 @@ impl<C: Code> SpotChecks<C> {
 
     /// A check that waits must not keep a version which no server holds.
     pub fn review<T>(&mut self, cx: &Context<C, T>) {
-        self.turns.retain(|&bundle, it| it.dropped.is_none() || cx.servers.holding(bundle) > 0);
+        self.turns.retain(|&bundle, it| it.dropped.is_empty() || cx.servers.holding(bundle) > 0);
     }
 
     /// Takes any job's output. Returns its case, if one of its two servers is wrong.
     pub(super) fn compare<T>(
         &mut self,
         cx: &mut Context<C, T>,
-        (link, &Flight { job, priority, .. }): (LinkId, &Flight),
+        (link, &Flight { job, .. }): (LinkId, &Flight),
         output: &C::Output,
         now: Time,
     ) -> Option<Case<C>> {
@@ -176,11 +157,6 @@ impl<C: Code> SpotChecks<C> {
             }
         };
         let (code, bundle) = (&case.code, case.code.digest());
-        if priority.yields() {
-            self.turns
-                .entry(bundle)
-                .and_modify(|it| it.unchecked = it.unchecked.saturating_sub(MEAN_GAP));
-        }
         let ((first, theirs), (second, own)) = (&case.answers[0], &case.answers[1]);
         let by = code.distance(theirs, own);
         let tolerate = [first, second].map(|it| by <= it.numerics.tolerance);
@@ -215,10 +191,9 @@ impl<C: Code> SpotChecks<C> {
         let Some(mut case) = nudged.or_else(|| self.pending.remove(&job)) else { return };
         case.answers.truncate(1);
         let Some(turn) = self.turns.get_mut(&case.code.digest()) else { return };
-        turn.due_in = turn.due_in.min(JOBS_TO_REPEAT);
-        if !is_lost && turn.dropped.is_none() && case.asked.len() < MOST_REPEATS {
+        if !is_lost && turn.dropped.len() < MOST_DROPPED && case.asked.len() < MOST_REPEATS {
             case.input = case.code.detach(&case.input);
-            turn.dropped = Some(case);
+            turn.dropped.push_back(case);
         }
     }
 }

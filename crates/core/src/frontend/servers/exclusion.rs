@@ -1,7 +1,6 @@
 //! Servers' numeric classes, and keeping queries from those that their class has contradicted.
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
 use rustc_hash::FxHashSet;
 
 use super::fences::{Culprit, Fences};
@@ -159,7 +158,8 @@ impl Servers {
     }
 
     /// How many more servers of the class serve the bundle, and one of them that is not silent. It is
-    /// drawn from our zone if it can be, whatever its load, so that each is checked as often as another.
+    /// drawn from our zone if it can be, whatever its load. But it stops no job if another need not, and
+    /// otherwise the youngest, so that long background jobs can end.
     pub fn peers(
         &self,
         bundle: Digest,
@@ -169,9 +169,8 @@ impl Servers {
     ) -> (usize, Option<LinkId>) {
         let peers = || self.voters(bundle, class).filter(|it| !but.contains(&it.server_id));
         let healthy = || peers().filter(|it| !it.is_suspect());
-        let near = healthy().filter(|it| it.remote.is_none()).choose(rng);
-        let one = near
-            .or_else(|| healthy().choose(rng))
+        let one = healthy()
+            .min_by_key(|it| (it.remote.is_some(), it.would_stop(), rng.random::<u32>()))
             .or_else(|| peers().find(|it| it.state != State::Silent));
         (peers().count(), one.map(|link| link.id))
     }
