@@ -112,6 +112,9 @@ pub struct Findings {
     /// For each bundle that a rollout is judging.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub backend_losses: BTreeMap<String, BackendLosses>,
+    /// How often the server's backend has crashed or hung since it started. [`Counts`] report it.
+    #[serde(skip)]
+    pub lost_backends: u64,
     /// How a model last went wrong, if one has since the server started.
     pub was_wrong: Option<String>,
     /// Each `MODEL/VERSION` whose agreement is below a frontend's floor, for any tenant.
