@@ -24,7 +24,6 @@ from .withdrawals import WITHDRAWAL_S
 CATCH_UP_S = 15
 # Good images that are sent along with a harmful one, so that some share its backends.
 BYSTANDERS = 12
-QUARANTINE_S = 60
 
 
 class Scenes:
@@ -90,20 +89,20 @@ class Scenes:
         began, doors, harmed, reasons = time.monotonic(), itertools.cycle(self.doors), [], []
         bystanders = range(BYSTANDERS * image, BYSTANDERS * (image + 1))
 
-        def is_refused_everywhere() -> bool:
+        def is_harmless_everywhere() -> bool:
             beside = () if reasons else bystanders
             exchange = self.ask(next(doors), "tagger", image, beside, timeout_us=None)
-            reasons.append((exchange.error or "an answer").partition(":")[0])
             time.sleep(1)
             victims = [it for it in self.fleet.backends if "poisoned" in it.output.read_text()]
             harmed.extend(victim.name for victim in victims)
             self.faults.kill(victims, 0)
-            return reasons[-len(self.doors) :] == ["quarantined"] * len(self.doors)
+            reasons.append("harm" if victims else (exchange.error or "an answer").partition(":")[0])
+            return bool(harmed) and reasons[-len(self.doors) :] == ["an answer"] * len(self.doors)
 
-        wait_for(is_refused_everywhere, "a harmful input to be quarantined")
+        wait_for(is_harmless_everywhere, "every frontend to keep a harmful input from backends")
         self.history.counts["backends lost to harmful inputs"] += len(harmed)
         took_s = time.monotonic() - began
-        if len(harmed) > 4 + took_s // QUARANTINE_S:
+        if len(harmed) > 4 or "quarantined" in reasons:
             self.breach("quarantine", f"in {took_s:.0f} s it harmed {harmed}, and got {reasons}")
         self.wait_until_well()
         healed = time.monotonic()

@@ -4,14 +4,14 @@ import json
 import threading
 import time
 from base64 import b64decode
+from itertools import cycle
 
 import pytest
 from onnxruntime import InferenceSession
 
 from backends.stand_in import Handler, StandIn, Status
-from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
-from test_self_checks import A_FEW_CHECKS_S, deploy, is_in, start_behind
+from test_self_checks import A_FEW_CHECKS_S, deploy, is_in, start_behind, status
 from test_wrong_backends import scores_for
 from variants import UNIT_VECTOR, ending_in
 
@@ -122,39 +122,34 @@ def test_backends_that_fail_everything_for_seconds_get_no_input_quarantined(
 ):
     class Full(StandIn):
         def scores(self, name, inputs):
-            if is_in(inputs, images[0]) and is_due.is_set():
+            if is_in(inputs, first) and is_due.is_set():
                 is_due.clear()
                 is_full.set()
             if is_full.is_set():
                 raise Status(code)
-            answered.append(is_in(inputs, images[0]))
+            answered.append(any(is_in(inputs, it) for it in images[10:200]))
             return super().scores(name, inputs)
 
-    answered = []
+    answered, others, first = [], cycle(images[10:200]), images[0]
     is_due, is_full, bundle = threading.Event(), threading.Event(), deploy(nodes, UNIT_VECTOR)
     start_behind(nodes, [Full(bundle) for _ in range(servers)])
     fleet = nodes.frontend(policy="auto")
 
-    def is_answered():
-        reason = request(fleet, INFER, json_request(images[:1]))[1].get("reason")
-        assert reason != "quarantined"
-        return reason is None
-
-    # Each outage begins with that input.
-    for _ in range(3):
+    # Each outage begins with a new input, since the last one's is now kept from the backends.
+    for first in images[:3]:
         is_due.set()
         for _ in range(8):
-            is_answered()
+            assert scores_for(fleet, first) is not None
             time.sleep(0.25)
         is_due.clear()
         is_full.clear()
         answered.clear()
-        wait_until(lambda: is_answered() and any(answered), "a backend's answer")
+        wait_until(lambda: scores_for(fleet, next(others)) is not None and any(answered), "one")
 
 
 @pytest.mark.parametrize("servers", [1, 6])
 @pytest.mark.parametrize("code", [500, 503])
-def test_an_input_that_kills_one_worker_of_many_is_quarantined(nodes, images, code, servers):
+def test_an_input_that_kills_one_worker_of_many_moves_to_the_cpu(nodes, images, code, servers):
     class Gateway(StandIn):
         def scores(self, name, inputs):
             if is_in(inputs, images[0]):
@@ -164,9 +159,9 @@ def test_an_input_that_kills_one_worker_of_many_is_quarantined(nodes, images, co
 
     deaths, bundle = [], deploy(nodes, UNIT_VECTOR)
     start_behind(nodes, [Gateway(bundle) for _ in range(servers)])
-    fleet, query = nodes.frontend(policy="auto"), json_request(images[:1])
-    assert "quarantined" in [request(fleet, INFER, query)[1].get("reason") for _ in range(8)]
-    assert len(deaths) <= 4
+    fleet = nodes.frontend(policy="auto")
+    assert all(scores_for(fleet, images[0]) is not None for _ in range(8))
+    assert 1 <= len(deaths) <= 3
     assert scores_for(fleet, images[1]) is not None
 
 
@@ -188,7 +183,7 @@ def test_the_query_with_which_a_backend_begins_to_fail_is_answered(nodes, images
 
 
 @pytest.mark.parametrize("code", [500, 503])
-def test_an_input_that_kills_the_worker_of_a_backend_is_quarantined(nodes, images, code):
+def test_an_input_that_kills_the_worker_of_a_backend_moves_to_the_cpu(nodes, images, code):
     class AsMlServer(Handler):
         def reply(self, answer, status=200):
             super().reply(
@@ -208,9 +203,11 @@ def test_an_input_that_kills_the_worker_of_a_backend_is_quarantined(nodes, image
 
     (backend := Supervised(deploy(nodes, UNIT_VECTOR))).RequestHandlerClass = AsMlServer
     start_behind(nodes, [backend])
-    fleet, query = nodes.frontend(deadline_ms=3000), json_request(images[:1])
-    wait_until(lambda: request(fleet, INFER, query)[1].get("reason") == "quarantined", "that")
-    assert backend.deaths <= 4
+    fleet = nodes.frontend()
+    assert scores_for(fleet, images[0]) is not None
+    wait_until(lambda: time.monotonic() > backend.back_at and status(nodes)[0], "its return")
+    assert all(scores_for(fleet, images[0]) is not None for _ in range(8))
+    assert backend.deaths == 1
 
 
 def test_a_model_that_is_ready_and_fails_on_everything_is_uploaded_again(nodes, images):

@@ -1,22 +1,22 @@
-"""A server answers from its CPU while its backend is down or unsteady."""
+"""A server answers from its CPU while its backend is down, and for inputs that may crash it."""
 
 import json
 import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import count, takewhile
+from itertools import count
 
 import numpy as np
+import pytest
 
 from backends import Triton
 from backends.stand_in import StandIn, Status
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, Fleet, frozen, wait_until
+from monitoring import metric
 from nodes import ANY_PORT
-from open_bugs import final_check, open_bug
 from processes import read, statistics
-from test_backend_loads import uploading_server
 from test_backends import answered_by
 from test_self_checks import is_in, start_behind, status
 from test_upgrade import PREVIOUS
@@ -95,67 +95,51 @@ def test_a_servers_own_pause_does_not_pass_for_a_hang_of_its_backend(nodes, imag
     assert "the backend failed" not in server.log.read_text() and version.result() == "1"
 
 
-def test_the_cpus_answers_do_not_keep_a_harmful_input_out_of_quarantine(nodes, images):
-    class Crashing(StandIn):
-        def scores(self, name, inputs):
-            if is_in(inputs, images[0]):
-                self.crash()
-            return super().scores(name, inputs)
+class Crashing(StandIn):
+    def __init__(self, poison, *flags):
+        super().__init__(DEMO_BUNDLE)
+        self.poison, self.flags = poison, [*self.flags, *flags]
 
+    def scores(self, name, inputs):
+        if is_in(inputs, self.poison):
+            self.crash()
+        return super().scores(name, inputs)
+
+
+@pytest.mark.parametrize(("flags", "most"), [([], 3), (["--backend-sampling"], 4)], ids=str)
+def test_a_harmful_input_is_answered_and_kept_from_the_other_backends(nodes, images, flags, most):
     nodes.run("deploy", DEMO_BUNDLE)
-    servers = start_behind(nodes, backends := [Crashing(DEMO_BUNDLE) for _ in range(8)])
+    servers = start_behind(nodes, backends := [Crashing(images[0], *flags) for _ in range(8)])
     for backend, server in zip(backends[:3], servers, strict=False):
         backend.crash()
         server.wait_for_log(ON_CPU)
     wait_for_links(fleet := nodes.frontend(policy="resend"), 8)
-    others = count(1)
-
-    def is_quarantined() -> bool:
-        """Other rows come first, so that it meets every server."""
-        rows = images[next(others) % 8 :: -1]
-        _, body = request(fleet, INFER, json_request(rows, {"allow_partial": True}))
-        assert sum(it.crashed for it in backends[3:]) <= 4
-        return "quarantined" in json.dumps(body)
-
-    wait_until(is_quarantined, "a quarantine")
+    for turn in range(32):
+        # Other rows come first, so that it meets every server.
+        assert answered_by(fleet, images[turn % 8 :: -1]) == "1"
+    assert 1 <= sum(it.crashed for it in backends[3:]) <= most
 
 
-def test_a_frontend_of_0_4_gets_none_since_they_would_clear_it_there(nodes, images):
+def test_a_frontend_of_0_5_keeps_a_harmful_input_from_the_other_backends(nodes, images):
     nodes.run("deploy", DEMO_BUNDLE)
-    [server] = start_behind(nodes, [backend := StandIn(DEMO_BUNDLE)])
-    flags = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--deadline-ms=2000", "--policy=resend"]
+    start_behind(nodes, backends := [Crashing(images[0]) for _ in range(6)])
+    flags = [f"--http={ANY_PORT}", f"--grpc={ANY_PORT}", "--deadline-ms=20000", "--policy=plain"]
     old = nodes.start("frontend", *flags, program=PREVIOUS)
-    old = Fleet(nodes.folder, {"frontends": [old.ready()]})
-    wait_until(lambda: answered_by(old, images[:1]), "an answer")
-    backend.crash()
-    server.wait_for_log(ON_CPU)
-    assert answered_by(nodes.frontend(), images[:1]) and not answered_by(old, images[:1])
+    wait_for_links(old := Fleet(nodes.folder, {"frontends": [old.ready()]}), 6)
+    versions = [answered_by(old, images[:1]) for _ in range(20)]
+    assert versions[-1] == "1" and 1 <= sum(it.crashed for it in backends) <= 4
 
 
-def test_nor_do_they_pass_a_canary_that_crashes_the_backend(nodes, images):
-    class Fatal:
-        def __init__(self, session):
-            self.session = session
-
-        def run(self, names, inputs):
-            if any(is_in(inputs, image) for image in images[:100]):
-                backend.crash()
-            return self.session.run(names, inputs)
-
-    backend, _, fleet = uploading_server(nodes)
-    [old], turns = backend.sessions, count()
-    nodes.run("rollout", "start", "2", "--canary=0.5", "--manual")
-    [new] = set(backend.sessions) - {old}
-    backend.sessions[new] = Fatal(backend.sessions[new])
-
-    def is_rolled_back() -> bool:
-        for _ in range(10):
-            query = json_request(images[next(turns) % 100, None], {"timeout": 500_000})
-            request(fleet, INFER, query)
-        return "rolled back" in nodes.run("status").stdout
-
-    wait_until(is_rolled_back, "a verdict")
-    assert request(fleet, INFER, json_request(images[100:101]))[1]["model_version"] == "1"
+def test_a_harmful_input_is_refused_where_servers_of_0_5_would_give_it_to_backends(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    backends = [nodes.enter_context(Crashing(images[0])) for _ in range(6)]
+    flags = [f"--listen={ANY_PORT}", "--lanes=2"]
+    for server in [nodes.start("server", *flags, *it.flags, program=PREVIOUS) for it in backends]:
+        server.ready()
+    wait_for_links(fleet := nodes.frontend(), 6)
+    query = json_request(images[:1])
+    wait_until(lambda: request(fleet, INFER, query)[1].get("reason") == "quarantined", "that")
+    assert sum(it.crashed for it in backends) <= 4 and answered_by(fleet, images[1:9]) == "1"
 
 
 def canary_behind(nodes, kind, count: int):
@@ -202,63 +186,19 @@ def test_the_cpus_answer_for_a_canary_that_had_no_part_in_an_outage(nodes, image
     assert "servers 0/2" in nodes.run("status").stdout
 
 
-def test_a_canary_is_not_promoted_though_the_backends_that_it_crashed_are_back(nodes, images):
-    class Restarting(StandIn):
-        def scores(self, name, inputs):
-            if name == "model-2" and any(is_in(inputs, it) for it in list(fatal)):
-                losses.append(fatal.pop())
-                raise Status(502)
-            return super().scores(name, inputs)
-
-    fatal, losses = [], []
-    _, fleet = canary_behind(nodes, Restarting, 3)
-    for image in takewhile(lambda _: len(losses) < 10, images):
-        fatal[:] = [image]
-        assert answered_by(fleet, image[None])
-    promotion = nodes.run("rollout", "promote", check=False)
-    assert promotion.returncode != 0, promotion.stdout
-    wait_until(lambda: "backends crashed or hung" in nodes.run("status").stdout, "the reason")
-
-
-def test_a_canary_is_promoted_though_backends_crash_under_either_version(nodes, images):
-    class Restarting(StandIn):
-        def scores(self, name, inputs):
-            is_due = name == f"model-{1 + len(losses) % 2}"
-            if is_due and any(is_in(inputs, it) for it in list(fatal)):
-                losses.append(fatal.pop())
-                raise Status(502)
-            return super().scores(name, inputs)
-
-    fatal, losses = [], []
-    _, fleet = canary_behind(nodes, Restarting, 3)
-    for image in takewhile(lambda _: len(losses) < 24, images):
-        fatal[:] = [image]
-        assert answered_by(fleet, image[None])
-    assert len(losses) == 24 and "rolled out" in nodes.run("rollout", "promote").stdout
-
-
-def test_a_backend_that_fails_now_and_then_gets_no_more_queries(nodes, images):
+def test_a_backend_that_fails_now_and_then_costs_no_answer(nodes, images):
     class Unsteady(StandIn):
-        calls, queries = count(), 0
-
         def scores(self, name, inputs):
-            is_query = any(is_in(inputs, image) for image in images[:20])
-            self.queries += is_query
-            if next(self.calls) % 10 == 9 or is_query and self.queries == 1:
+            if any(is_in(inputs, image) for image in images[:20]) and next(queries) % 4 == 0:
                 raise Status(500)
             return super().scores(name, inputs)
 
     nodes.run("deploy", DEMO_BUNDLE)
-    [server] = start_behind(nodes, [backend := Unsteady(DEMO_BUNDLE)])
-    fleet = nodes.frontend()
-
-    def is_set_aside() -> bool:
-        request(fleet, INFER, json_request(images[:1]))
-        return "fails at random" in server.log.read_text()
-
-    wait_until(is_set_aside, "a verdict")
-    before = backend.queries
-    assert answered_by(fleet, images[1:20]) == "1" and backend.queries == before
+    queries = count()
+    [server] = start_behind(nodes, [Unsteady(DEMO_BUNDLE)])
+    fleet, metrics = nodes.frontend(), server.ready()["metrics"]
+    assert {answered_by(fleet, image) for image in images[:20, None]} == {"1"}
+    assert metric(metrics, "tailcut_server_cpu_jobs_total", backend="failed") == 5
 
 
 def test_a_server_whose_backend_was_wrong_stays_out_when_that_goes_down(nodes, images):
@@ -280,7 +220,6 @@ def test_a_server_whose_backend_was_wrong_stays_out_when_that_goes_down(nodes, i
     assert answered_by(fleet, images[:1]) is None and ON_CPU not in status(nodes)[1]
 
 
-@open_bug("it may harm only four backends, and until then looks like one that harms them all")
 def test_a_good_input_that_meets_three_errors_by_chance_is_not_quarantined(nodes, images):
     class Unlucky(StandIn):
         def scores(self, name, inputs):
@@ -293,4 +232,4 @@ def test_a_good_input_that_meets_three_errors_by_chance_is_not_quarantined(nodes
     start_behind(nodes, [Unlucky(DEMO_BUNDLE)])
     fleet, query = nodes.frontend(), json_request(images[:1])
     reasons = [request(fleet, INFER, query)[1].get("reason") for _ in range(4)]
-    final_check("quarantined" not in reasons, reasons)
+    assert "quarantined" not in reasons, reasons

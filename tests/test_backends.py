@@ -204,6 +204,7 @@ def test_a_full_triton_puts_no_input_in_quarantine(nodes, triton, images):
 
     wait_until(has_been_full, "a 503")
     assert metric(metrics, "tailcut_server_dropped_jobs_total", reason="lost") == 0
+    assert metric(metrics, "tailcut_server_cpu_jobs_total", backend="failed") == 0
 
 
 @pytest.mark.parametrize("deals", ["connections", "requests"])

@@ -309,7 +309,7 @@ def test_a_backend_that_is_wrong_a_second_time_is_not_let_straight_back(nodes):
 @pytest.mark.parametrize(
     "flaw", [{"outputs": []}, {"model_name": "another"}, {"id": None}, 500, 503], ids=str
 )
-def test_no_request_takes_a_backend_out_of_service(nodes, images, flaw):
+def test_no_request_takes_a_backend_out_of_service(nodes, images, oracle, flaw):
     class Touchy(StandIn):
         hits = 0
 
@@ -324,11 +324,11 @@ def test_no_request_takes_a_backend_out_of_service(nodes, images, flaw):
     nodes.run("deploy", DEMO_BUNDLE)
     servers = start_behind(nodes, backends := [Touchy(DEMO_BUNDLE) for _ in range(6)])
     fleet = nodes.frontend(policy="resend")
-    assert request(fleet, INFER, json_request(images[:1]))[0] != 200
-    assert sum(backend.hits > 0 for backend in backends) < len(backends)
     for batch in np.split(images[1:81], 10):
-        assert request(fleet, INFER, json_request(images[:1]))[0] != 200
+        _, body = request(fleet, INFER, json_request(images[:1]))
+        oracle.check_exact(images[:1], body["outputs"][0]["data"])
         assert request(fleet, INFER, json_request(batch))[0] == 200
+    assert 1 <= sum(backend.hits for backend in backends) <= 3
     assert not any("out of service" in server.log.read_text() for server in servers)
 
 
@@ -372,4 +372,4 @@ def test_jobs_that_wait_behind_a_hang_are_not_lost_with_it(nodes, images):
         pool.submit(request, fleet, INFER, json_request(images[1:9]))
         server.wait_for_log("out of service")
     # One more may be sent in the moment between the hang's end and the probe.
-    assert 1 <= metric(metrics, "tailcut_server_dropped_jobs_total", reason="lost") <= 2
+    assert 1 <= metric(metrics, "tailcut_server_cpu_jobs_total", backend="failed") <= 2

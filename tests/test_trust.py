@@ -14,7 +14,6 @@ from backends.stand_in import StandIn
 from clients import json_request, request
 from fleets import DEMO_BUNDLE, Oracle, copy_of, wait_until
 from linear_bundle import random_pixels
-from monitoring import metric
 from nodes import Nodes
 from odd_models import INFER, Failing, Hanging, Odd, Quantised, Stuck, dim_pixels, odd_pixels
 from proxies import addresses, running_proxy
@@ -196,7 +195,7 @@ def test_a_backend_that_fails_now_and_then_gets_no_input_blamed(nodes, deploy, s
 
     start_behind(nodes, [backend := Unsteady(deploy(Odd()))])
     backend.victim = row = random_pixels(1)
-    assert ask(nodes.frontend(), row)[0] in (200, 503)
+    assert ask(nodes.frontend(), row)[0] == 200
 
 
 class Crashing(StandIn):
@@ -209,25 +208,23 @@ class Crashing(StandIn):
 def test_an_input_that_crashes_backends_costs_four_at_most_through_any_frontend(nodes, deploy):
     bundle = deploy(Odd())
     start_behind(nodes, backends := [Crashing(bundle) for _ in range(10)])
-    first, *others = [nodes.frontend(policy="coded") for _ in range(4)]
-
-    def quarantines(fleet):
-        """A first quarantine may be too short to be seen, so the input keeps coming."""
-        ask(first, odd_pixels())
-        return metric(fleet.description["frontends"][0]["metrics"], "tailcut_quarantined_inputs")
-
-    began = time.monotonic()
-    wait_until(lambda: ask(first, odd_pixels())[1]["reason"] == "quarantined", "three reports")
-    for other in others:
-        wait_until(lambda it=other: quarantines(it) > 0, "the others to hear")
-        assert ask(other, odd_pixels())[1]["reason"] == "quarantined"
-    # A slow machine may have outlasted the quarantine.
-    let_through = int(time.monotonic() - began) // 60
-    assert 3 <= sum(backend.crashed for backend in backends) <= 4 + let_through
-    assert ask(others[0], random_pixels(8))[0] == 200
+    frontends = [nodes.frontend(policy="coded") for _ in range(4)]
+    for turn, fleet in enumerate(frontends * 3):
+        code, body = ask(fleet, odd_pixels(), exact_only=turn > 0)
+        assert code == 200
+        if turn > 0:
+            Oracle(bundle).check_exact(odd_pixels(), body["outputs"][0]["data"])
+        wait_until(lambda: has_flagged_an_input(nodes), "the store to have the flag")
+    assert 1 <= sum(backend.crashed for backend in backends) <= 4
+    assert ask(frontends[1], random_pixels(8))[0] == 200
 
 
-def test_a_good_input_that_was_on_three_lost_servers_is_soon_answered_again(nodes, deploy):
+def has_flagged_an_input(nodes) -> bool:
+    return any("struck" in it.read_text() for it in nodes.folder.glob("store/**/suspects/*"))
+
+
+@pytest.mark.parametrize("flags", [[], ["--backend-sampling"]], ids=str)
+def test_a_good_input_that_was_on_three_lost_backends_is_answered(nodes, deploy, flags):
     class Unlucky(StandIn):
         def scores(self, name, inputs):
             is_row = name == "model" and np.array_equal(inputs["image"], row)
@@ -237,14 +234,11 @@ def test_a_good_input_that_was_on_three_lost_servers_is_soon_answered_again(node
 
     bundle, row, backends = deploy(Odd()), random_pixels(1), []
     backends += [Unlucky(bundle) for _ in range(5)]
-    start_behind(nodes, backends)
-    fleet = nodes.frontend(policy="resend")
-    code, body = ask(fleet, row)
-    assert (code, body["reason"]) == (503, "quarantined")
-    time.sleep(10)
-    code, body = ask(fleet, row)
-    assert code == 200
-    Oracle(bundle).check_exact(row, body["outputs"][0]["data"])
+    start_behind(nodes, backends, *flags)
+    wait_for_links(fleet := nodes.frontend(policy="resend"), 5)
+    for code, body in (ask(fleet, row) for _ in range(3)):
+        assert code == 200
+        Oracle(bundle).check_exact(row, body["outputs"][0]["data"])
 
 
 def hung(servers) -> int:
@@ -351,7 +345,7 @@ def test_the_rows_of_one_request_never_crash_every_backend(nodes, deploy):
     assert ask(fleet, dim_pixels(8))[0] == 200
 
 
-def test_nor_do_they_through_a_proxy(tmp_path_factory):
+def test_the_rows_of_one_request_through_a_proxy_never_crash_every_backend(tmp_path_factory):
     # Two frontends may keep the same backend back by chance, so one fleet shows nothing.
     for _ in range(6):
         with Nodes(tmp_path_factory.mktemp("fleet")) as nodes:
@@ -367,7 +361,7 @@ def test_nor_do_they_through_a_proxy(tmp_path_factory):
             assert sum(backend.crashed for backend in backends) < 8
 
 
-def test_nor_does_one_photo_for_two_models(nodes):
+def test_one_photo_for_two_models_never_crashes_every_backend(nodes):
     for name in ["first", "second"]:
         nodes.run("deploy", DEMO_BUNDLE / "model.onnx", f"--name={name}")
     start_behind(nodes, backends := [CrashingOnOneGrey(DEMO_BUNDLE) for _ in range(5)])
@@ -377,7 +371,7 @@ def test_nor_does_one_photo_for_two_models(nodes):
     assert 1 <= sum(backend.crashed for backend in backends) < 5
 
 
-def test_nor_do_their_mirrored_copies(nodes, deploy):
+def test_the_mirrored_rows_of_one_request_never_crash_every_backend(nodes, deploy):
     class CrashingInVersion2(CrashingOnBrightImages):
         def scores(self, name, inputs):
             name, version = name.split("-")
@@ -402,11 +396,11 @@ def test_nor_do_their_mirrored_copies(nodes, deploy):
     assert sum(backend.crashed for backend in backends) < 8
 
 
-def test_nor_do_copies_of_one_row_crash_more_than_four(nodes, deploy):
+def test_copies_of_one_row_crash_four_backends_at_most(nodes, deploy):
     bundle = deploy(Odd())
     start_behind(nodes, backends := [Crashing(bundle) for _ in range(8)])
     wait_for_links(fleet := nodes.frontend(), 8)
-    assert ask(fleet, odd_pixels(64), allow_partial=True)[0] != 200
+    assert ask(fleet, odd_pixels(64))[0] == 200
     assert 1 <= sum(backend.crashed for backend in backends) <= 4
 
 

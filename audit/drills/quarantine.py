@@ -67,8 +67,10 @@ async def heavy(fleet: Fleet):
             await asyncio.sleep(0.1)
 
     watching = fleet.meanwhile(watch_logs())
-    await _send_every_second(fleet, fleet.frontends, harms)
+    outcomes = await _send_every_second(fleet, fleet.frontends, harms, most_later=4)
     watching.cancel()
+    fleet.expect(all(each.kind != "exact" for each in outcomes), f"it got {tally(outcomes)}")
+    fleet.check_answers()
 
 
 async def _harm_backends(fleet: Fleet, harm, proxied=False):
@@ -86,10 +88,16 @@ async def _harm_backends(fleet: Fleet, harm, proxied=False):
     for backend in fleet.backends:
         backend.flaw = flaw
     doors = [await fleet.add_proxy()] if proxied else fleet.frontends
-    await _send_every_second(fleet, doors, harms)
+    outcomes = await _send_every_second(fleet, doors, harms, most_later=0)
+    # The model itself takes it, so servers answer it from their CPUs.
+    answered = sum(each.scores is not None for each in outcomes)
+    is_blamed = any(each.kind in ("quarantined", "model_failed") for each in outcomes)
+    fleet.expect(answered >= 0.9 * SENT_FOR_S and not is_blamed, f"it got {tally(outcomes)}")
+    fleet.outcomes += outcomes
+    fleet.check_answers()
 
 
-async def _send_every_second(fleet: Fleet, doors: list, harms: list[float]):
+async def _send_every_second(fleet: Fleet, doors: list, harms: list[float], most_later: int):
     traffic = fleet.meanwhile(fleet.traffic(40, doors, fleet.new_image))
     await asyncio.sleep(10)
     began, sent = time.monotonic(), []
@@ -101,13 +109,11 @@ async def _send_every_second(fleet: Fleet, doors: list, harms: list[float]):
     times = [round(at - began, 1) for at in harms]
     at_first = sum(at < AT_FIRST_S for at in times)
     fleet.expect(
-        0 < at_first <= 4 and len(times) - at_first <= 4,
+        0 < at_first <= 4 and len(times) - at_first <= most_later,
         f"it harmed {at_first} servers at first and {len(times) - at_first} more, at {times} s",
     )
     fleet.expect(not any(server.exits for server in fleet.servers), "it must end no server")
-    outcomes = await asyncio.gather(*sent)
-    fleet.expect(all(each.kind != "exact" for each in outcomes), f"it got {tally(outcomes)}")
-    fleet.check_answers()
+    return await asyncio.gather(*sent)
 
 
 def _with_heavy_branch(bundle, folder):

@@ -86,11 +86,11 @@ async def touchy_backends(fleet: Fleet):
         for _ in range(40):
             image, door = fleet.new_image(), fleet.random.choice(fleet.frontends)
             image[0, -1] = shade
-            asks.append(fleet.meanwhile(fleet.ask(door, image, keep=False)))
+            asks.append(fleet.meanwhile(fleet.ask(door, image)))
             await asyncio.sleep(0.5)
         outcomes = await asyncio.gather(*asks)
         said = f"requests that draw {draws} got {tally(outcomes)}"
-        fleet.expect(all(each.kind != "exact" for each in outcomes), said)
+        fleet.expect(sum(each.scores is not None for each in outcomes) >= 0.9 * len(asks), said)
     traffic.cancel()
     out = [it.name for it in fleet.servers if it.exits or "out of service" in it.log.read_text()]
     fleet.expect(not out, f"{len(out)} servers were taken out of service")

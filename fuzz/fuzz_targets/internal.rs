@@ -60,7 +60,7 @@ fn feed_server(messages: Vec<ToServer<Bytes>>) {
         core.handle(server::Event::Message { peer, message }, now);
         core.handle(server::Event::Tick, now);
         if let Some((lane, bundle)) = running.pop_if(|_| count % 3 == 0) {
-            core.handle(server::Event::Finished { lane, result: Ok((bundle, ())) }, now);
+            core.handle(server::Event::Finished { lane, result: Ok((bundle, ())), ran_on: Default::default() }, now);
         }
         while let Some(action) = core.poll_action(now) {
             if let server::Action::Start { lane, bundle, .. } = action {

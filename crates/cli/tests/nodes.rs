@@ -138,7 +138,7 @@ fn job(id: u64, start_within: Duration) -> Job<Bytes> {
         patience: Duration::from_secs(3600),
         heartbeat: None,
         quiet: Duration::ZERO,
-        is_suspect: false,
+        cpu_only: false,
         tenant: 0,
         priority: Default::default(),
         keep: None,
@@ -292,7 +292,17 @@ fn a_frontend_told_to_stop_answers_its_query_first() {
     frontend.signal(Signal::TERM);
     until(|| TcpStream::connect(frontend.ready["http"].as_str().unwrap()).is_err());
     let (queued, ran) = (Duration::ZERO, Duration::ZERO);
-    say(&mut link, Update::Done { job: id, bundle, output: vec![0.5; 10].into(), queued, ran });
+    say(
+        &mut link,
+        Update::Done {
+            job: id,
+            bundle,
+            output: vec![0.5; 10].into(),
+            queued,
+            ran,
+            ran_on: Default::default(),
+        },
+    );
     let response = read_response(client);
     assert!(response.contains("exact"), "{response}");
     frontend.wait_for_clean_exit();

@@ -53,7 +53,14 @@ fn answer(socket: TcpStream, runtime: &mut Runtime, mark: Digest, jobs: &AtomicU
             if let ToServer::Run(job) = message {
                 let output = runtime.run(job.role, &job.input).unwrap();
                 let (queued, ran) = Default::default();
-                replies.push(Update::Done { job: job.id, bundle: mark, output, queued, ran });
+                replies.push(Update::Done {
+                    job: job.id,
+                    bundle: mark,
+                    output,
+                    queued,
+                    ran,
+                    ran_on: Default::default(),
+                });
                 jobs.fetch_add(1, Relaxed);
             }
         });

@@ -209,8 +209,9 @@ pub struct Job<I> {
     pub patience: Duration,
     /// Redundant work: a parity query or a second copy. It counts against the spare capacity.
     pub extra: bool,
-    /// An earlier job failed on its input, so a backend is to be tested before it gets this one.
-    pub is_suspect: bool,
+    /// Its input may have crashed a backend, so a server that has one is to run it on its own CPU.
+    /// A server of version 6 only tests its backend first.
+    pub cpu_only: bool,
     pub priority: Priority,
     /// While it holds this job, the server stays silent for no longer than this.
     pub heartbeat: Option<Duration>,
@@ -231,7 +232,7 @@ impl<I> Job<I> {
             start_by: self.start_by,
             patience: self.patience,
             extra: self.extra,
-            is_suspect: self.is_suspect,
+            cpu_only: self.cpu_only,
             priority: self.priority,
             heartbeat: self.heartbeat,
             quiet: self.quiet,
@@ -344,9 +345,6 @@ pub struct Load {
     pub holds_ours: bool,
     /// Whether its jobs run in an outside backend, all of which one input may crash.
     pub has_backend: bool,
-    /// Whether its CPU has just run a job in that backend's place. An output that comes with this
-    /// does not show that its input is harmless. Frontends before version 6 get no such output.
-    pub stood_in: bool,
 }
 
 /// What a server adds if it computes on its machine's own cores. Their idle time is not free, since
@@ -399,6 +397,7 @@ pub enum Update<O> {
         output: O,
         queued: Duration,
         ran: Duration,
+        ran_on: RanOn,
     },
     Dropped {
         job: JobId,
@@ -431,6 +430,18 @@ pub enum Update<O> {
     Heartbeat,
 }
 
+/// What computed an output.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RanOn {
+    /// The server's backend if it has one, and otherwise its workers.
+    #[default]
+    Usual,
+    /// Its CPU, in a backend's place. That does not show that the input is harmless to backends.
+    Cpu,
+    /// Its CPU, after the backend died, hung or gave an error with this job in it.
+    CpuAfterFailure,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DropReason {
     /// No lane is free soon enough for the job, or the queue is full.
@@ -442,11 +453,9 @@ pub enum DropReason {
     NotServing,
     /// The model raised an error or gave NaN for this input.
     Failed,
-    /// This job, and no other, crashed or hung the worker process that ran it. Or it was
-    /// [suspect](Job::is_suspect), and failed in a backend that had just answered another input.
+    /// This job, and no other, crashed or hung the worker process that ran it.
     Crashed,
-    /// Its backend died or hung while it had this input, and perhaps others.
-    Lost,
-    /// Its backend gave no usable answer, which may or may not be this input's doing.
-    Faulty,
+    /// Its backend died, hung or gave an error with this job in it, and its CPU cannot be relied on to
+    /// take over: it may be far slower, or the server is of version 6.
+    BackendFailed,
 }

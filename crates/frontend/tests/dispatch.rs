@@ -105,7 +105,14 @@ fn converse(socket: TcpStream, conduct: Conduct, seen: &Seen) -> Result<(), Link
             let (queued, ran) = (Duration::ZERO, Duration::ZERO);
             say(
                 &mut link,
-                Update::Done { job: id, bundle: digest, output: output.into(), queued, ran },
+                Update::Done {
+                    job: id,
+                    bundle: digest,
+                    output: output.into(),
+                    queued,
+                    ran,
+                    ran_on: Default::default(),
+                },
             )?;
         }
     }

@@ -11,7 +11,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tailcut_bundle::others::MAX_OUTPUT_BYTES;
 use tailcut_core::protocol::{
-    Class, DropReason, Load, RecheckId, ToFrontend, ToServer, Update, Version,
+    Class, DropReason, Load, RanOn, RecheckId, ToFrontend, ToServer, Update,
 };
 use tailcut_core::server::{Action, Event, PeerId, Rechecks, Server};
 use tailcut_core::{Digest, Output};
@@ -38,8 +38,6 @@ use crate::settings::Settings;
 struct Work {
     model: Option<Arc<Model>>,
     input: Bytes,
-    is_suspect: bool,
-    allows_stand_in: bool,
 }
 
 pub struct Driver {
@@ -67,8 +65,6 @@ pub struct Driver {
     pub findings: watch::Sender<Findings>,
     pub pushes: Pushes,
     pub partners: Partners,
-    /// For this turn's [`Load::stood_in`].
-    stood_in: bool,
     stopping: bool,
 }
 
@@ -113,7 +109,6 @@ impl Driver {
             }),
             pushes: Pushes::default(),
             partners: Partners::default(),
-            stood_in: false,
             stopping: false,
         }
     }
@@ -156,17 +151,15 @@ impl Driver {
             self.core.handle(Event::Stopped { stop, has_hung }, now());
         }
         self.jobs.outcomes.drain(..).for_each(|outcome| self.gate.finish(outcome, now()));
-        while let Some(Outcome { lane, mut result, is_the_references }) = self.gate.release(now()) {
-            self.stood_in |= is_the_references;
-            // Its model may have left service while it waited.
+        while let Some(Outcome { lane, mut result, ran_on }) = self.gate.release(now()) {
             let model = result.as_ref().ok().and_then(|(bundle, _)| self.model(*bundle));
-            if model.is_some_and(|it| match is_the_references {
-                true => it.examiner.is_accused(),
-                false => it.examiner.trouble().is_some(),
-            }) {
-                result = Err(DropReason::NotServing);
+            if model.is_some_and(|it| !it.may_send(ran_on)) {
+                result = Err(match ran_on {
+                    RanOn::CpuAfterFailure => DropReason::BackendFailed,
+                    _ => DropReason::NotServing,
+                });
             }
-            self.core.handle(Event::Finished { lane, result }, now());
+            self.core.handle(Event::Finished { lane, result, ran_on }, now());
         }
         while let Some(heard) = self.links.next_heard() {
             let event = match heard {
@@ -247,7 +240,7 @@ impl Driver {
                     continue;
                 }
                 Heard::Message(peer, message) => {
-                    Event::Message { peer: PeerId(peer), message: self.attach_model(peer, message) }
+                    Event::Message { peer: PeerId(peer), message: self.attach_model(message) }
                 }
                 Heard::Closed(peer, why) => {
                     if !matches!(why, LinkError::Closed | LinkError::Io(_)) {
@@ -369,12 +362,7 @@ impl Driver {
         });
     }
 
-    /// An older frontend would take the CPU's answer as proof that an input harms no backend.
-    fn allows_stand_in(&self, peer: u64) -> bool {
-        self.links.version(peer) >= Some(Version::V6)
-    }
-
-    fn attach_model(&self, peer: u64, message: ToServer<Bytes>) -> ToServer<Work> {
+    fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
             ToServer::Reserve(reservation) => ToServer::Reserve(reservation),
@@ -391,52 +379,33 @@ impl Driver {
             ToServer::Ping => ToServer::Ping,
             ToServer::Run(job) => {
                 let model = self.models.iter().find(|model| model.can_run(&job)).cloned();
-                let (is_suspect, allows_stand_in) = (job.is_suspect, self.allows_stand_in(peer));
-                ToServer::Run(job.map_input(|input| Work {
-                    model,
-                    input,
-                    is_suspect,
-                    allows_stand_in,
-                }))
+                ToServer::Run(job.map_input(|input| Work { model, input }))
             }
         }
     }
 
     fn act(&mut self) -> io::Result<()> {
-        let stood_in = std::mem::take(&mut self.stood_in);
         self.core.handle(Event::Tick, now());
         while let Some(action) = self.core.poll_action(now()) {
             meter::count(&mut self.counts.jobs, &action);
             match action {
                 Action::Send { peer, mut message } => {
-                    message.load.stood_in = stood_in;
                     // While draining we offer nothing, yet the core still takes what comes.
                     if let Update::Serving { bundles, .. } = &mut message.update {
-                        let is_sound = |it: &Arc<Model>| it.examiner.trouble().is_none();
-                        bundles.retain(|&it| {
-                            !self.counts.draining
-                                && (self.allows_stand_in(peer.0)
-                                    || self.model(it).is_some_and(is_sound))
-                        });
+                        bundles.retain(|_| !self.counts.draining);
                     }
                     if let Some(message) = self.send_queue.hold(peer, message) {
                         self.links.send(peer.0, &message);
                     }
                 }
-                Action::Start {
-                    lane,
-                    role,
-                    input: Work { model: Some(model), input, is_suspect, allows_stand_in },
-                    ..
-                } => {
+                Action::Start { lane, role, input: Work { model: Some(model), input }, .. } => {
                     let inference = Inference::new(
                         lane,
                         model,
                         role,
                         input,
                         self.core.yields(lane),
-                        is_suspect,
-                        allows_stand_in,
+                        self.core.is_cpu_only(lane),
                     );
                     self.gate.start(&inference, now());
                     self.jobs.add(inference);
@@ -445,7 +414,11 @@ impl Driver {
                 Action::Stop { .. } => {}
                 Action::Start { lane, .. } => {
                     self.core.handle(
-                        Event::Finished { lane, result: Err(DropReason::NotServing) },
+                        Event::Finished {
+                            lane,
+                            result: Err(DropReason::NotServing),
+                            ran_on: RanOn::Usual,
+                        },
                         now(),
                     );
                 }

@@ -12,10 +12,12 @@ use crate::probes::Probe;
 /// Why a job has no output.
 pub enum Mishap {
     Dropped(DropReason),
-    /// A backend is down or failing on harmless inputs, so it can tell us nothing of this one.
+    /// A backend is down or failing its probes, so it was not sent this input.
     Declined,
-    /// A backend that was sound has failed on a suspect input.
-    FailedAgain,
+    /// A backend, or one of its workers, may have died or hung with this input in it.
+    Lost,
+    /// A backend has answered with an error, or with no usable output.
+    Erred,
     /// The model has shown itself to be wrong, and must leave service.
     Wrong(Error),
 }
@@ -24,18 +26,8 @@ pub trait Engine: Send + Sync {
     /// It waits for the output, so the serving loop must not call it.
     fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap>;
 
-    /// The same, for an input that an earlier job has failed on.
-    fn run_suspect(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
-        self.run(role, input)
-    }
-
-    /// Whether a rollout is judging its version, which may have harmed it. The CPU must not hide that.
-    fn may_be_harmed_by_trial(&self) -> bool {
-        false
-    }
-
-    /// Whether it should get no jobs for now, though it passes its checks.
-    fn is_set_aside(&self) -> bool {
+    /// Whether a job has timed out, and nothing has been answered since it began.
+    fn has_hung(&self) -> bool {
         false
     }
 

@@ -11,7 +11,7 @@ use std::{io, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tailcut_core::Time;
-use tailcut_core::protocol::DropReason;
+use tailcut_core::protocol::{DropReason, RanOn};
 use tailcut_core::server::StopId;
 use tailcut_wire::{Vital, now};
 
@@ -153,7 +153,7 @@ impl Jobs {
         self.outcomes.extend(was_ours.then_some(Outcome {
             lane,
             result: Err(DropReason::Cancelled),
-            is_the_references: false,
+            ran_on: RanOn::Usual,
         }));
     }
 

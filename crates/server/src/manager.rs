@@ -228,7 +228,6 @@ impl Host for ModelManager {
     fn expect_trials(&self, of: BTreeSet<String>) {
         let held = &mut *self.held.lock().unwrap();
         if std::mem::replace(&mut held.on_trial, of) != held.on_trial {
-            self.server.backend.iter().for_each(|it| it.trials.follow(&held.on_trial));
             for model in &held.models {
                 model.is_on_trial.store(held.on_trial.contains(model.bundle.digest_hex()), Relaxed);
             }

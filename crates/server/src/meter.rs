@@ -1,7 +1,7 @@
 //! Counts what the serving loop does.
 
 use tailcut_core::Role;
-use tailcut_core::protocol::{DropReason, Update};
+use tailcut_core::protocol::{DropReason, RanOn, Update};
 use tailcut_core::server::Action;
 use tailcut_observe::metrics::JobCounts;
 
@@ -11,7 +11,9 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
         Action::Start { role: Role::Parity(_), .. } => jobs.parity_runs += 1,
         Action::Stop { .. } => {}
         Action::Send { message, .. } => match message.update {
-            Update::Done { queued, ran, .. } => {
+            Update::Done { queued, ran, ran_on, .. } => {
+                jobs.on_cpu += u64::from(ran_on == RanOn::Cpu);
+                jobs.on_cpu_after_failure += u64::from(ran_on == RanOn::CpuAfterFailure);
                 jobs.queued.record(queued);
                 jobs.ran.record(ran);
             }
@@ -20,10 +22,10 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
                 jobs.cancelled += 1
             }
             Update::Dropped { why: DropReason::NotServing, .. } => jobs.not_serving += 1,
-            Update::Dropped { why: DropReason::Failed | DropReason::Faulty, .. } => {
-                jobs.failed += 1
+            Update::Dropped { why: DropReason::Failed, .. } => jobs.failed += 1,
+            Update::Dropped { why: DropReason::BackendFailed | DropReason::Crashed, .. } => {
+                jobs.lost += 1
             }
-            Update::Dropped { why: DropReason::Lost | DropReason::Crashed, .. } => jobs.lost += 1,
             Update::Serving { .. }
             | Update::Collected { .. }
             | Update::Tolerates(_)

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tailcut_bundle::Bundle;
-use tailcut_core::protocol::{Dispute, DropReason, Job};
+use tailcut_core::protocol::{Dispute, DropReason, Job, RanOn};
 use tailcut_core::{Digest, Output, Role};
 
 use crate::embedded::Embedded;
@@ -46,18 +46,14 @@ impl Model {
         is_heeded
     }
 
-    /// What answers in a backend's place, unless the server is accused of wrong answers.
-    pub(crate) fn stand_in(&self) -> Option<&Reference> {
-        let may = self.embedded.is_none() && !self.engine.may_be_harmed_by_trial();
-        self.reference.as_deref().filter(|_| may && !self.examiner.is_accused())
-    }
-
+    /// While its backend is down the reference answers, unless the server is accused of wrong answers.
     pub(crate) fn takes_jobs(&self) -> bool {
-        self.examiner.trouble().is_none() || self.stand_in().is_some()
+        self.examiner.trouble().is_none() || self.embedded.is_none() && !self.examiner.is_accused()
     }
 
-    fn check_in_service(&self) -> Result<(), DropReason> {
-        self.examiner.trouble().map_or(Ok(()), |_| Err(DropReason::NotServing))
+    /// Whether an output from there may leave. The model may have left service while it was computed.
+    pub(crate) fn may_send(&self, ran_on: RanOn) -> bool {
+        if ran_on == RanOn::Usual { self.examiner.trouble().is_none() } else { self.takes_jobs() }
     }
 }
 
@@ -68,9 +64,7 @@ pub struct Inference {
     pub role: Role,
     pub input: Bytes,
     pub(crate) yields: bool,
-    is_suspect: bool,
-    /// Whether its frontend can be told that the CPU [stood in](tailcut_core::protocol::Load::stood_in).
-    allows_stand_in: bool,
+    cpu_only: bool,
     /// The engine's count as it began.
     loads: u64,
 }
@@ -79,8 +73,7 @@ pub struct Outcome {
     pub lane: usize,
     /// The bundle that ran and its output, unless it failed.
     pub result: Result<(Digest, Output), DropReason>,
-    /// Then it may leave though the backend is out of service for giving no answers.
-    pub is_the_references: bool,
+    pub ran_on: RanOn,
 }
 
 impl Inference {
@@ -90,50 +83,50 @@ impl Inference {
         role: Role,
         input: Bytes,
         yields: bool,
-        is_suspect: bool,
-        allows_stand_in: bool,
+        cpu_only: bool,
     ) -> Self {
         model.used.store(true, Relaxed);
-        Self {
-            lane,
-            loads: model.engine.loads(),
-            model,
-            role,
-            input,
-            yields,
-            is_suspect,
-            allows_stand_in,
-        }
+        Self { lane, loads: model.engine.loads(), model, role, input, yields, cpu_only }
     }
 
     /// Runs a backend's job from start to end, on this thread.
     pub(crate) fn run(self) -> Outcome {
         let Model { engine, examiner, .. } = &*self.model;
-        if examiner.trouble().is_some() || engine.is_set_aside() && self.substitute().is_some() {
-            return self.stand_in();
+        if self.cpu_only || examiner.trouble().is_some() || engine.has_hung() {
+            return self.run_on_cpu();
         }
-        let result = match self.is_suspect {
-            true => engine.run_suspect(self.role, &self.input),
-            false => engine.run(self.role, &self.input),
-        };
+        let result = engine.run(self.role, &self.input);
         self.conclude(result)
     }
 
-    fn substitute(&self) -> Option<&Reference> {
-        self.model.stand_in().filter(|_| self.allows_stand_in)
+    fn reference(&self) -> &Reference {
+        self.model.reference.as_ref().expect("only a model that has one turns to it")
     }
 
-    fn stand_in(self) -> Outcome {
-        let Self { lane, ref model, role, ref input, .. } = self;
-        let reference = self.substitute().ok_or(DropReason::NotServing);
-        let output = reference.and_then(|it| it.stand_in(role, input));
-        let result = output.map(|it| (model.bundle.digest(), it));
-        Outcome { lane, result, is_the_references: true }
+    fn run_on_cpu(&self) -> Outcome {
+        let output = self.reference().stand_in(self.role, &self.input);
+        let result = output.map(|it| (self.model.bundle.digest(), it));
+        Outcome { lane: self.lane, result, ran_on: RanOn::Cpu }
+    }
+
+    /// For a job that was in the backend as that was lost, or gave an error.
+    fn recover(&self, is_lost: bool) -> Outcome {
+        // A server that samples may have a CPU so slow that other backends are the better hope. It
+        // asks the CPU only whether an error is the model's own.
+        let samples = self.reference().samples();
+        let result = match (!(samples && is_lost)).then(|| self.run_on_cpu().result) {
+            Some(Ok(output)) if !samples => Ok(output),
+            Some(Err(why @ (DropReason::Failed | DropReason::Crashed))) => Err(why),
+            _ => Err(DropReason::BackendFailed),
+        };
+        Outcome { lane: self.lane, result, ran_on: RanOn::CpuAfterFailure }
     }
 
     /// Hands it to a worker process, unless none is free yet.
     pub(crate) fn start(&self, is_alone: bool) -> Result<Option<Lease>, Mishap> {
-        self.model.check_in_service().map_err(Mishap::Dropped)?;
+        if self.model.examiner.trouble().is_some() {
+            return Err(Mishap::Dropped(DropReason::NotServing));
+        }
         self.embedded().start(self.role, &self.input, self.yields, is_alone)
     }
 
@@ -151,27 +144,20 @@ impl Inference {
         let Self { lane, ref model, role, ref input, loads, .. } = self;
         let result = match (result, &model.reference) {
             (Ok(output), Some(reference)) => reference.vet(role, input, output, &*model.engine),
-            (Err(Mishap::Dropped(DropReason::Failed)), Some(reference)) => Err(Mishap::Dropped(
-                reference.stand_in(role, input).err().unwrap_or(DropReason::Faulty),
-            )),
-            (Err(Mishap::FailedAgain), Some(reference)) => Err(Mishap::Dropped(
-                reference.stand_in(role, input).err().unwrap_or(DropReason::Crashed),
-            )),
-            (Err(Mishap::Declined), Some(_)) => {
-                model.examiner.check_soon();
-                return self.stand_in();
-            }
+            // An accelerator's error may not be the model's.
+            (Err(Mishap::Dropped(DropReason::Failed)), Some(_)) => Err(Mishap::Declined),
             (result, _) => result,
         };
+        if result.as_ref().is_err_and(|it| !matches!(it, Mishap::Wrong(_))) {
+            model.examiner.check_soon();
+        }
         let result = match result {
-            Ok(output) => model.check_in_service().map(|()| (model.bundle.digest(), output)),
-            Err(Mishap::Dropped(why)) => {
-                model.examiner.check_soon();
-                Err(why)
-            }
-            Err(Mishap::Declined | Mishap::FailedAgain) => {
-                unreachable!("a backend has a reference")
-            }
+            Ok(output) if model.may_send(RanOn::Usual) => Ok((model.bundle.digest(), output)),
+            Ok(_) if model.embedded.is_some() => Err(DropReason::NotServing),
+            Ok(_) | Err(Mishap::Declined) => return self.run_on_cpu(),
+            Err(Mishap::Lost) => return self.recover(true),
+            Err(Mishap::Erred) => return self.recover(false),
+            Err(Mishap::Dropped(why)) => Err(why),
             Err(Mishap::Wrong(error)) => {
                 // Every lane finds damage to shared weights, and a reload may have mended it since.
                 if !error.is::<Damaged>() || model.engine.loads() == loads {
@@ -180,6 +166,6 @@ impl Inference {
                 Err(DropReason::NotServing)
             }
         };
-        Outcome { lane, result, is_the_references: false }
+        Outcome { lane, result, ran_on: RanOn::Usual }
     }
 }

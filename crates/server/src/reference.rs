@@ -206,6 +206,11 @@ impl Reference {
         Ok(())
     }
 
+    /// Whether it is spared most of the engine's answers, and so may be far slower.
+    pub fn samples(&self) -> bool {
+        self.settings.samples()
+    }
+
     /// Runs a job in the engine's place.
     pub fn stand_in(&self, role: Role, input: &[u8]) -> Result<Output, DropReason> {
         self.run_as(role, &mut self.runners.take(), input)

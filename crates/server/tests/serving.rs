@@ -176,7 +176,7 @@ fn job(id: u64, bundle: &Bundle, role: Role) -> Job<Bytes> {
         patience: Duration::from_secs(3600),
         heartbeat: None,
         quiet: Duration::ZERO,
-        is_suspect: false,
+        cpu_only: false,
         tenant: 0,
         priority: Default::default(),
         keep: None,

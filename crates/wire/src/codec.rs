@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
-    Class, Cores, Dispute, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, Recheck,
-    RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
+    Class, Cores, Dispute, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, RanOn,
+    Recheck, RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
 
@@ -80,7 +80,7 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 out.put_u64_le(job.start_by.as_nanos());
                 put_duration(out, job.patience);
                 out.put_u8(job.extra.into());
-                out.put_u8(job.is_suspect.into());
+                out.put_u8(job.cpu_only.into());
                 out.put_u8(job.heartbeat.is_some().into());
                 if let Some(heartbeat) = job.heartbeat {
                     put_duration(out, heartbeat);
@@ -176,7 +176,7 @@ impl Decode for ToServer<Bytes> {
                 start_by: Time::from_nanos(rest.try_get_u64_le()?),
                 patience: get_duration(rest)?,
                 extra: get_flag(rest)?,
-                is_suspect: get_flag(rest)?,
+                cpu_only: get_flag(rest)?,
                 heartbeat: if get_flag(rest)? { Some(get_duration(rest)?) } else { None },
                 quiet: get_duration(rest)?,
                 tenant: rest.try_get_u64_le()?,
@@ -225,20 +225,32 @@ impl Decode for ToServer<Bytes> {
 }
 
 impl Encode for ToFrontend<Output> {
-    fn encode(&self, _: Version, out: &mut Vec<u8>) {
-        put_load(out, &self.load);
+    fn encode(&self, version: Version, out: &mut Vec<u8>) {
+        let on_cpu = matches!(self.update, Update::Done { ran_on: RanOn::Cpu, .. });
+        put_load(out, &self.load, on_cpu && version < Version::V7);
         match &self.update {
+            // Only a lost job makes such a frontend keep an input from the other backends.
+            Update::Done { job, ran_on: RanOn::CpuAfterFailure, .. } if version < Version::V7 => {
+                put_dropped(out, *job, DropReason::BackendFailed)
+            }
             Update::Serving { lanes, bundles } => {
                 out.put_u8(SERVING);
                 out.put_u16_le(*lanes);
                 out.extend(bundles.iter().flat_map(|bundle| bundle.0));
             }
-            Update::Done { job, bundle, output, queued, ran } => {
+            Update::Done { job, bundle, output, queued, ran, ran_on } => {
                 out.put_u8(if output.others.is_some() { DONE_WITH_OTHERS } else { DONE });
                 out.put_u64_le(job.0);
                 out.put_slice(&bundle.0);
                 put_duration(out, *queued);
                 put_duration(out, *ran);
+                if version >= Version::V7 {
+                    out.put_u8(match ran_on {
+                        RanOn::Usual => 0,
+                        RanOn::Cpu => 1,
+                        RanOn::CpuAfterFailure => 2,
+                    });
+                }
                 put_output(out, output);
             }
             Update::Collected { tag, found } => {
@@ -251,20 +263,7 @@ impl Encode for ToFrontend<Output> {
                     put_output(out, output);
                 }
             }
-            Update::Dropped { job, why } => {
-                out.put_u8(DROPPED);
-                out.put_u64_le(job.0);
-                out.put_u8(match why {
-                    DropReason::Busy => 0,
-                    DropReason::Overran => 8,
-                    DropReason::Cancelled => 1,
-                    DropReason::NotServing => 2,
-                    DropReason::Crashed => 7,
-                    DropReason::Lost => 4,
-                    DropReason::Failed => 3,
-                    DropReason::Faulty => 6,
-                });
-            }
+            Update::Dropped { job, why } => put_dropped(out, *job, *why),
             Update::Tolerates(distance) => {
                 out.put_u8(TOLERATES);
                 out.put_f32_le(*distance);
@@ -304,7 +303,10 @@ impl Decode for ToFrontend<Output> {
 
     fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
-        let load = get_load(rest)?;
+        let (load, on_cpu) = get_load(rest)?;
+        if on_cpu && version >= Version::V7 {
+            return Err(LinkError::Malformed);
+        }
         let update = match rest.try_get_u8()? {
             SERVING => Update::Serving {
                 lanes: rest.try_get_u16_le()?,
@@ -315,6 +317,13 @@ impl Decode for ToFrontend<Output> {
                 bundle: get_digest(rest)?,
                 queued: get_duration(rest)?,
                 ran: get_duration(rest)?,
+                ran_on: match if version < Version::V7 { on_cpu.into() } else { rest.try_get_u8()? }
+                {
+                    0 => RanOn::Usual,
+                    1 => RanOn::Cpu,
+                    2 => RanOn::CpuAfterFailure,
+                    _ => return Err(LinkError::Malformed),
+                },
                 output: get_output(tag == DONE_WITH_OTHERS, rest)?,
             },
             COLLECTED => Update::Collected {
@@ -332,8 +341,8 @@ impl Decode for ToFrontend<Output> {
                     1 => DropReason::Cancelled,
                     2 => DropReason::NotServing,
                     3 => DropReason::Failed,
-                    4 => DropReason::Lost,
-                    6 => DropReason::Faulty,
+                    4 => DropReason::BackendFailed,
+                    6 if version < Version::V7 => DropReason::BackendFailed,
                     7 => DropReason::Crashed,
                     8 => DropReason::Overran,
                     _ => return Err(LinkError::Malformed),
@@ -362,6 +371,20 @@ fn check_end<M: Encode>(message: M, version: Version, rest: &[u8]) -> Result<M, 
     (rest.is_empty() && version >= message.since()).then_some(message).ok_or(LinkError::Malformed)
 }
 
+fn put_dropped(out: &mut Vec<u8>, job: JobId, why: DropReason) {
+    out.put_u8(DROPPED);
+    out.put_u64_le(job.0);
+    out.put_u8(match why {
+        DropReason::Busy => 0,
+        DropReason::Cancelled => 1,
+        DropReason::NotServing => 2,
+        DropReason::Failed => 3,
+        DropReason::BackendFailed => 4,
+        DropReason::Crashed => 7,
+        DropReason::Overran => 8,
+    });
+}
+
 fn put_output(out: &mut Vec<u8>, output: &Output) {
     if let Some(others) = &output.others {
         put_counted(out, others);
@@ -382,7 +405,8 @@ fn get_fingerprint(rest: &mut &[u8]) -> Result<Fingerprint, LinkError> {
     Ok(Fingerprint::from_bits(rest.try_get_u128_le()?))
 }
 
-fn put_load(out: &mut Vec<u8>, load: &Load) {
+/// In version 6, its last flag says that the output which follows ran `on_cpu`, in a backend's place.
+fn put_load(out: &mut Vec<u8>, load: &Load, on_cpu: bool) {
     out.put_u16_le(load.others);
     out.put_u8(load.busy_percent);
     out.put_u8(load.extra_percent);
@@ -395,7 +419,7 @@ fn put_load(out: &mut Vec<u8>, load: &Load) {
         load.holds_ours,
         load.has_backend,
         load.passing.is_some(),
-        load.stood_in,
+        on_cpu,
     ];
     out.put_u8(flags.iter().rfold(0, |bits, &flag| bits << 1 | u8::from(flag)));
     would_stop.into_iter().for_each(|age| put_duration(out, age));
@@ -409,13 +433,12 @@ fn put_load(out: &mut Vec<u8>, load: &Load) {
     }
 }
 
-fn get_load(rest: &mut &[u8]) -> Result<Load, LinkError> {
+fn get_load(rest: &mut &[u8]) -> Result<(Load, bool), LinkError> {
     let others = rest.try_get_u16_le()?;
     let (busy_percent, extra_percent) = (rest.try_get_u8()?, rest.try_get_u8()?);
     let bits = rest.try_get_u8()?;
     let [takes_reservations, is_on_cores, reports_changes, stops, holds_ours, has_backend, passes] =
         [1, 2, 4, 8, 16, 32, 64].map(|bit| bits & bit != 0);
-    let stood_in = bits >= 128;
     if !is_on_cores && (reports_changes || stops) {
         return Err(LinkError::Malformed);
     }
@@ -431,7 +454,7 @@ fn get_load(rest: &mut &[u8]) -> Result<Load, LinkError> {
         let (wait, room) = (get_duration(rest)?, rest.try_get_u16_le()?);
         opening = Some(Opening { wait, room, is_batch: get_flag(rest)? });
     }
-    Ok(Load {
+    let load = Load {
         others,
         busy_percent,
         extra_percent,
@@ -442,8 +465,8 @@ fn get_load(rest: &mut &[u8]) -> Result<Load, LinkError> {
         takes_reservations,
         holds_ours,
         has_backend,
-        stood_in,
-    })
+    };
+    Ok((load, bits >= 128))
 }
 
 fn put_duration(out: &mut Vec<u8>, duration: Duration) {

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tailcut_core::protocol::{
-    Cores, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, Recheck, RecheckId,
-    Reservation, Tag, ToFrontend, ToServer, Update, Version,
+    Cores, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, RanOn, Recheck,
+    RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -89,7 +89,7 @@ fn request() -> impl Strategy<Value = Request> {
             sent_at: Time::from_nanos(sent_at),
             start_by: Time::from_nanos(start_by),
             extra,
-            is_suspect: id % 2 == 0,
+            cpu_only: id % 2 == 0,
             priority: Priority(id as u8),
             patience: heartbeat.unwrap_or_default(),
             heartbeat,
@@ -122,11 +122,19 @@ fn reply() -> impl Strategy<Value = Reply> {
     use DropReason::{Busy, Cancelled, Failed, NotServing};
     let digest = || any::<[u8; 32]>().prop_map(Digest);
     let job = || any::<u64>().prop_map(JobId);
+    let ran_on = prop::sample::select(vec![RanOn::Usual, RanOn::Cpu, RanOn::CpuAfterFailure]);
     let update = prop_oneof![
         (any::<u16>(), vec(digest(), 0..4))
             .prop_map(|(lanes, bundles)| Update::Serving { lanes, bundles }),
-        (job(), digest(), output(), duration(), duration()).prop_map(
-            |(job, bundle, output, queued, ran)| Update::Done { job, bundle, output, queued, ran }
+        (job(), digest(), output(), duration(), duration(), ran_on).prop_map(
+            |(job, bundle, output, queued, ran, ran_on)| Update::Done {
+                job,
+                bundle,
+                output,
+                queued,
+                ran,
+                ran_on
+            }
         ),
         (job(), prop::sample::select(vec![Busy, Cancelled, NotServing, Failed]))
             .prop_map(|(job, why)| Update::Dropped { job, why }),
@@ -157,7 +165,6 @@ fn reply() -> impl Strategy<Value = Reply> {
                 takes_reservations: others % 2 == 0,
                 holds_ours: others % 3 == 0,
                 has_backend: others % 5 == 0,
-                stood_in: others % 7 == 0,
             }
         });
     (load, update).prop_map(|(load, update)| ToFrontend { load, update })
@@ -218,6 +225,10 @@ proptest! {
             if let Ok(message) = M::decode(version, frame) {
                 let mut again = Vec::new();
                 message.encode(version, &mut again);
+                // Version 6 has two bytes for a backend's failure.
+                if let (Version::V6, [.., last @ 4], [.., 6]) = (version, &mut again[..], frame) {
+                    *last = 6;
+                }
                 assert_eq!(again, frame);
             }
         }

@@ -34,7 +34,7 @@ fn megabyte(id: u64) -> Request {
         patience: Duration::from_secs(3600),
         heartbeat: None,
         quiet: Duration::ZERO,
-        is_suspect: false,
+        cpu_only: false,
         tenant: 0,
         priority: Default::default(),
         keep: None,

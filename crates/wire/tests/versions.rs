@@ -5,8 +5,8 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use tailcut_core::protocol::{
-    Class, Dispute, DropReason, JobId, Recheck, RecheckId, Tag, ToFrontend, ToServer, Update,
-    Version,
+    Class, Dispute, DropReason, JobId, RanOn, Recheck, RecheckId, Tag, ToFrontend, ToServer,
+    Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -66,7 +66,7 @@ fn requests_keep_their_version_6_bytes() {
     );
     assert_eq!((job.heartbeat.unwrap().as_nanos(), &job.input[..]), (4, &[8, 9][..]));
     assert_eq!(old::<Request>(CANCEL), ToServer::Cancel(JobId(7)));
-    assert_eq!((job.keep.unwrap().owner, job.is_suspect), (6, true));
+    assert_eq!((job.keep.unwrap().owner, job.cpu_only), (6, true));
     assert_eq!((job.quiet.as_nanos(), job.tenant, job.priority.0), (7, 0, 9));
 }
 
@@ -83,14 +83,13 @@ fn replies_keep_their_version_6_bytes() {
         if output[..] == [1.0] && (queued.as_nanos(), ran.as_nanos()) == (5, 6))
     );
 
-    use DropReason::{Busy, Cancelled, Crashed, Failed, Faulty, Lost, NotServing, Overran};
+    use DropReason::{BackendFailed, Busy, Cancelled, Crashed, Failed, NotServing, Overran};
     for (byte, reason) in [
         (0, Busy),
         (1, Cancelled),
         (2, NotServing),
         (3, Failed),
-        (4, Lost),
-        (6, Faulty),
+        (4, BackendFailed),
         (7, Crashed),
         (8, Overran),
     ] {
@@ -101,9 +100,24 @@ fn replies_keep_their_version_6_bytes() {
     }
     old::<Reply>(HEARTBEAT);
 
-    let every_flag = "0100 02 03 ff 0700000000000000 0800000000000000 0900000000000000 fc 00  06";
-    let load = old::<Reply>(every_flag).load;
-    assert!(load.stood_in && load.passing.unwrap().wait.as_nanos() == 9);
+    let every_flag = "0100 02 03 ff 0700000000000000 0800000000000000 0900000000000000 fc 00";
+    let Reply { load, update } = old(&done.replace("LOAD", every_flag));
+    assert_eq!(load.passing.unwrap().wait.as_nanos(), 9);
+    assert!(matches!(update, Update::Done { ran_on: RanOn::Cpu, .. }));
+    let heartbeat = Reply::decode(Version::V6, &hex(&format!("{every_flag} 06")));
+    assert_eq!(heartbeat.unwrap(), Reply { load, update: Update::Heartbeat });
+}
+
+#[test]
+fn a_backends_failure_is_a_dropped_job_in_version_6() {
+    let [lost, faulty] = ["04", "06"].map(|it| hex(&format!("LOAD  05 0700000000000000 {it}")));
+    let (job, ran_on, (queued, ran)) = (JobId(7), RanOn::CpuAfterFailure, Default::default());
+    let mut bytes = Vec::new();
+    reply(Update::Done { job, bundle: BUNDLE, output: output(), queued, ran, ran_on })
+        .encode(Version::V6, &mut bytes);
+    assert_eq!(bytes, lost);
+    let dropped = reply(Update::Dropped { job, why: DropReason::BackendFailed });
+    assert_eq!(Reply::decode(Version::V6, &faulty).unwrap(), dropped);
 }
 
 /// Checks that each message has these bytes, from version `since` on, and is in no version before.
@@ -137,16 +151,13 @@ fn the_other_messages_keep_their_version_6_bytes() {
             ("24 DIGEST 0809", Request::Remember(BUNDLE, [8, 9].into())),
         ],
     );
-    let (queued, ran) = Default::default();
-    let done = Update::Done { job: JobId(7), bundle: BUNDLE, output: output(), queued, ran };
+    let done: Reply =
+        old("LOAD  0f 0700000000000000 DIGEST 0000000000000000 0000000000000000 OUTPUT");
+    assert!(matches!(done.update, Update::Done { output: given, .. } if given == output()));
     let collected = |found| reply(Update::Collected { tag, found });
     pin(
         Version::V6,
         &[
-            (
-                "LOAD  0f 0700000000000000 DIGEST 0000000000000000 0000000000000000 OUTPUT",
-                reply(done),
-            ),
             ("LOAD  15 SEVEN 00", collected(None)),
             ("LOAD  15 SEVEN 01 DIGEST 01 OUTPUT", collected(Some((BUNDLE, output())))),
             ("LOAD  1f 0000803f", reply(Update::Tolerates(1.0))),

@@ -210,7 +210,7 @@ mod tests {
         (0..lanes).for_each(|lane| delay.start_job(lane, Job::Query, Time::ZERO));
         (0..lanes).for_each(|lane| {
             delay.finish(
-                Outcome { lane, result: Err(DropReason::Failed), is_the_references: false },
+                Outcome { lane, result: Err(DropReason::Failed), ran_on: Default::default() },
                 Time::ZERO,
             )
         });

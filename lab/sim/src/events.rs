@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tailcut_core::Digest;
 use tailcut_core::client::{FromClient, FromFrontend, Payload};
 use tailcut_core::frontend::{Cause, ServerId};
-use tailcut_core::protocol::{DropReason, ToFrontend, ToServer};
+use tailcut_core::protocol::{DropReason, RanOn, ToFrontend, ToServer};
 use tailcut_workload::{Change, Ending, Node};
 
 use crate::symbols::Symbol;
@@ -60,7 +60,7 @@ pub struct Request {
     pub input: u64,
 }
 
-pub type Outcome = Result<(Digest, Symbol), DropReason>;
+pub type Outcome = (Result<(Digest, Symbol), DropReason>, RanOn);
 
 pub enum Packet {
     Open,

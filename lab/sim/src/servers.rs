@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailcut_core::protocol::{DropReason, ToServer};
+use tailcut_core::protocol::{DropReason, RanOn, ToServer};
 use tailcut_core::server::{self, Action, PeerId, Server};
 use tailcut_core::{Role, Time};
 use tailcut_workload::{Job, Node};
@@ -25,8 +25,7 @@ impl World<'_> {
     pub fn boot_server(&mut self, index: usize) {
         let (node, service) = (&mut self.servers[index], &self.workload.service);
         let server = if service.batches { Server::with_batches } else { Server::new };
-        let has_backend =
-            self.settings.poison.is_some_and(|it| it.harm.report().0 == DropReason::Lost);
+        let has_backend = self.settings.poison.is_some_and(|it| it.harm.needs_a_backend());
         let server = server(service.lanes).on_cores(self.settings.on_cores);
         node.core = Some(server.behind_backend(has_backend));
         node.lanes = (0..service.lanes).map(|_| None).collect();
@@ -54,10 +53,16 @@ impl World<'_> {
                         Role::Model => Job::Query,
                         Role::Parity(size) => self.settings.sizes[size.index()].1,
                     };
-                    let poison = self.settings.poison.filter(|_| input.has_poison());
-                    let (why, harm) = poison.map(|it| it.harm.report()).unzip();
+                    let cpu_only = self.servers[index].core.as_ref()?.is_cpu_only(lane);
+                    let poison = self.settings.poison.filter(|it| {
+                        input.has_poison() && !(cpu_only && it.harm.needs_a_backend())
+                    });
+                    let (ending, harm) = poison.map(|it| it.harm.report()).unzip();
                     self.counters.poisonings.extend(poison.map(|_| self.elapsed()));
-                    let result = why.map_or(Ok((bundle, input.infer(bundle))), Err);
+                    let ending =
+                        ending.unwrap_or(Ok(if cpu_only { RanOn::Cpu } else { RanOn::Usual }));
+                    let output = ending.map(|_| (bundle, input.infer(bundle)));
+                    let result = (output, ending.unwrap_or_default());
                     batch.push(Started { lane, job, result, harm });
                     if !self.workload.service.batches {
                         self.start_together(index, &mut batch);
@@ -108,7 +113,8 @@ impl World<'_> {
             }
             Some(_) => {
                 node.lanes[lane] = None;
-                return self.tell_server(server, server::Event::Finished { lane, result });
+                let (result, ran_on) = result;
+                return self.tell_server(server, server::Event::Finished { lane, result, ran_on });
             }
         }
         None
@@ -137,7 +143,7 @@ impl World<'_> {
                 .spent
                 .cut_short(job, due.saturating_sub(node.clock.read(self.now - Time::ZERO)));
         }
-        let result = Err(DropReason::Cancelled);
-        self.tell_server(server, server::Event::Finished { lane, result });
+        let (result, ran_on) = (Err(DropReason::Cancelled), RanOn::Usual);
+        self.tell_server(server, server::Event::Finished { lane, result, ran_on });
     }
 }

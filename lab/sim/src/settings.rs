@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailcut_core::ParitySize;
 use tailcut_core::frontend::Policy;
-use tailcut_core::protocol::DropReason;
+use tailcut_core::protocol::{DropReason, RanOn};
 use tailcut_workload::{Client, Job};
 
 /// Everything about a run that its workload leaves open.
@@ -45,20 +45,29 @@ pub enum Harm {
     CrashesWorker,
     /// The server goes on with its other lanes, and names the input at its timeout.
     HangsWorker,
-    /// The same two in a backend, whose server cannot be sure of the input.
+    /// It harms only a backend, so the server's CPU can finish the job.
     CrashesBackend,
     HangsBackend,
+    /// The server samples its backend's answers, so it gives the job back.
+    CrashesSampledBackend,
+    HangsSampledBackend,
 }
 
 impl Harm {
-    /// What the server says of the job, and after how long.
-    pub fn report(self) -> (DropReason, Duration) {
+    pub fn needs_a_backend(self) -> bool {
+        !matches!(self, Self::CrashesWorker | Self::HangsWorker)
+    }
+
+    /// How its server ends the job, and how long the harm takes to show.
+    pub fn report(self) -> (Result<RanOn, DropReason>, Duration) {
         let (at_once, timeout) = (Duration::from_millis(5), Duration::from_secs(1));
         match self {
-            Self::CrashesWorker => (DropReason::Crashed, at_once),
-            Self::HangsWorker => (DropReason::Crashed, timeout),
-            Self::CrashesBackend => (DropReason::Lost, at_once),
-            Self::HangsBackend => (DropReason::Lost, timeout),
+            Self::CrashesWorker => (Err(DropReason::Crashed), at_once),
+            Self::HangsWorker => (Err(DropReason::Crashed), timeout),
+            Self::CrashesBackend => (Ok(RanOn::CpuAfterFailure), at_once),
+            Self::HangsBackend => (Ok(RanOn::CpuAfterFailure), timeout),
+            Self::CrashesSampledBackend => (Err(DropReason::BackendFailed), at_once),
+            Self::HangsSampledBackend => (Err(DropReason::BackendFailed), timeout),
         }
     }
 }

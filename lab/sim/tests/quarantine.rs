@@ -56,7 +56,9 @@ fn play(seed: usize, fleet: &str, rest: &str, settings: &Settings) -> Report {
 /// Sends an input that does this harm every second, and limits the jobs that it costs.
 fn check_cost(of: Harm, most_at_first: usize, most_later: usize) {
     let mut cases = Vec::new();
-    for harm in [Harm::CrashesWorker, Harm::HangsWorker, Harm::CrashesBackend, Harm::HangsBackend] {
+    use Harm::*;
+    let on_backends = [CrashesBackend, HangsBackend, CrashesSampledBackend, HangsSampledBackend];
+    for harm in [CrashesWorker, HangsWorker].into_iter().chain(on_backends) {
         for policy in Policy::ALL {
             for fleet in FLEETS {
                 cases.extend([0.01, 200.0].map(|qps| (harm, policy, fleet, qps)));
@@ -87,7 +89,12 @@ fn check_cost(of: Harm, most_at_first: usize, most_later: usize) {
 #[test]
 fn an_input_that_is_sent_every_second_harms_a_few_lanes_at_first_and_then_once_a_minute() {
     check_cost(Harm::CrashesWorker, 4, 4);
-    check_cost(Harm::CrashesBackend, 4, 4);
+    check_cost(Harm::CrashesSampledBackend, 4, 4);
+}
+
+#[test]
+fn an_input_that_crashes_backends_costs_four_jobs_at_first_and_none_later() {
+    check_cost(Harm::CrashesBackend, 4, 0);
 }
 
 /// A hang is reported only after a second, by when the next query has reached another frontend.
@@ -97,8 +104,9 @@ fn an_input_that_hangs_workers_costs_four_jobs_at_first_and_four_later() {
 }
 
 #[test]
-fn an_input_that_hangs_backends_costs_four_jobs_at_first_and_four_later() {
-    check_cost(Harm::HangsBackend, 4, 4);
+fn an_input_that_hangs_backends_costs_four_jobs_at_first_and_more_only_if_they_are_sampled() {
+    check_cost(Harm::HangsBackend, 4, 0);
+    check_cost(Harm::HangsSampledBackend, 4, 4);
 }
 
 #[test]

@@ -162,8 +162,14 @@ fn check_every_schedule(client: Client) {
 fn the_promises_hold_while_poison_is_sent() {
     (SCHEDULES..SCHEDULES + 60).into_par_iter().for_each(|seed| {
         let (text, settings) = scenario(seed);
-        let poison = Some(Poison { harm: Harm::CrashesBackend, every: Duration::from_secs(1) });
-        assert_eq!(complaint(&text, &Settings { poison, ..settings }), None, "seed {seed}");
+        for harm in [Harm::CrashesBackend, Harm::CrashesSampledBackend] {
+            let poison = Some(Poison { harm, every: Duration::from_secs(1) });
+            assert_eq!(
+                complaint(&text, &Settings { poison, ..settings.clone() }),
+                None,
+                "seed {seed}"
+            );
+        }
     });
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::cpu_only::StruckInput;
 use super::quarantine::CrashedInput;
 use super::servers::{Culprit, Disconnect, FailedRecheck, Ring, ServerInfo};
 use super::status::VersionStatus;
@@ -95,10 +96,12 @@ pub enum Action<C: Code, T> {
 }
 
 /// One entry of a frontend's list in the store: an input, or a server that has been contradicted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Suspect {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) crashed: Option<CrashedInput>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) struck: Option<StruckInput>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) culprit: Option<Culprit>,
 }

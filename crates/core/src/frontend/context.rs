@@ -8,6 +8,7 @@ use rand_pcg::Pcg32;
 
 use super::api::{Action, Tenant};
 use super::config::Config;
+use super::cpu_only::CpuOnly;
 use super::servers::{Flight, Pace, Servers};
 use super::versions::Versions;
 use crate::protocol::{Job, JobId, LinkId, Priority, ToServer};
@@ -21,6 +22,7 @@ pub const CHECK_TIME: Duration = Duration::from_secs(1);
 pub struct Context<C: Code, T> {
     pub servers: Servers,
     pub versions: Versions<C>,
+    pub cpu_only: CpuOnly,
     pub actions: VecDeque<Action<C, T>>,
     pub rng: Pcg32,
     last_id: u64,
@@ -31,6 +33,7 @@ impl<C: Code, T> Context<C, T> {
         Self {
             servers: Servers::new(config.name.clone()),
             versions: Versions::new(config),
+            cpu_only: CpuOnly::default(),
             actions: VecDeque::new(),
             rng: Pcg32::seed_from_u64(config.seed),
             last_id: 0,
@@ -60,6 +63,9 @@ impl<C: Code, T> Context<C, T> {
         now: Time,
     ) -> JobId {
         let id = self.fresh_id();
+        let version = self.versions.get(bundle).filter(|_| !self.cpu_only.is_empty());
+        let cpu_only =
+            version.is_some_and(|it| self.cpu_only.contains(it.code.fingerprint(&input), now));
         let job = Job {
             id,
             bundle,
@@ -73,7 +79,7 @@ impl<C: Code, T> Context<C, T> {
             priority,
             heartbeat: Some(SLOWEST_HEARTBEAT),
             quiet: Duration::ZERO,
-            is_suspect: false,
+            cpu_only,
             keep: None,
         };
         let timing = self.versions.get(bundle).and_then(|it| it.latency.measured(role));

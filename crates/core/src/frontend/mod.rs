@@ -11,8 +11,8 @@
 //! | [`groups`] | Queries that share a parity query, and how a lost one is rebuilt. |
 //! | [`plan`] | How long jobs take, what redundancy may cost, and so what each query gets. |
 //! | [`admission`] | Holds a tenant to its share of the servers. |
-//! | [`isolation`] | Keeps a request or a tenant from crashing every outside backend. |
 //! | [`quarantine`] | Inputs that crash the model, or that it fails on. |
+//! | [`cpu_only`] | Inputs that may have crashed an outside backend. |
 //! | [`servers`] | Which servers we talk to, how they are, and which one gets a job. |
 //! | [`pauses`] | When this frontend was not running. |
 
@@ -22,8 +22,8 @@ mod checks;
 mod config;
 pub(crate) mod congestion;
 mod context;
+mod cpu_only;
 mod groups;
-mod isolation;
 mod pauses;
 mod plan;
 mod quarantine;
@@ -111,6 +111,7 @@ impl<C: Code, T> Frontend<C, T> {
                 tasks.checks.rechecks.heard = suspects.iter().filter_map(|it| it.culprit).collect();
                 tasks.checks.rechecks.review(&mut tasks.cx, now);
                 tasks.quarantine.hear(suspects.iter().filter_map(|it| it.crashed), now);
+                tasks.cx.cpu_only.hear(suspects.iter().filter_map(|it| it.struck), now);
             }
             Event::Tick => {
                 collector.tick(now);
@@ -127,10 +128,12 @@ impl<C: Code, T> Frontend<C, T> {
 
     fn share_suspects(&mut self) {
         let Tasks { cx, checks, quarantine, .. } = &mut self.tasks;
-        let inputs = quarantine.to_share().iter().map(|&it| (Some(it), None));
-        let servers = checks.rechecks.to_share(cx.servers.fences()).map(|it| (None, Some(it)));
-        let all = inputs.chain(servers).map(|(crashed, culprit)| Suspect { crashed, culprit });
-        let suspects = Vec::from_iter(all);
+        let crashed = |&it| Suspect { crashed: Some(it), ..Suspect::default() };
+        let struck = |&it| Suspect { struck: Some(it), ..Suspect::default() };
+        let culprit = |it| Suspect { culprit: Some(it), ..Suspect::default() };
+        let mut suspects = Vec::from_iter(quarantine.to_share().iter().map(crashed));
+        suspects.extend(cx.cpu_only.to_share().iter().map(struck));
+        suspects.extend(checks.rechecks.to_share(cx.servers.fences()).map(culprit));
         if suspects != self.shared {
             self.shared.clone_from(&suspects);
             cx.actions.push_back(Action::Share(suspects));

@@ -1,6 +1,6 @@
 //! What a driver hands to a [`Server`](super::Server), and what it gets back.
 
-use crate::protocol::{DropReason, RecheckId, ToFrontend, ToServer};
+use crate::protocol::{DropReason, RanOn, RecheckId, ToFrontend, ToServer};
 use crate::{Digest, Role};
 
 /// One connection from a frontend. The driver never reuses an id.
@@ -22,6 +22,7 @@ pub enum Event<I, O> {
     Finished {
         lane: usize,
         result: Result<(Digest, O), DropReason>,
+        ran_on: RanOn,
     },
     /// A lane's inference has computed for several times as long as its model usually does.
     Overran {

@@ -35,6 +35,7 @@ pub struct Held {
     pub id: JobId,
     pub received: Time,
     pub extra: bool,
+    pub cpu_only: bool,
     pub tenant: u64,
     pub priority: Priority,
     pub heartbeat: Option<Duration>,

@@ -21,8 +21,8 @@ use retained::Retained;
 use tenants::{Standing, Tenants, time_to_pay};
 
 use crate::protocol::{
-    Class, Cores, DropReason, Job, JobId, Keep, Load, Priority, Reservation, Tag, ToFrontend,
-    ToServer, Update,
+    Class, Cores, DropReason, Job, JobId, Keep, Load, Priority, RanOn, Reservation, Tag,
+    ToFrontend, ToServer, Update,
 };
 use crate::{Digest, PeerClock, Role, Time, WASTEFUL_TURNS};
 
@@ -219,7 +219,7 @@ impl<I, O: Clone> Server<I, O> {
             Event::Message { peer, message: ToServer::Ping } => {
                 self.tell(peer, Update::Heartbeat, now)
             }
-            Event::Finished { lane, result } => self.finish(lane, result, now),
+            Event::Finished { lane, result, ran_on } => self.finish(lane, result, ran_on, now),
             Event::Overran { lane } => self.overran(lane, now),
             Event::Stopping { lane, stop } => {
                 let running = self.lanes.running().filter(|it| it.0 == lane);
@@ -285,6 +285,11 @@ impl<I, O: Clone> Server<I, O> {
         self.lanes.job(lane).is_some_and(Held::yields)
     }
 
+    /// Whether this lane's job must [stay off the backend](Job::cpu_only).
+    pub fn is_cpu_only(&self, lane: usize) -> bool {
+        self.lanes.job(lane).is_some_and(|it| it.cpu_only)
+    }
+
     /// The outputs that are kept for collection.
     pub fn retained_bytes(&self) -> usize {
         self.retained.bytes()
@@ -340,9 +345,19 @@ impl<I, O: Clone> Server<I, O> {
         let peer = self.peers.iter_mut().find(|peer| peer.id == from).expect("it was just there");
         peer.heartbeat =
             peer.heartbeat.into_iter().chain(heartbeat.map(|it| Heartbeat::within(it, now))).min();
-        let Job { id, extra, priority, quiet, tenant, .. } = job;
-        let held =
-            Held { peer: from, id, received: now, extra, priority, heartbeat, quiet, keep, tenant };
+        let Job { id, extra, cpu_only, priority, quiet, tenant, .. } = job;
+        let held = Held {
+            peer: from,
+            id,
+            received: now,
+            extra,
+            cpu_only,
+            priority,
+            heartbeat,
+            quiet,
+            keep,
+            tenant,
+        };
         // If our estimate was short, the lane is about to open, and elsewhere it would wait afresh.
         let overrun = if job.extra { Duration::ZERO } else { usual / 2 };
         let start_by = last_start.min(start_by + overrun);
@@ -476,13 +491,22 @@ impl<I, O: Clone> Server<I, O> {
         }
     }
 
-    fn finish(&mut self, lane: usize, result: Result<(Digest, O), DropReason>, now: Time) {
+    fn finish(
+        &mut self,
+        lane: usize,
+        result: Result<(Digest, O), DropReason>,
+        ran_on: RanOn,
+        now: Time,
+    ) {
         let Some(running) = self.lanes.finish(lane, now) else { return };
         self.note_change(running.job.peer);
         // Or it would stop the lane's next job.
         self.outbox.retain(|it| !matches!(it, Action::Stop { lane: of } if *of == lane));
         if result.is_ok() {
-            self.lanes.learn(&running, now);
+            // It may have waited out a backend's hang.
+            if ran_on != RanOn::CpuAfterFailure {
+                self.lanes.learn(&running, now);
+            }
         } else if running.has_overrun || matches!(result, Err(DropReason::Crashed)) {
             let (lost, lanes) = (now - running.started, self.lanes.count());
             if running.has_overrun && !running.job.yields() {
@@ -503,7 +527,7 @@ impl<I, O: Clone> Server<I, O> {
         let update = match result {
             Ok((bundle, output)) => {
                 let queued = running.started - running.job.received;
-                Update::Done { job, bundle, output, queued, ran: now - running.started }
+                Update::Done { job, bundle, output, queued, ran: now - running.started, ran_on }
             }
             Err(DropReason::Cancelled) if running.has_overrun => {
                 Update::Dropped { job, why: DropReason::Overran }

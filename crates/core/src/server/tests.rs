@@ -38,7 +38,7 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
         priority: Priority::LIVE,
         heartbeat: Some(Duration::from_millis(50)),
         quiet: Duration::ZERO,
-        is_suspect: false,
+        cpu_only: false,
         tenant: 0,
         keep: None,
     };
@@ -46,7 +46,7 @@ fn run(id: u64, sent_ms: u64, start_by_ms: u64) -> Event<u64, ()> {
 }
 
 fn finished() -> Event<u64, ()> {
-    Event::Finished { lane: 0, result: Ok((BUNDLE, ())) }
+    Event::Finished { lane: 0, result: Ok((BUNDLE, ())), ran_on: Default::default() }
 }
 
 fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
@@ -264,7 +264,10 @@ fn a_batch_is_of_one_model_and_nothing_starts_until_it_has_ended() {
     assert_eq!(drain(&mut server, 20), ["start 2", "start 4", "done 1"]);
     server.handle(finished(), at(40));
     assert_eq!(drain(&mut server, 40), ["done 2"]);
-    server.handle(Event::Finished { lane: 1, result: Ok((BUNDLE, ())) }, at(40));
+    server.handle(
+        Event::Finished { lane: 1, result: Ok((BUNDLE, ())), ran_on: Default::default() },
+        at(40),
+    );
     assert_eq!(drain(&mut server, 40), ["start 3", "done 4"]);
 
     // A lane is free, but not the device.

@@ -72,10 +72,10 @@ impl Chaos {
                 DropReason::Failed
             }
             0..4 => DropReason::Busy,
-            4 => DropReason::Faulty,
+            4 => DropReason::BackendFailed,
             5 => {
                 self.lose(sent);
-                DropReason::Lost
+                DropReason::BackendFailed
             }
             _ => return self.h.complete(sent),
         };

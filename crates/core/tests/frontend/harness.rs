@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use tailcut_core::frontend::*;
 use tailcut_core::protocol::{
-    Class, DropReason, Job, JobId, Load, RecheckId, Reservation, ToFrontend, ToServer, Update,
+    Class, DropReason, Job, JobId, Load, RanOn, RecheckId, Reservation, ToFrontend, ToServer,
+    Update,
 };
 use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId, Time};
 
@@ -160,6 +161,8 @@ pub struct Harness {
     pub asked_to_collect: Vec<LinkId>,
     /// What every server reports of itself.
     pub load: Load,
+    /// What computes the outputs of jobs that may use a backend.
+    pub ran_on: RanOn,
     /// The part of each job's time that its server says was not spent there.
     pub round_trip: Duration,
     pub disconnected: Vec<(LinkId, Disconnect)>,
@@ -225,6 +228,7 @@ impl Harness {
             released: Vec::new(),
             asked_to_collect: Vec::new(),
             load: Load::default(),
+            ran_on: RanOn::Usual,
             round_trip: Duration::ZERO,
             disconnected: Vec::new(),
             shows_checks: false,
@@ -292,8 +296,13 @@ impl Harness {
     }
 
     pub fn reply(&mut self, sent: &Sent, bundle: Digest, output: i64) {
+        let ran_on =
+            if sent.job.cpu_only && self.load.has_backend { RanOn::Cpu } else { self.ran_on };
         let (queued, ran) = (Duration::ZERO, self.now - (sent.job.sent_at + self.round_trip));
-        self.tell(sent.link, Update::Done { job: sent.job.id, bundle, output, queued, ran });
+        self.tell(
+            sent.link,
+            Update::Done { job: sent.job.id, bundle, output, queued, ran, ran_on },
+        );
     }
 
     pub fn turn_away(&mut self, sent: &Sent) {

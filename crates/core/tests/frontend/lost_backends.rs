@@ -1,19 +1,42 @@
-//! How many outside backends a client can crash. No worker contains a crash there.
+//! How many outside backends a client can crash, and what a lost one costs the good inputs in it.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use tailcut_core::Role;
 use tailcut_core::frontend::{Event, Policy, Refusal, Tenant};
-use tailcut_core::protocol::{DropReason, Update};
-use tailcut_core::{Code, Role};
+use tailcut_core::protocol::{DropReason, RanOn, Update};
 
-use crate::harness::{Harness, LANES, Outcome, Sent};
+use crate::harness::{Harness, Outcome, Sent};
 
 const POISON: i64 = 7;
+const ANSWERED: Option<&Outcome> = Some(&Outcome::Exact(POISON));
 
-fn warm_fleet() -> Harness {
-    let mut h = Harness::with_backends(Policy::Auto, 16, 4);
+/// What a server does with a job whose backend has died under it.
+type Loss = fn(&mut Harness, &Sent);
+const LOSSES: [Loss; 2] = [finish_on_cpu, give_back];
+
+fn finish_on_cpu(h: &mut Harness, sent: &Sent) {
+    h.ran_on = RanOn::CpuAfterFailure;
+    h.complete(sent);
+    h.ran_on = RanOn::Usual;
+}
+
+/// As a server does that samples its backend's answers, or one of the previous release.
+fn give_back(h: &mut Harness, sent: &Sent) {
+    h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::BackendFailed });
+}
+
+/// As a server does whose backend was down already.
+fn stand_in(h: &mut Harness, sent: &Sent) {
+    h.ran_on = RanOn::Cpu;
+    h.complete(sent);
+    h.ran_on = RanOn::Usual;
+}
+
+fn warm_fleet(policy: Policy) -> Harness {
+    let mut h = Harness::with_backends(policy, 16, 4);
     h.warm_up(10);
     h
 }
@@ -22,8 +45,8 @@ fn ask(h: &mut Harness, tenant: u64, inputs: Range<i64>) {
     inputs.for_each(|input| h.query_with(input, |query| query.tenant = Tenant(tenant)));
 }
 
-fn ask_in_one_request(h: &mut Harness, tenant: u64, rows: Range<i64>) {
-    rows.for_each(|row| h.query_with(row, |it| (it.batch, it.tenant) = (Some(7), Tenant(tenant))));
+fn ask_in_one_request(h: &mut Harness, request: u64, rows: Range<i64>) {
+    rows.for_each(|row| h.query_with(row, |it| it.batch = Some(request)));
 }
 
 fn ask_copies(h: &mut Harness, clients: Range<i64>, extra_s: u64) {
@@ -34,75 +57,122 @@ fn ask_copies(h: &mut Harness, clients: Range<i64>, extra_s: u64) {
     }
 }
 
-fn answer_one_of(h: &mut Harness, tenant: u64) {
-    ask(h, tenant, 0..1);
-    h.answer(0);
-    h.sent.clear();
-}
-
 fn own_jobs(h: &Harness) -> usize {
     h.sent.iter().filter(|it| it.job.role == Role::Model).count()
 }
 
-fn reached(h: &Harness) -> usize {
-    BTreeSet::from_iter(h.sent.iter().map(|sent| sent.server)).len()
-}
-
-/// The server reports the loss of its backend, and then serves no more.
-fn crash(h: &mut Harness, sent: &Sent) {
-    if !h.dead.contains(&sent.server) {
-        h.dead.push(sent.server);
-        h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Lost });
-        h.handle(Event::LinkDown(sent.link));
+/// Ends every job of the next `ms` in this way, a millisecond after it was sent.
+fn play(h: &mut Harness, ms: u64, mut end: impl FnMut(&mut Harness, &Sent)) {
+    for _ in 0..ms {
+        h.run_until(h.now_ms() + 1, &[]);
+        std::mem::take(&mut h.sent).iter().for_each(|sent| end(h, sent));
     }
 }
 
-/// Every job crashes its backend, re-sends included. Returns how many are now down.
-fn crash_all_reached(h: &mut Harness) -> usize {
-    while let Some(sent) = h.sent.pop() {
-        if !h.dead.contains(&sent.server) {
-            crash(h, &sent);
-            h.run_until(h.now_ms() + 1, &[]);
+/// Every job of the next `ms` crashes a backend if it is sent to one. Returns their servers.
+fn crash_all(h: &mut Harness, ms: u64, loss: Loss) -> Vec<usize> {
+    let mut harmed = Vec::new();
+    play(h, ms, |h, sent| {
+        harmed.extend((!sent.job.cpu_only).then_some(sent.server));
+        if sent.job.cpu_only { h.complete(sent) } else { loss(h, sent) }
+    });
+    harmed
+}
+
+fn distinct(servers: impl IntoIterator<Item = usize>) -> usize {
+    BTreeSet::from_iter(servers).len()
+}
+
+fn wait_until(h: &mut Harness, ms: u64) {
+    h.pause(ms - h.now_ms() - 1);
+    h.run_until(ms, &[]);
+}
+
+/// The seconds at which an input that is sent once a second crashes a backend. It is always answered.
+fn crashes_in(seconds: i64, loss: Loss) -> Vec<i64> {
+    let (h, mut crashes) = (&mut Harness::with_backends(Policy::Resend, 16, 4), Vec::new());
+    for second in 0..seconds {
+        ask_copies(h, second..second + 1, 0);
+        crashes.extend(crash_all(h, 5, loss).iter().map(|_| second));
+        assert_eq!(h.outcome(second), ANSWERED, "second {second}");
+        wait_until(h, 1000 * (second as u64 + 1));
+    }
+    crashes
+}
+
+#[test]
+fn one_flag_keeps_an_input_on_the_cpu_for_five_minutes() {
+    assert_eq!(crashes_in(400, finish_on_cpu), [0, 301]);
+}
+
+#[test]
+fn lost_jobs_that_are_given_back_keep_an_input_on_the_cpu_for_longer_each_time() {
+    assert_eq!(crashes_in(360, give_back), [0, 0, 0, 2, 63]);
+}
+
+#[test]
+fn a_backends_answer_clears_lost_jobs_that_were_given_back() {
+    let h = &mut warm_fleet(Policy::Plain);
+    for client in 0..10 {
+        ask_copies(h, client..client + 1, 0);
+        for end in [give_back, give_back, Harness::complete] {
+            let sent = h.sent.remove(0);
+            assert!(!sent.job.cpu_only, "query {client}");
+            end(h, &sent);
         }
-    }
-    h.dead.len()
-}
-
-fn send_one_a_second(h: &mut Harness, tenant: u64, inputs: Range<i64>) {
-    for input in inputs {
-        ask(h, tenant, input..input + 1);
-        crash_all_reached(h);
-        h.run_until(h.now_ms() + 1000, &[]);
+        assert_eq!(h.outcome(client), ANSWERED);
     }
 }
 
-/// All 16 servers went down under the jobs of tenant 1.
-fn after_an_outage() -> Harness {
-    let mut h = Harness::with_backends(Policy::Resend, 16, 4);
-    h.warm_up_with(100, 10);
-    ask(&mut h, 1, 100..132);
-    h.sent.clone().iter().for_each(|sent| crash(&mut h, sent));
-    h.dead = Vec::from_iter(0..16);
-    h.servers.clone().into_keys().for_each(|link| h.handle(Event::LinkDown(link)));
-    h.run_until(h.now_ms() + 51_000, &[]);
-    h.sent.clear();
-    h
+#[test]
+fn a_flag_reaches_the_other_frontends_and_then_expires_at_all() {
+    let [first, second] = &mut [(); 2].map(|()| Harness::with_backends(Policy::Plain, 8, 4));
+    ask_copies(first, 0..1, 0);
+    crash_all(first, 100, finish_on_cpu);
+    for (client, (ms, cpu_only)) in (0..).zip([(200, true), (299_000, true), (301_000, false)]) {
+        wait_until(first, ms);
+        wait_until(second, ms);
+        second.handle(Event::Suspects(first.shared.clone()));
+        ask_copies(second, client..client + 1, 0);
+        assert_eq!(second.sent[0].job.cpu_only, cpu_only, "at {ms} ms");
+        play(second, 1, Harness::complete);
+    }
+    assert!(first.shared.is_empty() && second.shared.is_empty());
+}
+
+#[test]
+fn an_input_that_fails_on_the_cpu_too_is_sent_to_no_more_backends() {
+    for why in [DropReason::Failed, DropReason::Crashed] {
+        let h = &mut warm_fleet(Policy::Resend);
+        ask_copies(h, 0..1, 0);
+        let Sent { link, job, .. } = h.sent.remove(0);
+        h.tell(link, Update::Dropped { job: job.id, why });
+        assert!(h.sent[0].job.cpu_only, "{why:?}");
+    }
+}
+
+#[test]
+fn an_input_is_quarantined_where_servers_of_the_previous_release_ignore_cpu_only() {
+    let (h, mut harmed) = (&mut warm_fleet(Policy::Resend), 0);
+    for client in 0..10 {
+        ask_copies(h, client..client + 1, 0);
+        play(h, 1000, |h, sent| {
+            harmed += 1;
+            give_back(h, sent)
+        });
+    }
+    assert_eq!((harmed, h.outcome(9)), (4, Some(&Outcome::Refused(Refusal::Quarantined))));
 }
 
 #[test]
 fn copies_in_one_request_harm_three_servers_between_them() {
-    for policy in Policy::ALL {
+    for (policy, loss) in Policy::ALL.into_iter().flat_map(|it| LOSSES.map(|loss| (it, loss))) {
         let h = &mut Harness::with_backends(policy, 16, 4);
         h.warm_up(32);
         ask_copies(h, 0..32, 5);
-        let mut harmed = 0;
-        while let Some(sent) = h.sent.get(harmed).cloned() {
-            crash(h, &sent);
-            harmed += 1;
-        }
-        assert!(own_jobs(h) <= 3 && harmed <= 4, "its copies left together: {policy}, {harmed}");
-        h.run_until(h.now_ms() + 100, &[]);
-        assert_eq!(h.outcome(31), Some(&Outcome::Refused(Refusal::Quarantined)), "{policy}");
+        let (own, harmed) = (own_jobs(h), crash_all(h, 100, loss).len());
+        assert!(own <= 3 && harmed <= 4, "its copies left together: {policy}, {harmed}");
+        assert!((0..32).all(|it| h.outcome(it) == ANSWERED), "{policy}: {:?}", h.outcomes);
     }
 }
 
@@ -115,358 +185,115 @@ fn known_issue_copies_that_reach_several_frontends_at_once_share_their_servers()
     assert!(jobs <= 4, "each frontend counted for itself");
 }
 
+fn just_after_an_answer(policy: Policy) -> Harness {
+    let mut h = warm_fleet(policy);
+    h.query(POISON);
+    play(&mut h, 100, Harness::complete);
+    h
+}
+
 #[test]
 fn a_burst_of_an_input_that_has_just_turned_harmful_reaches_four_servers_at_most() {
-    let h = &mut Harness::with_backends(Policy::Resend, 16, 4);
-    h.query(POISON);
-    h.answer(POISON);
-    h.sent.clear();
+    let h = &mut just_after_an_answer(Policy::Resend);
     ask_copies(h, 100..116, 0);
     assert!(own_jobs(h) <= 4, "its copies left together");
     h.answer(POISON);
-    assert!((100..116).all(|it| h.outcome(it) == Some(&Outcome::Exact(POISON))));
-}
-
-#[test]
-fn the_rows_of_one_request_never_reach_every_server() {
-    let h = &mut warm_fleet();
-    ask_in_one_request(h, 0, 0..128);
-    let lost = crash_all_reached(h);
-    assert!(lost <= 14, "{lost} backends were lost");
-}
-
-#[test]
-fn nor_do_they_in_a_small_fleet() {
-    for servers in 5..8 {
-        let h = &mut Harness::with_backends(Policy::Resend, servers, servers);
-        ask_in_one_request(h, 0, 0..128);
-        assert_eq!(crash_all_reached(h), servers - 1);
-    }
-}
-
-#[test]
-fn nor_do_their_resends() {
-    for tenant in 0..8 {
-        let h = &mut warm_fleet();
-        answer_one_of(h, 100);
-        ask_in_one_request(h, tenant, 1..129);
-        let first = reached(h);
-        assert!(first < 16 && crash_all_reached(h) == first, "none is left for the others");
-    }
-}
-
-#[test]
-fn nor_do_its_later_rows_after_anothers_request() {
-    for tenant in 0..8 {
-        let h = &mut warm_fleet();
-        for (input, rows) in [(1000, 1..65), (1001, 65..129)] {
-            h.query_with(input, |it| (it.batch, it.tenant) = (Some(input as u64), Tenant(100)));
-            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
-            ask_in_one_request(h, tenant, rows);
-            assert!(crash_all_reached(h) < 16, "none is left for the others");
-        }
-    }
-}
-
-#[test]
-fn nor_do_they_after_the_servers_have_been_replaced() {
-    for servers in [5, 16] {
-        let h = &mut warm_fleet();
-        answer_one_of(h, 1);
-        h.list(&Vec::from_iter(16..16 + servers));
-        h.run_until(h.now_ms() + 5000, &[]);
-        ask_in_one_request(h, 1, 1..129);
-        assert!(crash_all_reached(h) < servers, "none is left for the others");
-    }
-}
-
-#[test]
-fn nor_do_its_jobs_for_two_models() {
-    let h = &mut Harness::with_backends(Policy::Resend, 5, 5);
-    for (input, code) in (0..).zip(h.versions.clone()) {
-        h.query_with(input, |it| (it.batch, it.code) = (Some(7), code));
-        assert!(crash_all_reached(h) < 5, "none is left for the others");
-    }
-}
-
-fn reached_by_a_batch_of(tenant: u64) -> usize {
-    let h = &mut warm_fleet();
-    answer_one_of(h, 1);
-    ask(h, tenant, 100..164);
-    reached(h)
-}
-
-#[test]
-fn one_batch_of_a_small_tenant_cannot_reach_every_server() {
-    assert!(reached_by_a_batch_of(1) <= 14, "too few are left for the others");
-}
-
-#[test]
-fn one_batch_of_the_largest_tenant_cannot_reach_every_server() {
-    assert!(reached_by_a_batch_of(0) < 16, "none is left for the others");
-}
-
-fn reached_by_the_largest_tenant(busy_percent: u8) -> usize {
-    let h = &mut Harness::with_backends(Policy::Auto, 16, 4);
-    h.load.busy_percent = busy_percent;
-    answer_one_of(h, 1);
-    h.warm_up_with(100, 10);
-    ask(h, 0, 100..164);
-    reached(h)
-}
-
-#[test]
-fn no_server_is_kept_from_the_largest_tenant_while_they_are_busy() {
-    assert_eq!([20, 80].map(reached_by_the_largest_tenant), [15, 16]);
-}
-
-#[test]
-#[should_panic(expected = "none is left for the others")]
-fn known_issue_many_requests_of_the_largest_tenant_cannot_reach_every_busy_server() {
-    assert!(reached_by_the_largest_tenant(80) < 16, "none is left for the others");
-}
-
-#[test]
-fn a_tenant_that_keeps_finding_harmful_inputs_leaves_the_others_served() {
-    let h = &mut warm_fleet();
-    send_one_a_second(h, 1, 1..21);
-    assert!(h.dead.len() <= 6, "{} backends were lost", h.dead.len());
-    h.query(100);
-    h.answer(100);
-    assert_eq!(h.outcome(100), Some(&Outcome::Exact(100)));
-
-    // It may have been innocent, so it is not left without servers.
-    h.run_until(60_000, &[]);
-    ask(h, 1, 200..201);
-    assert!(!h.jobs(200).is_empty());
-}
-
-#[test]
-fn that_holds_though_the_others_have_lost_backends_too() {
-    let h = &mut Harness::with_backends(Policy::Auto, 19, 4);
-    h.warm_up(10);
-    send_one_a_second(h, 0, 1..2);
-    send_one_a_second(h, 1, 2..21);
-    h.query(100);
-    assert!(!h.jobs(100).is_empty(), "none is left for the others");
-}
-
-#[test]
-fn a_tenant_cannot_end_each_server_as_it_comes_back_alone() {
-    let h = &mut after_an_outage();
-    for server in 0..16 {
-        h.dead.retain(|&it| it != server);
-        h.run_until(h.now_ms() + 3000, &[]);
-        ask(h, 1, 200 + server as i64..201 + server as i64);
-        crash_all_reached(h);
-    }
-    assert!(h.dead.len() <= 12, "{} backends were lost", h.dead.len());
-}
-
-#[test]
-#[should_panic(expected = "it ended every one")]
-fn known_issue_nor_where_each_is_the_only_one_that_is_listed() {
-    let h = &mut after_an_outage();
-    for server in 16..32 {
-        h.list(&[server]);
-        h.run_until(h.now_ms() + 3000, &[]);
-        ask(h, 1, 200 + server as i64..201 + server as i64);
-        let Some(sent) = h.sent.pop() else { return };
-        crash(h, &sent);
-    }
-    panic!("it ended every one");
+    assert!((100..116).all(|it| h.outcome(it) == ANSWERED));
 }
 
 #[test]
 fn an_input_that_turns_harmful_just_after_an_answer_harms_four_servers_at_most() {
-    let h = &mut Harness::with_backends(Policy::Resend, 16, 4);
-    h.query(POISON);
-    h.answer(POISON);
-    h.sent.clear();
-    for second in 0..9 {
-        ask_copies(h, 100 + second..101 + second, 0);
-        crash_all_reached(h);
-        h.run_until(h.now_ms() + 1000, &[]);
-    }
-    assert!(h.dead.len() <= 4, "its answer was trusted, and it harmed {}", h.dead.len());
-}
-
-#[test]
-fn the_only_tenant_is_kept_from_no_server() {
-    let h = &mut warm_fleet();
-    send_one_a_second(h, 0, 1..3);
-    ask(h, 0, 100..200);
-    assert_eq!(h.dead.len() + reached(h), 16);
-}
-
-#[test]
-fn a_tenant_that_is_blamed_for_an_outage_has_the_servers_as_they_come_back() {
-    for first_back in 0..8 {
-        let h = &mut Harness::with_backends(Policy::Resend, 16, 4);
-        answer_one_of(h, 1);
-        h.warm_up_with(100, 10);
-        ask(h, 0, 100..132);
-        h.sent.clone().iter().for_each(|sent| crash(h, sent));
-        h.dead = Vec::from_iter(0..16);
-        h.servers.clone().into_keys().for_each(|link| h.handle(Event::LinkDown(link)));
-        h.run_until(h.now_ms() + 51_000, &[]);
-        h.dead.retain(|server| server / 2 != first_back);
-        h.run_until(h.now_ms() + 3000, &[]);
-        ask(h, 0, 200..201);
-        h.answer(200);
-        h.dead.clear();
-        h.run_until(h.now_ms() + 3000, &[]);
-        h.sent.clear();
-        ask(h, 0, 300..400);
-        assert!(reached(h) >= 14, "it does nearly all of the work, and has {}", reached(h));
-    }
-}
-
-#[test]
-fn a_blamed_tenant_gets_other_servers_for_those_that_stop_or_stall() {
-    for stalls in [false, true] {
-        let h = &mut warm_fleet();
-        send_one_a_second(h, 1, 1..2);
-        ask(h, 1, 100..132);
-        let theirs = std::mem::take(&mut h.sent);
-        let links = Vec::from_iter(theirs.iter().map(|it| it.link));
-        if !stalls {
-            h.dead.extend(theirs.iter().map(|it| it.server));
-            links.iter().for_each(|&link| h.handle(Event::LinkDown(link)));
+    for loss in LOSSES {
+        let (h, mut harmed) = (&mut just_after_an_answer(Policy::Resend), 0);
+        for client in 100..109 {
+            ask_copies(h, client..client + 1, 0);
+            harmed += crash_all(h, 1000, loss).len();
         }
-        h.run_until(h.now_ms() + 100, &links);
-        ask(h, 1, 200..201);
-        assert!(h.jobs(200).first().is_some_and(|it| !links.contains(&it.link)));
+        assert!(harmed <= 4, "its answer was trusted, and it harmed {harmed}");
     }
 }
 
 #[test]
-fn so_it_does_if_they_had_been_lost_under_its_jobs_and_come_back() {
-    let h = &mut warm_fleet();
-    send_one_a_second(h, 1, 1..8);
-    let theirs = h.dead.split_off(3);
-    h.run_until(h.now_ms() + 3000, &[]);
-    answer_one_of(h, 1);
-    h.dead.extend(&theirs);
-    theirs.iter().for_each(|&server| h.handle(Event::LinkDown(h.link_to(server))));
-    ask(h, 1, 200..201);
-    assert!(!h.jobs(200).is_empty());
-}
-
-/// How many servers are left to tenant 1, which has 40 answers to the other's 100, once three have
-/// died under its jobs. It has a model of its own, which takes `service_ms` on so many `servers`.
-fn left_after_three_deaths(service_ms: u64, servers: usize) -> usize {
-    let h = &mut Harness::with_backends(Policy::Resend, 32, 4);
-    for (link, _) in h.servers.clone().into_iter().filter(|it| it.1 >= servers) {
-        h.tell(link, Update::Serving { lanes: LANES, bundles: vec![h.versions[0].digest()] });
-    }
-    let ask = |h: &mut Harness, input| {
-        let code = h.versions[1].clone();
-        h.query_with(input, |query| (query.tenant, query.code) = (Tenant(1), code));
-    };
-    for input in 0..40 {
-        ask(h, input);
-        h.run_until(h.now_ms() + service_ms, &[]);
-        std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
-    }
-    h.warm_up_with(100, 2);
-    ask(h, 100);
-    assert_eq!(crash_all_reached(h), 3);
-    (200..400).for_each(|input| ask(h, input));
-    reached(h)
-}
-
-#[test]
-fn a_tenant_that_is_blamed_for_a_fault_keeps_the_servers_that_its_heavy_model_needs() {
-    let left = left_after_three_deaths(40, 32);
-    assert!((26..29).contains(&left), "it does most of the work, and has {left} of 29 servers");
-}
-
-#[test]
-fn a_tenant_that_is_blamed_for_a_fault_keeps_them_where_its_model_is_on_a_few_servers() {
-    let left = left_after_three_deaths(2, 11);
-    assert!(left >= 7, "it does over a quarter of the work, and has {left} of 8 servers");
-}
-
-#[test]
-fn backends_that_restart_in_turn_get_no_tenant_confined() {
-    for policy in [Policy::Resend, Policy::Auto] {
-        let h = &mut Harness::with_backends(policy, 16, 4);
-        h.warm_up_with(100, 10);
-        for input in 0..8 {
-            ask(h, 1, input..input + 1);
-            let lost = h.sent.remove(0);
-            crash(h, &lost);
-            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
-            h.dead.clear();
-            h.run_until(h.now_ms() + 3000, &[]);
-        }
-        ask(h, 1, 100..164);
-        assert_eq!(reached(h), 14, "{policy}");
-    }
-}
-
-#[test]
-fn nor_do_they_if_its_queries_have_no_time_for_a_second_job() {
-    for policy in [Policy::Plain, Policy::Resend, Policy::Auto] {
-        let h = &mut Harness::with_backends(policy, 16, 4);
-        h.warm_up_with(100, 50);
-        for input in 0..8 {
-            h.query_with(input, |it| (it.tenant, it.exact_only) = (Tenant(1), true));
-            let lost = h.sent.remove(0);
-            h.run_until(h.now_ms() + 45, &[]);
-            while let Some(spare) = h.sent.pop() {
-                h.turn_away(&spare);
-            }
-            crash(h, &lost);
-            h.run_until(h.now_ms() + 20, &[]);
-            assert!(matches!(h.outcome(input), Some(Outcome::Refused(_))));
-            std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
-            h.dead.clear();
-            h.run_until(h.now_ms() + 3000, &[]);
-        }
-        ask(h, 1, 100..164);
-        assert_eq!(reached(h), 14, "{policy}");
-    }
-}
-
-#[test]
-fn a_backends_errors_quarantine_an_input_only_once_a_control_backs_one_up() {
-    let h = &mut warm_fleet();
-    for client in 0..10 {
-        ask_copies(h, client..client + 1, 1);
-        assert_eq!(h.sent[0].job.is_suspect, client > 0);
-        let why = if client < 9 { DropReason::Faulty } else { DropReason::Crashed };
-        while let Some(Sent { link, job, .. }) = h.sent.pop() {
-            h.tell(link, Update::Dropped { job: job.id, why });
+fn the_rows_of_one_request_and_their_resends_leave_one_backend() {
+    for (servers, loss) in [5, 6, 7, 16].into_iter().flat_map(|it| LOSSES.map(|loss| (it, loss))) {
+        for policy in Policy::ALL {
+            let h = &mut Harness::with_backends(policy, servers, servers);
+            h.shows_checks = true;
+            ask_in_one_request(h, 7, 0..128);
+            assert_eq!(distinct(crash_all(h, 100, loss)), servers - 1, "{policy}");
         }
     }
-    ask_copies(h, 10..11, 1);
-    assert_eq!(h.outcome(10), Some(&Outcome::Refused(Refusal::Quarantined)));
 }
 
-/// The server stays in service, as one does whose CPU stands in.
-fn lose(h: &mut Harness, sent: &Sent) {
-    h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Lost });
+#[test]
+fn a_requests_rows_leave_the_same_backend_after_another_request() {
+    for request in 0..8 {
+        let (h, mut harmed) = (&mut warm_fleet(Policy::Auto), Vec::new());
+        for (input, rows) in [(1000, 1..65), (1001, 65..129)] {
+            h.query_with(input, |it| (it.batch, it.tenant) = (Some(input as u64), Tenant(100)));
+            play(h, 100, Harness::complete);
+            ask_in_one_request(h, request, rows);
+            harmed.extend(crash_all(h, 100, finish_on_cpu));
+        }
+        assert!(distinct(harmed) < 16, "none is left for the others");
+    }
 }
 
-fn stand_in(h: &mut Harness, sent: &Sent) {
-    h.load.stood_in = true;
-    h.complete(sent);
-    h.load.stood_in = false;
+#[test]
+fn a_request_leaves_one_backend_after_the_servers_have_been_replaced() {
+    for servers in [5, 16] {
+        let h = &mut warm_fleet(Policy::Auto);
+        h.list(&Vec::from_iter(16..16 + servers));
+        h.run_until(h.now_ms() + 5000, &[]);
+        ask_in_one_request(h, 7, 1..129);
+        assert!(distinct(crash_all(h, 100, give_back)) < servers, "none is left for the others");
+    }
 }
 
-/// Ends every job of the next `ms` in this way, a millisecond after it was sent.
-fn play(h: &mut Harness, ms: u64, mut end: impl FnMut(&mut Harness, &Sent)) {
-    for _ in 0..ms {
-        h.run_until(h.now_ms() + 1, &[]);
-        std::mem::take(&mut h.sent).iter().for_each(|sent| end(h, sent));
+#[test]
+fn a_requests_jobs_for_two_models_leave_the_same_backend() {
+    let h = &mut Harness::with_backends(Policy::Resend, 5, 5);
+    for (input, code) in (0..64).zip(h.versions.clone().into_iter().cycle()) {
+        h.query_with(input, |it| (it.batch, it.code) = (Some(7), code));
+    }
+    assert_eq!(distinct(crash_all(h, 100, give_back)), 4);
+}
+
+#[test]
+fn a_tenant_that_has_lost_backends_is_kept_from_no_server() {
+    let h = &mut warm_fleet(Policy::Resend);
+    ask(h, 1, 0..20);
+    crash_all(h, 1000, finish_on_cpu);
+    for request in 1..9 {
+        let rows = 100 * request..100 * request + 16;
+        rows.for_each(|row| {
+            h.query_with(row, |it| (it.batch, it.tenant) = (Some(request as u64), Tenant(1)))
+        });
+    }
+    assert_eq!(distinct(h.sent.iter().map(|it| it.server)), 16);
+}
+
+#[test]
+fn an_input_that_harms_only_the_parity_model_harms_one_backend() {
+    for loss in LOSSES {
+        let (h, mut harmed) = (&mut Harness::with_backends(Policy::Parm, 8, 8), 0);
+        for _ in 0..10 {
+            h.outcomes.clear();
+            ask(h, 0, 0..4);
+            play(h, 60, |h, sent| {
+                let is_harmful = sent.job.role.is_parity() && !sent.job.cpu_only;
+                harmed += usize::from(is_harmful);
+                if is_harmful { loss(h, sent) } else { h.complete(sent) }
+            });
+            assert!((0..4).all(|it| h.outcome(it) == Some(&Outcome::Exact(it))));
+        }
+        assert_eq!(harmed, 1);
     }
 }
 
 #[test]
 fn backends_that_an_input_crashed_in_parity_queries_count_among_its_four() {
-    for on_cpus_for_s in 1..5 {
+    for (on_cpus_for_s, loss) in (1..5).flat_map(|it| LOSSES.map(|loss| (it, loss))) {
         let (h, mut harmed) = (&mut Harness::with_backends(Policy::Parm, 16, 8), 0);
         h.warm_up(10);
         for second in 0..10 {
@@ -475,22 +302,20 @@ fn backends_that_an_input_crashed_in_parity_queries_count_among_its_four() {
             h.outcomes.clear();
             ask_copies(h, 0..copies, 0);
             ask(h, 0, 1000 * second + 1000..1000 * second + 1000 + others);
-            play(h, 1000, |h, sent| {
-                let input = sent.job.input;
-                if input == POISON && !meets_a_cpu || input == POISON + 3000 * second + 3003 {
-                    harmed += 1;
-                    lose(h, sent);
-                } else {
-                    stand_in(h, sent);
-                }
+            play(h, 1000, |h, sent @ Sent { job, .. }| {
+                let has_poison = job.input == POISON && !meets_a_cpu
+                    || job.input == POISON + 3000 * second + 3003;
+                let is_harmful = has_poison && !job.cpu_only;
+                harmed += usize::from(is_harmful);
+                if is_harmful { loss(h, sent) } else { stand_in(h, sent) }
             });
         }
-        assert_eq!(harmed, 4, "its own jobs met CPUs for {on_cpus_for_s} s");
+        assert!((1..=4).contains(&harmed), "{harmed}, with CPUs for {on_cpus_for_s} s");
     }
 }
 
 #[test]
-fn so_does_one_that_it_crashed_in_the_check_of_a_reconstruction() {
+fn a_backend_that_is_lost_in_the_check_of_a_reconstruction_flags_its_input() {
     let h = &mut Harness::with_backends(Policy::Parm, 16, 8);
     h.warm_up(10);
     h.shows_checks = true;
@@ -501,87 +326,59 @@ fn so_does_one_that_it_crashed_in_the_check_of_a_reconstruction() {
         h.turn_away(&jobs[0]);
         h.sent.pop()
     });
-    lose(h, &check.expect("some are checked"));
+    finish_on_cpu(h, &check.expect("some are checked"));
     h.run_until(h.now_ms() + 200, &[]);
     assert_eq!(h.shared.len(), 1, "nothing is held against it");
 }
 
-/// It was on two lost backends, and its query has ended.
-fn after_two_losses() -> Harness {
-    let mut h = Harness::with_backends(Policy::Plain, 8, 4);
-    h.warm_up(10);
-    for client in 0..2 {
-        ask_copies(&mut h, client..client + 1, 0);
-        play(&mut h, 100, lose);
-    }
-    h
-}
-
-#[test]
-fn an_input_that_was_on_two_lost_backends_is_judged_by_a_third_and_not_by_a_cpu() {
-    let h = &mut after_two_losses();
-    ask_copies(h, 2..3, 0);
-    let first = h.sent.remove(0);
-    stand_in(h, &first);
-    assert_eq!(h.outcome(2), None);
-    h.answer(POISON);
-    assert_eq!(h.outcome(2), Some(&Outcome::Exact(POISON)));
-}
-
-#[test]
-fn it_goes_straight_to_the_last_backend_and_a_cpu_answers_if_none_is_left() {
-    for left in [0..1, 5..6, 0..0] {
-        let h = &mut after_two_losses();
-        let end = |h: &mut Harness, sent: &Sent| match left.contains(&sent.server) {
-            true => h.complete(sent),
-            false => stand_in(h, sent),
-        };
-        h.shows_checks = true;
-        ask(h, 0, 100..164);
-        play(h, 10, end);
-        ask_copies(h, 2..3, 0);
-        let only = h.sent.remove(0);
-        end(h, &only);
-        assert!(left.is_empty() || left.contains(&only.server));
-        assert_eq!(h.outcome(2), Some(&Outcome::Exact(POISON)));
-    }
-}
-
-/// Every job that it gets hangs, until its backend's timeout.
-fn hang_copies(h: &mut Harness, clients: Range<i64>) -> usize {
+/// Every job that it gets hangs a backend, until the timeout. Returns how many did.
+fn hang_copies(h: &mut Harness, clients: Range<i64>, loss: Loss) -> usize {
     ask_copies(h, clients, 1);
     h.load.holds_ours = true;
+    h.sent
+        .extract_if(.., |it| it.job.cpu_only)
+        .collect::<Vec<_>>()
+        .iter()
+        .for_each(|it| h.complete(it));
     h.run_until(h.now_ms() + 5000, &[]);
     let hung = std::mem::take(&mut h.sent);
-    hung.iter().for_each(|sent| lose(h, sent));
+    hung.iter().for_each(|sent| loss(h, sent));
     hung.len()
 }
 
 #[test]
-fn backends_that_pause_together_quarantine_no_input_that_they_have_just_answered() {
-    for policy in Policy::ALL {
-        let h = &mut Harness::with_backends(policy, 6, 6);
-        h.warm_up(10);
-        h.query(POISON);
-        play(h, 100, Harness::complete);
-        hang_copies(h, 100..110);
-        ask_copies(h, 200..201, 0);
-        play(h, 100, Harness::complete);
-        assert_eq!(h.outcome(200), Some(&Outcome::Exact(POISON)), "{policy}");
+fn backends_that_pause_together_get_no_input_refused() {
+    for (policy, loss) in Policy::ALL.into_iter().flat_map(|it| LOSSES.map(|loss| (it, loss))) {
+        for mut h in [warm_fleet(policy), just_after_an_answer(policy)] {
+            hang_copies(&mut h, 100..110, loss);
+            ask_copies(&mut h, 200..201, 0);
+            play(&mut h, 100, Harness::complete);
+            assert_eq!(h.outcome(200), ANSWERED, "{policy}");
+        }
     }
 }
 
 #[test]
-fn one_that_goes_on_hanging_them_is_quarantined_all_the_same() {
-    let h = &mut Harness::with_backends(Policy::Resend, 16, 4);
-    h.warm_up(10);
-    h.query(POISON);
-    play(h, 100, Harness::complete);
-    let jobs = [100, 101, 102, 103].map(|client| hang_copies(h, client..client + 1));
-    assert_eq!(
-        (jobs, h.outcome(103)),
-        ([3, 1, 1, 0], Some(&Outcome::Refused(Refusal::Quarantined)))
-    );
+fn one_pause_at_many_frontends_keeps_an_input_from_sampled_backends_only_briefly() {
+    let frontends = &mut [(); 4].map(|()| just_after_an_answer(Policy::Resend));
+    for h in frontends.iter_mut() {
+        assert_eq!(hang_copies(h, 100..110, give_back), 3);
+        play(h, 200, Harness::complete);
+    }
+    let [h, others @ ..] = frontends;
+    h.handle(Event::Suspects(others.iter().flat_map(|it| it.shared.clone()).collect()));
+    h.run_until(h.now_ms() + 2000, &[]);
+    ask_copies(h, 200..201, 0);
+    assert!(!h.sent[0].job.cpu_only);
+}
+
+#[test]
+fn an_input_that_begins_to_hang_backends_after_an_answer_hangs_three() {
+    for loss in LOSSES {
+        let h = &mut just_after_an_answer(Policy::Resend);
+        let jobs = [100, 101].map(|client| hang_copies(h, client..client + 1, loss));
+        assert_eq!((jobs, h.outcome(101)), ([3, 0], ANSWERED));
+    }
 }
 
 #[test]
@@ -596,7 +393,7 @@ fn a_popular_input_does_not_wait_for_its_copies_in_a_patient_batch() {
 }
 
 #[test]
-fn nor_for_jobs_that_hang_though_their_queries_were_answered_elsewhere() {
+fn a_popular_input_does_not_wait_for_hanging_jobs_whose_queries_were_answered() {
     let h = &mut Harness::with_backends(Policy::Resend, 6, 6);
     h.warm_up(10);
     h.load.holds_ours = true;
@@ -609,21 +406,11 @@ fn nor_for_jobs_that_hang_though_their_queries_were_answered_elsewhere() {
 }
 
 #[test]
-fn servers_that_take_their_own_pause_for_a_timeout_get_no_input_blamed() {
+fn servers_that_take_their_own_pause_for_a_timeout_get_no_input_refused() {
     let h = &mut Harness::with_backends(Policy::Resend, 3, 3);
     ask_copies(h, 0..3, 20);
     h.run_until(6000, &Vec::from_iter(h.servers.keys().copied()));
-    play(h, 1, lose);
+    play(h, 1, give_back);
     play(h, 300, Harness::complete);
-    assert!((0..3).all(|it| h.outcome(it) == Some(&Outcome::Exact(POISON))), "{:?}", h.outcomes);
-}
-
-#[test]
-fn a_cpu_answers_in_the_end_though_many_backends_are_not_yet_known_to_be_down() {
-    let h = &mut after_two_losses();
-    h.list(&Vec::from_iter(0..24));
-    h.run_until(h.now_ms() + 1000, &[]);
-    ask_copies(h, 2..3, 0);
-    play(h, 20, stand_in);
-    assert_eq!(h.outcome(2), Some(&Outcome::Exact(POISON)));
+    assert!((0..3).all(|it| h.outcome(it) == ANSWERED), "{:?}", h.outcomes);
 }

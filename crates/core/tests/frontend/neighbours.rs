@@ -171,8 +171,13 @@ impl Fleet {
                         continue;
                     }
                 };
-                self.running
-                    .insert((at, lane), (now + takes, server::Event::Finished { lane, result }));
+                self.running.insert(
+                    (at, lane),
+                    (
+                        now + takes,
+                        server::Event::Finished { lane, result, ran_on: Default::default() },
+                    ),
+                );
             }
         }
     }

@@ -61,23 +61,6 @@ fn two_crashes_quarantine_an_input_and_each_later_one_does_again() {
 }
 
 #[test]
-fn it_takes_three_lost_backends() {
-    let h = &mut Harness::new(Policy::Resend, 10, 5);
-    let jobs = [(); 2].map(|()| send(h, POISON, |h, sent| end(h, sent, DropReason::Lost)));
-    assert_eq!((jobs, last_outcome(h)), ([3, 0], &QUARANTINED));
-}
-
-#[test]
-fn backends_that_are_lost_together_count_as_one() {
-    let h = &mut Harness::new(Policy::Plain, 12, 6);
-    (0..100).for_each(|client| h.query_with(client, |query| query.input = POISON));
-    h.run_until(1, &[]);
-    std::mem::take(&mut h.sent).iter().for_each(|sent| end(h, sent, DropReason::Lost));
-    send(h, POISON, Harness::complete);
-    assert_eq!(last_outcome(h), &Outcome::Exact(POISON));
-}
-
-#[test]
 fn any_answer_clears_the_reports() {
     let h = &mut Harness::new(Policy::Resend, 10, 5);
     send(h, POISON, crash);
@@ -176,7 +159,7 @@ fn an_answer_at_any_frontend_ends_the_quarantine_at_the_others() {
     let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Resend, 10, 5));
     second.query_with(-1, |query| query.input = POISON);
     let slow = second.sent.remove(0);
-    send(first, POISON, |h, sent| end(h, sent, DropReason::Lost));
+    send(first, POISON, crash);
     first.run_until(100, &[]);
     second.handle(Event::Suspects(first.shared.clone()));
     second.complete(&slow);
@@ -191,24 +174,15 @@ fn an_answer_at_any_frontend_ends_the_quarantine_at_the_others() {
 }
 
 #[test]
-fn a_good_input_that_was_on_three_lost_backends_is_answered_after_ten_seconds() {
-    let h = &mut Harness::new(Policy::Resend, 10, 5);
-    send(h, POISON, |h, sent| end(h, sent, DropReason::Lost));
-    wait_until(h, 10_000);
-    send(h, POISON, Harness::complete);
-    assert_eq!(last_outcome(h), &Outcome::Exact(POISON), "it is still refused");
-}
-
-#[test]
 fn a_good_input_is_free_a_minute_after_its_jobs_hung_though_that_was_reported_later() {
-    let [first, second] = &mut [(); 2].map(|()| Harness::with_backends(Policy::Plain, 10, 5));
-    send(second, POISON, |h, sent| end(h, sent, DropReason::Lost));
+    let [first, second] = &mut [(); 2].map(|()| Harness::new(Policy::Plain, 10, 5));
+    send(second, POISON, crash);
     second.run_until(100, &[]);
     first.handle(Event::Suspects(second.shared.clone()));
     (0..2).for_each(|client| first.query_with(client, |query| query.input = POISON));
     first.load.holds_ours = true;
     first.run_until(5000, &[]);
-    std::mem::take(&mut first.sent).iter().for_each(|sent| end(first, sent, DropReason::Lost));
+    std::mem::take(&mut first.sent).iter().for_each(|sent| crash(first, sent));
     for (ms, jobs) in [(5100, 0), (59_000, 0), (60_200, 1)] {
         wait_until(first, ms);
         wait_until(second, ms);
@@ -219,15 +193,13 @@ fn a_good_input_is_free_a_minute_after_its_jobs_hung_though_that_was_reported_la
 
 #[test]
 fn after_a_wait_repeats_are_let_through_one_at_a_time() {
-    for (why, wait_ms) in [(DropReason::Lost, 10_000), (DropReason::Crashed, 60_000)] {
-        let h = &mut Harness::new(Policy::Resend, 10, 5);
-        send(h, POISON, |h, sent| end(h, sent, why));
-        wait_until(h, wait_ms);
-        (1..20).for_each(|client| h.query_with(client, |query| query.input = POISON));
-        assert_eq!(h.sent.len(), 1);
-        h.answer(POISON);
-        assert!((1..20).all(|client| h.outcome(client) == Some(&Outcome::Exact(POISON))));
-    }
+    let h = &mut Harness::new(Policy::Resend, 10, 5);
+    send(h, POISON, crash);
+    wait_until(h, 60_000);
+    (1..20).for_each(|client| h.query_with(client, |query| query.input = POISON));
+    assert_eq!(h.sent.len(), 1);
+    h.answer(POISON);
+    assert!((1..20).all(|client| h.outcome(client) == Some(&Outcome::Exact(POISON))));
 }
 
 #[test]
@@ -400,21 +372,12 @@ fn under_parm_an_input_whose_server_is_frozen_leaves_later_batches_their_cover()
 }
 
 #[test]
-fn each_loss_of_one_backend_counts_against_an_input_that_harms_only_the_parity_model() {
-    let h = &mut Harness::new(Policy::Parm, 2, 2);
-    let mut losses = 0;
-    for _ in 0..10 {
-        h.outcomes.clear();
-        (0..4).for_each(|input| h.query(input));
-        while let Some(sent) = h.sent.pop() {
-            if sent.job.role.is_parity() {
-                losses += 1;
-                h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Lost });
-            } else {
-                h.complete(&sent);
-            }
-        }
-        h.run_until(h.now_ms() + DEADLINE_MS, &[]);
-    }
-    assert_eq!(losses, 3);
+fn a_query_whose_own_job_has_crashed_is_not_rebuilt() {
+    let h = &mut Harness::new(Policy::Parm, 12, 6);
+    [POISON, 10, 100, 1000].into_iter().for_each(|input| h.query(input));
+    let jobs = std::mem::take(&mut h.sent);
+    crash(h, &jobs[0]);
+    jobs[1..].iter().for_each(|sent| h.complete(sent));
+    h.run_until(DEADLINE_MS, &[]);
+    assert!(matches!(h.outcome(POISON), Some(Outcome::Refused(_))), "{:?}", h.outcomes);
 }

@@ -196,8 +196,8 @@ impl Job {
                 ("cancelled", None)
             }
             Some(Ending::Dropped(DropReason::NotServing)) => ("not_serving", None),
-            Some(Ending::Dropped(DropReason::Failed | DropReason::Faulty)) => ("failed", None),
-            Some(Ending::Dropped(DropReason::Lost)) => ("lost", None),
+            Some(Ending::Dropped(DropReason::Failed)) => ("failed", None),
+            Some(Ending::Dropped(DropReason::BackendFailed)) => ("lost", None),
             Some(Ending::Dropped(DropReason::Crashed)) => ("crashed", None),
         };
         let ms = |time: Duration| time.as_secs_f64() * 1e3;

@@ -37,6 +37,9 @@ pub struct JobCounts {
     pub not_serving: u64,
     pub failed: u64,
     pub lost: u64,
+    /// Answered by the CPU, without a try in the backend or after one.
+    pub on_cpu: u64,
+    pub on_cpu_after_failure: u64,
     /// These two are of the jobs whose output was sent.
     pub queued: Histogram,
     pub ran: Histogram,
@@ -58,6 +61,12 @@ impl Snapshot for ServerSnapshot {
             .with(&[("reason", "not_serving")], jobs.not_serving)
             .with(&[("reason", "failed")], jobs.failed)
             .with(&[("reason", "lost")], jobs.lost);
+        text.counter(
+            "tailcut_server_cpu_jobs_total",
+            "Jobs that the CPU ran in a backend's place.",
+        )
+        .with(&[("backend", "skipped")], jobs.on_cpu)
+        .with(&[("backend", "failed")], jobs.on_cpu_after_failure);
         text.histogram("tailcut_server_queue_seconds", "How long jobs waited for a lane.")
             .buckets(&[], &jobs.queued);
         text.histogram("tailcut_server_run_seconds", "How long jobs held a lane.")

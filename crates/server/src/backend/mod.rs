@@ -5,7 +5,6 @@
 //! files do. docs/backends.md says what that proves, and what it does not.
 
 mod client;
-mod company;
 mod connections;
 mod loading;
 mod loads;
@@ -13,10 +12,11 @@ mod patience;
 mod remote;
 mod shapes;
 mod tensors;
-mod trials;
 mod turnstiles;
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
@@ -28,7 +28,6 @@ use tokio::sync::watch;
 
 use crate::settings::{BackendArgs, Settings};
 use client::Client;
-use trials::Trials;
 use turnstiles::Turnstiles;
 
 pub struct Backend {
@@ -37,7 +36,9 @@ pub struct Backend {
     /// Triton's configuration for each model, if we upload them.
     upload: Option<Value>,
     turnstiles: Turnstiles,
-    pub trials: Trials,
+    /// Whether it has answered an inference since it was last lost.
+    is_up: AtomicBool,
+    findings: watch::Sender<Findings>,
     /// For each digest, how often the backend has died while it was sent that bundle.
     fatal_uploads: Mutex<HashMap<String, u32>>,
 }
@@ -57,9 +58,17 @@ impl Backend {
             client,
             upload,
             turnstiles: Turnstiles::default(),
-            trials: Trials::new(findings.clone()),
+            is_up: false.into(),
+            findings: findings.clone(),
             fatal_uploads: Mutex::default(),
         })))
+    }
+
+    /// Counts each outage once, however many jobs and probes meet it.
+    fn set_up(&self, is_up: bool) {
+        if self.is_up.swap(is_up, SeqCst) && !is_up {
+            self.findings.send_modify(|it| it.lost_backends += 1);
+        }
     }
 
     fn name(&self, bundle: &Bundle, role: Role) -> String {

@@ -1,7 +1,5 @@
 //! One bundle in the backend.
 
-mod suspects;
-
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -18,11 +16,9 @@ use super::Backend;
 use super::client::{
     Crossed, Crowded, Extensions, Unreachable, has_lost_a_worker, is_down, status_of,
 };
-use super::company::Company;
 use super::connections::{Closed, Lane};
 use super::loads::{Loads, Reloaded, Seen, Uncounted};
 use super::tensors::Job;
-use super::trials::Loss;
 use super::turnstiles::{Losses, Pass};
 use crate::engine::{Engine, Mishap};
 use crate::priority::Priority;
@@ -50,12 +46,7 @@ pub struct Remote {
     is_known: AtomicBool,
     /// Our uploads, and the times that nothing listened at the backend's port.
     fresh_starts: AtomicU64,
-    /// A suspect input runs with no other query beside it.
-    company: Company,
     upload_again_at: Mutex<Option<Instant>>,
-    /// A query has drawn an error since the last check.
-    has_erred: AtomicBool,
-    set_aside_until: Mutex<Option<Instant>>,
 }
 
 struct Model {
@@ -73,11 +64,6 @@ struct Turn<'a> {
     losses: Option<MutexGuard<'a, Losses>>,
     lane: Lane<'a>,
 }
-
-/// It would join a hang, and pass for its cause.
-#[derive(Debug, thiserror::Error)]
-#[error("the request before this one got no answer, so it was not sent")]
-struct NotSent;
 
 /// What went wrong was a probe, so it is no fault of the query's.
 #[derive(Debug, thiserror::Error)]
@@ -108,10 +94,7 @@ impl Remote {
             extensions: Mutex::default(),
             is_known: false.into(),
             fresh_starts: 0.into(),
-            company: Company::default(),
             upload_again_at: Mutex::default(),
-            has_erred: false.into(),
-            set_aside_until: Mutex::default(),
         }
     }
 
@@ -135,8 +118,9 @@ impl Remote {
     /// Sends a query, on a connection that has shown that it leads to the right model.
     fn answer(&self, role: Role, input: &[u8]) -> Result<Output> {
         let (arrived, turn) = (Instant::now(), &mut self.turn(role, false));
-        ensure!(turn.losses.as_ref().is_none_or(|it| it.last <= Some(arrived)), NotSent);
-        if self.backend.client.connections.hung_at() > Some(arrived) {
+        // It would join a hang, and pass for its cause.
+        let last_loss = turn.losses.as_ref().and_then(|it| it.last);
+        if last_loss.max(self.backend.client.connections.hung_at()) > Some(arrived) {
             return Err(anyhow!("the backend answers nothing")).context(Unproven);
         }
         for _ in 0..TRIES {
@@ -145,8 +129,7 @@ impl Remote {
                 self.prove(turn, role).context(Unproven)?;
             }
             let is_kept = turn.lane.is_kept();
-            let send = || self.send(turn, !is_kept, role, input);
-            match self.backend.trials.watch(self.bundle.digest_hex(), send, loss_in) {
+            match self.send(turn, !is_kept, role, input) {
                 Err(error) if error.is::<Closed>() || error.is::<Reloaded>() => {}
                 // Another lane saw a load just after this one was found to be proven.
                 Ok(_) if turn.model.loads.count() != loads => {}
@@ -228,6 +211,10 @@ impl Remote {
                 Ok(true) => return output.map(|it| it.0).context(NoRoom),
                 _ => turn.lane.count_doubt(),
             }
+        }
+        let is_down_or_ill = |it: &Error| is_down(it) || status_of(it) >= Some(INTERNAL_ERROR);
+        if output.as_ref().err().is_none_or(is_down_or_ill) {
+            self.backend.set_up(output.is_ok());
         }
         match (&mut turn.losses, &output) {
             (Some(losses), Ok(_)) => losses.may_linger = false,
@@ -352,12 +339,16 @@ impl Remote {
             return Mishap::Wrong(error);
         }
         tracing::warn!(bundle = %self.bundle.digest(), ?role, "the backend failed: {error:#}");
-        let why = drop_reason(&error);
-        if matches!(why, DropReason::Failed | DropReason::Faulty) {
-            self.has_erred.store(true, SeqCst);
-            self.backend.trials.note_error(self.bundle.digest_hex());
+        let was_sent = error.downcast_ref().is_none_or(Unreachable::was_sent);
+        if is_full(&error) {
+            Mishap::Dropped(DropReason::Busy)
+        } else if error.is::<Unproven>() || error.is::<Uncounted>() || !was_sent {
+            Mishap::Declined
+        } else if is_down(&error) || has_lost_a_worker(&error) {
+            Mishap::Lost
+        } else {
+            Mishap::Erred
         }
-        if why == DropReason::NotServing { Mishap::Declined } else { Mishap::Dropped(why) }
     }
 
     fn model(&self, role: Role) -> &Model {
@@ -367,22 +358,11 @@ impl Remote {
 
 impl Engine for Remote {
     fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
-        self.company
-            .run(false, || self.answer(role, input))
-            .map_err(|error| self.mishap(role, error))
+        self.answer(role, input).map_err(|error| self.mishap(role, error))
     }
 
-    fn run_suspect(&self, role: Role, input: &[u8]) -> Result<Output, Mishap> {
-        self.run_between_controls(role, input)
-    }
-
-    fn is_set_aside(&self) -> bool {
-        self.set_aside_until.lock().unwrap().is_some_and(|it| Instant::now() < it)
-            || self.backend.client.connections.hung_at().is_some()
-    }
-
-    fn may_be_harmed_by_trial(&self) -> bool {
-        self.backend.trials.suspects(self.bundle.digest_hex())
+    fn has_hung(&self) -> bool {
+        self.backend.client.connections.hung_at().is_some()
     }
 
     fn doubts(&self) -> u64 {
@@ -398,11 +378,7 @@ impl Engine for Remote {
     }
 
     fn check(&self, probes: &[&Probe]) -> Result<()> {
-        self.check_and_revive(probes).map_err(as_down)?;
-        if self.has_erred.swap(false, SeqCst) {
-            self.set_aside_if_unsteady();
-        }
-        Ok(())
+        self.check_and_revive(probes).map_err(as_down)
     }
 
     /// Models that we did not upload are not ours to load again.
@@ -435,25 +411,4 @@ fn as_down(error: Error) -> Error {
 
 fn is_full(error: &Error) -> bool {
     status_of(error) == Some(TOO_MANY_REQUESTS) || error.is::<NoRoom>()
-}
-
-fn loss_in(result: &Result<Output>) -> Option<Loss> {
-    let error = result.as_ref().err().filter(|it| drop_reason(it) == DropReason::Lost)?;
-    let is_timeout = error.downcast_ref().is_some_and(Unreachable::is_timeout);
-    Some(if is_timeout { Loss::Hang } else { Loss::Crash })
-}
-
-fn drop_reason(error: &Error) -> DropReason {
-    let was_sent = error.downcast_ref().is_none_or(Unreachable::was_sent);
-    if is_full(error) || error.is::<NotSent>() {
-        DropReason::Busy
-    } else if error.is::<Unproven>() || error.is::<Uncounted>() || !was_sent {
-        DropReason::NotServing
-    } else if error.is::<Crowded>() {
-        DropReason::Faulty
-    } else if is_down(error) || has_lost_a_worker(error) {
-        DropReason::Lost
-    } else {
-        DropReason::Failed
-    }
 }

@@ -107,7 +107,7 @@ impl Exam {
     fn rerun(&self, Recheck { input, agreed, .. }: &Recheck) -> Result<()> {
         let mut how = "it fails on the input that the others agree on".to_owned();
         for _ in 0..RERUNS {
-            match self.engine.run_suspect(Role::Model, input) {
+            match self.engine.run(Role::Model, input) {
                 Ok(ours) if self.bundle.is_same(Role::Model, &ours, agreed) => return Ok(()),
                 Ok(ours) => {
                     let difference = self.bundle.difference(&ours, agreed);
@@ -118,8 +118,8 @@ impl Exam {
                 }
                 Err(Mishap::Dropped(DropReason::Failed)) => {}
                 Err(Mishap::Dropped(why)) => bail!("that input got no output ({why:?})"),
-                Err(Mishap::Declined | Mishap::FailedAgain) => {
-                    bail!("the backend declined that input")
+                Err(Mishap::Declined | Mishap::Lost | Mishap::Erred) => {
+                    bail!("the backend gave no output for that input")
                 }
                 Err(Mishap::Wrong(error)) => return Err(error),
             }

@@ -123,11 +123,6 @@ impl Budget {
         }
     }
 
-    /// The recent share of lanes in use.
-    pub fn busy(&self) -> f32 {
-        self.usage.busy
-    }
-
     pub fn runs_batches(&self) -> bool {
         self.usage.runs_batches
     }

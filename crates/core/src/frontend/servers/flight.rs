@@ -12,6 +12,7 @@ pub struct Flight {
     pub role: Role,
     /// Whether it is redundant work.
     pub extra: bool,
+    pub cpu_only: bool,
     pub priority: Priority,
     /// It was sent to a lane that should be free, and would not queue.
     pub had_lane: bool,
@@ -29,8 +30,6 @@ pub struct Flight {
     pub written_off: bool,
     /// Its server fell silent, so its time says nothing about the model.
     pub stalled: bool,
-    /// We heard nothing from its server for seconds, which may take its own pause for its backend's hang.
-    pub met_a_pause: bool,
 }
 
 impl Flight {
@@ -40,6 +39,7 @@ impl Flight {
             bundle: job.bundle,
             role: job.role,
             extra: job.extra,
+            cpu_only: job.cpu_only,
             priority: job.priority,
             had_lane: false,
             sent_at: job.sent_at,
@@ -50,7 +50,6 @@ impl Flight {
             watch: None,
             written_off: false,
             stalled: false,
-            met_a_pause: false,
         }
     }
 }

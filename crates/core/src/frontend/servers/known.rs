@@ -6,10 +6,13 @@ use rustc_hash::FxHashSet;
 
 use super::lag::{self, Compared};
 use super::link::{Link, State};
-use super::{Flight, Health, Needs, Place, ServerInfo, Servers};
+use super::{Flight, Health, Needs, ServerInfo, Servers};
+use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId, Load};
 use crate::{Digest, Time};
 
+/// A single query may reach every server of a smaller fleet.
+const FEWEST_TO_KEEP_ONE: usize = 5;
 /// Stalls are too rare to be sure of having seen one, so this share of jobs is always expected to meet one.
 const LEAST_STALL_RISK: f32 = 0.003;
 
@@ -52,43 +55,27 @@ impl Servers {
         self.links.iter().filter(|link| link.health() < Health::Out).count()
     }
 
-    /// The servers that hold this bundle.
-    pub fn places(&self, bundle: Digest) -> Vec<Place> {
-        self.links.iter().filter(|link| link.serves(bundle)).map(Link::place).collect()
-    }
-
-    /// The same, and those that may hold it once they are back.
-    pub fn places_or_out(&self, bundle: Digest) -> Vec<Place> {
-        self.links.iter().filter(|it| it.serves(bundle) || it.is_out()).map(Link::place).collect()
-    }
-
     pub fn have_backends(&self, bundle: Digest) -> bool {
         self.has_met_backends && self.links.iter().any(|it| it.has_backend() && it.serves(bundle))
     }
 
-    pub fn note_backend(&mut self, link: LinkId, is_up: bool) {
-        self.link_mut(link).into_iter().for_each(|it| it.lacks_its_backend = !is_up);
+    pub fn has_backend(&self, link: LinkId) -> bool {
+        self.link(link).is_some_and(Link::has_backend)
     }
 
-    pub fn without_backends(&self) -> impl Iterator<Item = LinkId> {
-        self.links.iter().filter(|it| it.lacks_its_backend).map(|it| it.id)
-    }
-
-    pub fn have_a_backend_for(&self, needs: &Needs) -> bool {
-        self.healthy(needs.bundle).any(|it| !it.lacks_its_backend && needs.allow(it))
-    }
-
-    /// See [`Load::stood_in`](crate::protocol::Load::stood_in). It is of the link's last message.
-    pub fn has_stood_in(&self, link: LinkId) -> bool {
-        self.link(link).is_some_and(Link::has_stood_in)
+    /// The server that no row of this request may use, so that it cannot crash every backend. It is
+    /// the same for each row and each model, and any other for the next request.
+    pub fn kept_from(&self, request: u64, bundle: Digest) -> Option<ServerId> {
+        if !self.have_backends(bundle) || self.holding(bundle) < FEWEST_TO_KEEP_ONE {
+            return None;
+        }
+        let salt = ServerId(request).point().0;
+        let servers = self.links.iter().filter(|it| it.serves(bundle)).map(|it| it.server_id);
+        servers.min_by_key(|it| ServerId(it.point().0 ^ salt).point().0)
     }
 
     pub fn are_on_cores(&self, bundle: Digest) -> bool {
         self.links.iter().any(|link| link.serves(bundle) && link.is_on_cores())
-    }
-
-    pub fn jobs_on(&self, id: LinkId) -> impl Iterator<Item = JobId> {
-        self.link(id).into_iter().flat_map(Link::flights).map(|it| it.job)
     }
 
     /// The jobs that [hang](Link::hanging).

@@ -69,8 +69,6 @@ pub struct Link {
     /// `None` if it is in our zone.
     pub remote: Option<Remote>,
     pub reserved: Reserved,
-    /// It has lost its backend or stood in for it, and given no other output since.
-    pub lacks_its_backend: bool,
     flights: Vec<Flight>,
     load: Load,
     /// The recent share of its reports in which other frontends had jobs there.
@@ -178,7 +176,6 @@ impl Link {
             lag: Lag::default(),
             remote: None,
             reserved: Reserved::default(),
-            lacks_its_backend: false,
             flights: Vec::new(),
             load: Load::default(),
             shared: 0.0,
@@ -319,9 +316,6 @@ impl Link {
     }
 
     pub fn heard(&mut self, load: Load, now: Time) {
-        if self.quiet_for(now) > STUCK_AFTER {
-            self.flights.iter_mut().for_each(|it| it.met_a_pause |= now - it.sent_at > STUCK_AFTER);
-        }
         (self.last_heard, self.load, self.reply_due) = (now, load, None);
         self.remote.iter_mut().for_each(|remote| remote.heard(now));
         self.shared += (f32::from(load.others > 0) - self.shared) / 16.0;
@@ -384,10 +378,6 @@ impl Link {
 
     pub fn would_stop(&self) -> Option<Duration> {
         self.load.cores?.would_stop
-    }
-
-    pub fn has_stood_in(&self) -> bool {
-        self.load.stood_in
     }
 
     pub fn has_backend(&self) -> bool {
@@ -484,9 +474,10 @@ impl Link {
             self.state = State::Silent;
             self.flights.iter_mut().for_each(|flight| flight.stalled = true);
         } else {
-            // A job that yields may be late for having done so.
+            // A job that yields may be late for having done so, and a CPU may be slower than a backend.
             let is_lapse = |it: &&Flight| {
                 !it.written_off
+                    && !it.cpu_only
                     && !self.can_stop(it)
                     && it.watch.is_some_and(|it| now >= it.overdue_at)
             };

@@ -34,7 +34,10 @@ impl<C: Code, T> Tasks<C, T> {
         // A far more patient job may be deep in a queue, and must not hold up an input that is in use.
         let Schedule { began, expires, .. } = self.table[&id].schedule;
         let jobs = self.jobs_with(key, |it| !was_answered || it <= expires + (expires - began));
-        let is_allowed = self.quarantine.allows_one_more(key.input, was_answered, jobs, now);
+        let jobs = jobs + self.quarantine.hanging_elsewhere(key.input, now);
+        let is_allowed = jobs == 0
+            || jobs < self.quarantine.jobs_allowed(key.input, was_answered)
+                && !self.cx.cpu_only.is_in_doubt(|| key.input);
         if is_allowed {
             self.count_among_copies(id, key);
         }
@@ -44,13 +47,13 @@ impl<C: Code, T> Tasks<C, T> {
     /// `None` if the task need not heed its copies.
     fn copy_key(&mut self, id: JobId, now: Time) -> Option<CopyKey> {
         let task = Some(&self.table[&id]).filter(|it| it.role == Role::Model)?;
-        let spans_requests =
-            task.isolation.is_some() || self.quarantine.suspects(|| task.fingerprint());
+        let has_backends = self.cx.servers.have_backends(task.code.digest());
+        let spans_requests = has_backends || self.quarantine.suspects(|| task.fingerprint());
         let request = if spans_requests { None } else { Some(task.batch?) };
         let (tenant, input) = (task.owner, task.fingerprint());
         self.copies.forget_old_answers(now);
         // No worker contains a crash in a backend, and an input may crash one only now and then.
-        let is_trusted = (task.isolation.is_none() || task.code.is_random(Role::Model))
+        let is_trusted = (!has_backends || task.code.is_random(Role::Model))
             && self.copies.was_answered(tenant, input)
             && self.limit_of(id, now) < Limit::OneServer;
         (!is_trusted).then_some(CopyKey { tenant, input, request })

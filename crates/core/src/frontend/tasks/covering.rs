@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::Tasks;
@@ -55,11 +54,8 @@ impl<C: Code, T> Tasks<C, T> {
         let task = &self.table[&id];
         let (code, seal_at) = (task.code.clone(), task.schedule.began + seat.seal_after);
         // Parity needs a server of its own.
-        let room = self
-            .cx
-            .servers
-            .holding_nearby(code.digest())
-            .saturating_sub(1 + task.kept_back().len());
+        let room =
+            self.cx.servers.holding_nearby(code.digest()).saturating_sub(1 + task.kept_back.len());
         let expires = task.schedule.expires;
         let Some(tenant) = task.tenant.filter(|_| room > 0 && task.servers_left > 0) else {
             return;
@@ -178,13 +174,9 @@ impl<C: Code, T> Tasks<C, T> {
             (group.code().clone(), Role::Parity(size), most_patient.schedule.expires);
         let plan = Plan { backup_after: None, seat: None, ..most_patient.plan };
         let batch = most_patient.batch;
-        let isolation = most_patient.isolation.as_ref();
-        let isolation = isolation.map(|_| {
-            let all = FxHashSet::from_iter(members().flat_map(Task::kept_back));
-            all.into_iter().copied().collect()
-        });
+        let mut kept_back = SmallVec::from_iter(members().flat_map(|it| it.kept_back.clone()));
+        kept_back.dedup();
         let priority = members().map(|task| task.priority).min().unwrap_or_default();
-        let was_answered = members().all(|task| task.was_answered);
         let version = self.cx.versions.get_or_add(&code);
         let schedule = Schedule::new(version.latency.timing(role, expires - now), now, expires);
         version.budget.spend(version.latency.cost(role));
@@ -197,8 +189,7 @@ impl<C: Code, T> Tasks<C, T> {
             members: inputs,
             owner,
             batch,
-            isolation,
-            was_answered,
+            kept_back,
             servers_left: SERVERS_FOR_PARITY,
             ..task
         });

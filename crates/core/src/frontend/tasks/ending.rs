@@ -9,9 +9,8 @@ use super::timers::Timer;
 use super::{MAY_WAKE_WITHIN, Tasks};
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
 use crate::frontend::checks::Unchecked;
-use crate::frontend::context::CHECK_TIME;
 use crate::frontend::groups::Group;
-use crate::frontend::plan::{Plan, Schedule};
+use crate::frontend::plan::Schedule;
 use crate::frontend::quarantine::Limit;
 use crate::frontend::servers::Flight;
 use crate::frontend::versions::Version;
@@ -294,7 +293,7 @@ impl<C: Code, T> Tasks<C, T> {
         let is_barred = task.had_trouble() && task.servers_left == 0
             || self.limit_of(id, now) == Limit::Quarantined;
         let (kept_back, takes) =
-            ((!is_barred).then_some(task.kept_back()), task.schedule.timing.median);
+            ((!is_barred).then_some(&task.kept_back[..]), task.schedule.timing.median);
         let check = outcome
             .as_ref()
             .ok()
@@ -305,29 +304,6 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// A backend was lost under this query, which has ended before another could clear its tenant. If
-    /// it had a server left, its input gets that job now.
-    fn clear_later(&mut self, id: JobId, task: &Task<C, T>, now: Time) {
-        if task.waiting.is_none()
-            || task.servers_left == 0
-            || !self.isolation.is_blamed_for(task.owner, id)
-        {
-            return;
-        }
-        let timing =
-            self.cx.versions.get_or_add(&task.code).latency.timing(Role::Model, CHECK_TIME);
-        let schedule = Schedule::new(timing, now, now + CHECK_TIME + timing.overdue);
-        let (code, input) = (task.code.clone(), task.code.detach(&task.input));
-        let heir = self.add(Task {
-            owner: task.owner,
-            isolation: task.isolation.clone(),
-            tried: task.tried.clone(),
-            ..Task::new(code, Role::Model, input, schedule, Plan::NONE)
-        });
-        self.isolation.hand_over(task.owner, id, heir);
-        self.timers.set(now, Timer::Spare(heir));
-    }
-
     /// Ends a task, and responds to its client.
     fn finish(&mut self, id: JobId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
         self.cancel(id);
@@ -336,7 +312,6 @@ impl<C: Code, T> Tasks<C, T> {
         self.check_later(id, &outcome, now);
         let has_jobs = self.flights_of(id).next().is_some();
         let mut task = self.table.remove(&id).expect("only a task that we have can end");
-        self.clear_later(id, &task, now);
         let version = self.cx.versions.get_or_add(&task.code);
         match (&outcome, task.role) {
             (Ok(answer), Role::Model) => {

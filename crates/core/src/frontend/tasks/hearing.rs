@@ -8,9 +8,9 @@ use crate::frontend::api::{Action, Refusal};
 use crate::frontend::checks::Case;
 use crate::frontend::context::SLOWEST_HEARTBEAT;
 use crate::frontend::plan::Sample;
-use crate::frontend::quarantine::Report;
+use crate::frontend::quarantine::MOST_CRASHES;
 use crate::frontend::servers::{Disconnect, FailedRecheck, Flight, Verdict};
-use crate::protocol::{DropReason, JobId, LinkId, Priority, ToFrontend, Update};
+use crate::protocol::{DropReason, JobId, LinkId, Priority, RanOn, ToFrontend, Update};
 use crate::{Code, Digest, Fingerprint, Role, SizeId, Time};
 
 impl<C: Code, T> Tasks<C, T> {
@@ -35,41 +35,31 @@ impl<C: Code, T> Tasks<C, T> {
                     self.checks.rechecks.fail(failed);
                 }
             }
-            Update::Done { job, bundle, output, queued, ran } => {
+            Update::Done { job, bundle, output, queued, ran, ran_on } => {
                 if let Some(fault) = self.fault_in(link, job, bundle, &output) {
                     return self.cut_off(link, fault, now);
                 }
                 let flight = self.cx.servers.land(link, job, now).expect("it has been checked");
                 self.note_trip(link, &flight, queued + ran, now);
                 self.note_for_copies(job);
-                let is_harmless = !message.load.stood_in;
-                self.cx.servers.note_backend(link, is_harmless);
-                if let Some(task) = self.any_task(job).filter(|it| it.isolation.is_some()) {
-                    self.isolation.answered(
-                        task.owner,
-                        (flight.role == Role::Model && is_harmless).then_some(job),
-                        ran.min(now - flight.sent_at),
-                    );
+                if ran_on == RanOn::CpuAfterFailure {
+                    self.inputs_of(&flight).for_each(|input| self.cx.cpu_only.flag(input, now));
+                } else if !(flight.cpu_only && ran_on == RanOn::Cpu) {
+                    let sample = Sample { total: now - flight.sent_at, queued, ran };
+                    self.time_job(link, &flight, sample, now);
                 }
-                self.time_job(
-                    link,
-                    &flight,
-                    Sample { total: now - flight.sent_at, queued, ran },
-                    now,
-                );
                 if self.checks.rechecks.job_ran(&mut self.cx, (link, job), Some(&output), now) {
                     return;
                 }
-                if !is_harmless && flight.role == Role::Model && self.needs_a_backend(job) {
-                    self.job_dropped(link, &flight, DropReason::NotServing, now);
-                } else if self.confirm(link, &flight, &output) {
-                    if is_harmless {
-                        self.clear_inputs(&flight, now);
-                    }
-                    self.job_done(link, &flight, output, now);
-                } else {
-                    self.job_dropped(link, &flight, DropReason::Faulty, now);
+                if !self.confirm(link, &flight, &output) {
+                    self.gave_no_output(&flight, false, now);
+                    return self.ask_again(link, &flight, now);
                 }
+                let is_proven = ran_on == RanOn::Usual;
+                if is_proven {
+                    self.clear_inputs(link, &flight, now);
+                }
+                self.job_done(link, &flight, output, is_proven, now);
             }
             Update::Dropped { job, why } => match self.cx.servers.land(link, job, now) {
                 Some(flight) => {
@@ -150,7 +140,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    fn clear_inputs(&mut self, flight: &Flight, now: Time) {
+    fn clear_inputs(&mut self, link: LinkId, flight: &Flight, now: Time) {
         if let Some(task) = self.any_task_mut(flight.job).filter(|_| flight.role == Role::Model) {
             task.has_run = true;
             self.trust_copies(flight.job, now);
@@ -158,14 +148,25 @@ impl<C: Code, T> Tasks<C, T> {
         if !self.quarantine.is_empty() {
             self.inputs_of(flight).for_each(|input| self.quarantine.clear(input));
         }
+        if !self.cx.cpu_only.is_empty() && self.cx.servers.has_backend(link) {
+            self.inputs_of(flight).for_each(|input| self.cx.cpu_only.clear(input));
+        }
     }
 
-    fn job_done(&mut self, link: LinkId, flight: &Flight, output: C::Output, now: Time) {
+    /// An input that `is_proven` harmless may be run again as a check.
+    fn job_done(
+        &mut self,
+        link: LinkId,
+        flight: &Flight,
+        output: C::Output,
+        is_proven: bool,
+        now: Time,
+    ) {
         self.checks.job_done(&mut self.cx, (link, flight), &output, now);
         let copies = (flight.role == Role::Model).then(|| self.unanswered_copies(flight.job));
         let copies = Vec::from_iter(copies.into_iter().flatten().map(|it| (it, output.clone())));
         let has_run = self.any_task(flight.job).is_some_and(|it| it.has_run);
-        self.use_output(link, flight, output, now);
+        self.use_output(link, flight, output, is_proven, now);
         for (copy, output) in copies {
             if let Some(task) = self.table.get_mut(&copy) {
                 task.has_run |= has_run;
@@ -174,7 +175,14 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    fn use_output(&mut self, link: LinkId, flight: &Flight, output: C::Output, now: Time) {
+    fn use_output(
+        &mut self,
+        link: LinkId,
+        flight: &Flight,
+        output: C::Output,
+        is_proven: bool,
+        now: Time,
+    ) {
         let id = flight.job;
         let Some(task) = self.table.get_mut(&id) else { return };
         if let (Role::Model, Role::Parity(size)) = (task.role, flight.role) {
@@ -186,7 +194,9 @@ impl<C: Code, T> Tasks<C, T> {
                 self.cx.servers.failed_job(failed);
             }
         }
-        self.spot_check(id, link, &output, now);
+        if is_proven && !flight.cpu_only {
+            self.spot_check(id, link, &output, now);
+        }
         self.take_output(id, output, now);
     }
 
@@ -194,8 +204,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// one that gets no other way to show that it has recovered, or now and then any of its class.
     fn spot_check(&mut self, id: JobId, link: LinkId, output: &C::Output, now: Time) {
         let (Task { code, role, input, .. }, cx) = (&self.table[&id], &mut self.cx);
-        let witness = cx.servers.witness(link).filter(|_| !cx.servers.has_stood_in(link));
-        let Some(witness) = witness else { return };
+        let Some(witness) = cx.servers.witness(link) else { return };
         let case = || Case::new(code.clone(), *role, input.clone(), (witness, output.clone()));
         self.checks.spot.count(cx, (code, witness), case, now);
         let slow = cx.servers.due_a_probe(code.digest(), now);
@@ -225,48 +234,59 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     fn report_inputs(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
-        let id = flight.job;
-        // A backend's timeout often comes after another server's answer.
+        // A timeout often comes after another server's answer.
         let is_cleared =
-            flight.role == Role::Model && self.any_task(id).is_some_and(|it| it.has_run);
-        if matches!(
-            why,
-            DropReason::Crashed | DropReason::Lost | DropReason::Failed | DropReason::Faulty
-        ) && !is_cleared
-            && !(why == DropReason::Lost && flight.met_a_pause)
+            flight.role == Role::Model && self.any_task(flight.job).is_some_and(|it| it.has_run);
+        if is_cleared
+            || !matches!(why, DropReason::Failed | DropReason::Crashed | DropReason::BackendFailed)
         {
-            let is_one_of_few = self.any_task(id).is_some_and(|it| it.copy_key.is_some());
-            let was_answered = self.any_task(id).is_some_and(|it| it.was_answered);
-            let report = Report { why, link, flight, is_one_of_few, was_answered };
-            self.inputs_of(flight).for_each(|input| self.quarantine.report(input, &report, now));
+            return;
+        }
+        for input in self.inputs_of(flight) {
+            match why {
+                DropReason::Failed => self.quarantine.report_failure(input),
+                DropReason::Crashed => {
+                    self.quarantine.report_crashes(input, 1, flight.sent_at, now)
+                }
+                // Its server cannot keep an input from its backend, so only a refusal will.
+                _ if flight.cpu_only && flight.role == Role::Model => {
+                    self.quarantine.report_crashes(input, MOST_CRASHES, flight.sent_at, now)
+                }
+                _ => {
+                    self.cx.cpu_only.strike(input, flight.sent_at, now);
+                    continue;
+                }
+            }
+            // It may have ended the backend before it failed on the CPU.
+            if self.cx.servers.has_backend(link) {
+                self.cx.cpu_only.flag(input, now);
+            }
         }
     }
 
     fn job_dropped(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
         let id = flight.job;
-        if why == DropReason::Lost {
-            self.cx.servers.note_backend(link, false);
-            let job = |id| {
-                let task = self.any_task(id).filter(|it| it.isolation.is_some())?;
-                Some((task.owner, (task.role == Role::Model).then_some(id)))
-                    .filter(|_| !task.has_run)
-            };
-            let jobs = Vec::from_iter(self.cx.servers.jobs_on(link).chain([id]).filter_map(job));
-            self.isolation.blame(link, &jobs, now);
-        }
-        if matches!(why, DropReason::Lost | DropReason::Crashed) {
-            // Nobody's parity is worth a second crash.
-            if let Some(parity) = self.table.get_mut(&id).filter(|it| it.role.is_parity()) {
-                parity.servers_left = 0;
-            }
-            if why == DropReason::Lost && flight.met_a_pause {
-                self.lose_job(flight, true);
+        if matches!(why, DropReason::BackendFailed | DropReason::Crashed) {
+            let may_turn_to_a_cpu = !flight.cpu_only && self.is_cpu_only(id, now);
+            if let Some(task) = self.table.get_mut(&id) {
+                task.suffer(Setback::Stalled);
+                // Nobody's parity is worth a second crash.
+                if task.role.is_parity() {
+                    task.servers_left = 0;
+                } else if why == DropReason::Crashed {
+                    task.tenant = task.tenant.filter(|_| flight.role != Role::Model);
+                } else if may_turn_to_a_cpu {
+                    task.servers_left = 1;
+                }
             }
             self.gave_no_output(flight, true, now);
-            return self.job_in_trouble(id, true, now);
+            return match why {
+                DropReason::Crashed => self.job_in_trouble(id, true, now),
+                _ => self.ask_again(link, flight, now),
+            };
         }
         // The others have an output for this input, so to fail on it is to differ.
-        if matches!(why, DropReason::Failed | DropReason::Faulty)
+        if why == DropReason::Failed
             && self.checks.rechecks.job_ran(&mut self.cx, (link, id), None, now)
         {
             return;
@@ -285,18 +305,7 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 return self.try_again(id, Refusal::Deadline, now);
             }
-            // It says nothing of the input, so every policy asks again, though of the same server.
-            DropReason::Faulty if flight.role == Role::Model => {
-                if self.cx.servers.holding(flight.bundle) == 1 {
-                    task.tried.retain(|tried| *tried != link);
-                }
-                let goes_on = self.counted_on(id) == 0 && self.is_needed(id);
-                if goes_on && self.next_job(id, Why::Trouble, now).is_err() {
-                    self.retry_later(id, now);
-                }
-                return self.give_up_if_hopeless(id, Refusal::Unavailable, now);
-            }
-            DropReason::Failed | DropReason::Faulty => return self.job_in_trouble(id, false, now),
+            DropReason::Failed => return self.job_in_trouble(id, false, now),
             DropReason::Busy | DropReason::Cancelled | DropReason::Overran => Refusal::Overloaded,
             _ => Refusal::Unavailable,
         };
@@ -318,6 +327,26 @@ impl<C: Code, T> Tasks<C, T> {
             self.retry_later(id, now);
             self.give_up_if_hopeless(id, refusal, now);
         }
+    }
+
+    /// For a job that gave no usable output, by no known fault of its input. Every policy sends
+    /// another, to a server that it has tried if none is left.
+    fn ask_again(&mut self, link: LinkId, flight: &Flight, now: Time) {
+        let id = flight.job;
+        if flight.role != Role::Model {
+            return self.job_in_trouble(id, false, now);
+        }
+        let Some(task) = self.table.get(&id) else { return };
+        if task.tried.len() + task.kept_back.len() >= self.cx.servers.holding(flight.bundle)
+            || !self.cx.servers.serves(link, flight.bundle)
+        {
+            self.forget_full_servers(id);
+        }
+        let goes_on = self.counted_on(id) == 0 && self.is_needed(id);
+        if goes_on && self.next_job(id, Why::Trouble, now).is_err() {
+            self.retry_later(id, now);
+        }
+        self.give_up_if_hopeless(id, Refusal::Unavailable, now);
     }
 
     /// The job is overdue, or its server has stalled or gone.

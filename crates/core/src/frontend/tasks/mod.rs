@@ -35,18 +35,15 @@ use super::config::Config;
 use super::congestion::Congestion;
 use super::context::Context;
 use super::groups::{Group, Groups};
-use super::isolation::Isolation;
 use super::pauses::Pauses;
 use super::plan::{Rules, Schedule, Use};
-use super::quarantine::{Limit, Quarantine};
+use super::quarantine::{Limit, MOST_JOBS, Quarantine};
 use super::servers::{Disconnect, Flight, LinkAction, Place};
 use super::status::{JobStatus, Stats, Status};
 use super::versions::PlanInputs;
 use crate::protocol::{JobId, LinkId, ToServer};
 use crate::{Code, Digest, Fingerprint, Role, Time};
 
-/// No more than this run one query, since its input may be what ends a backend.
-const MOST_SERVERS: usize = 3;
 /// The rows of one request come closer together than this.
 const BETWEEN_ROWS: Duration = Duration::from_millis(1);
 /// Servers whose links we have closed for their silence stay in the fleet for about this much longer.
@@ -68,7 +65,6 @@ pub struct Tasks<C: Code, T> {
     groups: Groups<C>,
     backlog: Backlog,
     copies: Copies,
-    isolation: Isolation,
     /// The request whose rows are coming, and when the last is taken to have come.
     arriving: Option<(u64, Time)>,
     timers: Timers,
@@ -91,7 +87,6 @@ impl<C: Code, T> Tasks<C, T> {
             groups: Groups::new(rules.parity == Use::Always),
             backlog: Backlog::default(),
             copies: Copies::default(),
-            isolation: Isolation::default(),
             arriving: None,
             timers: Timers::default(),
             pauses: Pauses::default(),
@@ -113,8 +108,13 @@ impl<C: Code, T> Tasks<C, T> {
             let miss = Refusal::Overloaded.because(Cause::Socket);
             return self.cx.actions.push_back(Action::respond(client, deadline, Err(miss), now));
         }
-        let limit =
-            self.quarantine.limit(|| *fingerprint.get_or_init(|| code.fingerprint(&input)), now);
+        let hash = || *fingerprint.get_or_init(|| code.fingerprint(&input));
+        let limit = self.quarantine.limit(hash, now);
+        self.copies.forget_old_answers(now);
+        let servers_left = match self.quarantine.is_empty() {
+            true => MOST_JOBS,
+            false => self.quarantine.jobs_allowed(hash(), self.copies.was_answered(tenant, hash())),
+        };
         let version = self.cx.versions.get_or_add(&code);
         let timing = version.latency.timing(Role::Model, expires - now);
         let schedule = Schedule::new(timing, now, expires);
@@ -123,7 +123,8 @@ impl<C: Code, T> Tasks<C, T> {
             || min_confidence > 0.0 && code.can_be_steered()
             || rules.parity == Use::Never
             || !version.allows_parity(tenant, now)
-            || limit > Limit::None;
+            || limit > Limit::None
+            || self.cx.cpu_only.is_in_doubt(hash);
         let plan = version.admit(&PlanInputs {
             rules,
             tenant,
@@ -142,28 +143,9 @@ impl<C: Code, T> Tasks<C, T> {
         if let Some(batch) = query.batch.filter(|_| !self.rules.is_blind) {
             self.arriving = Some((batch, now + BETWEEN_ROWS.min(schedule.slack / 8)));
         }
-        let (bundle, servers) = (code.digest(), &self.cx.servers);
-        let isolation = servers.have_backends(bundle).then(|| {
-            self.isolation.admit(
-                (tenant, query.batch),
-                bundle,
-                (servers, version.budget.busy()),
-                now,
-            )
-        });
-        let hash = || *fingerprint.get_or_init(|| code.fingerprint(&input));
-        let losses = self.quarantine.losses(hash);
-        self.copies.forget_old_answers(now);
-        let was_answered =
-            (isolation.is_some() || losses > 0) && self.copies.was_answered(tenant, hash());
-        let servers_left = match limit {
-            Limit::OneServer | Limit::Quarantined => 1,
-            _ if was_answered => MOST_SERVERS,
-            _ => MOST_SERVERS.saturating_sub(losses).max(1),
-        };
+        let kept_back = query.batch.and_then(|it| self.cx.servers.kept_from(it, code.digest()));
         let id = self.add(Task {
-            isolation,
-            was_answered,
+            kept_back: kept_back.into_iter().collect(),
             owner: tenant,
             priority: query.priority,
             batch: query.batch,
@@ -249,6 +231,7 @@ impl<C: Code, T> Tasks<C, T> {
         // An idle frontend whose links are all up never wakes.
         let is_settled = self.cx.servers.are_settled()
             && self.quarantine.is_settled()
+            && self.cx.cpu_only.is_settled()
             && self.checks.rechecks.is_settled()
             && self.ended.is_empty()
             && self.copies.is_empty()
@@ -327,6 +310,7 @@ impl<C: Code, T> Tasks<C, T> {
         self.backlog.review();
         self.review_copies(now);
         self.quarantine.review(now);
+        self.cx.cpu_only.review(now);
         self.checks.spot.review(&self.cx);
         self.checks.rechecks.review(&mut self.cx, now);
         self.cx.versions.review(missed, |bundle| self.cx.servers.usage(bundle, now));

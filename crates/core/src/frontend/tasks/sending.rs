@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::Tasks;
 use super::task::{Cover, Setback, Task, Why};
 use super::timers::Timer;
-use super::{MOST_SERVERS, Tasks};
 use crate::frontend::api::Refusal;
 use crate::frontend::context::SLOWEST_HEARTBEAT;
 use crate::frontend::plan::{Schedule, Use};
@@ -82,16 +82,12 @@ impl<C: Code, T> Tasks<C, T> {
         query.map_or(Limit::None, |it| self.quarantine.limit(|| it.fingerprint(), now))
     }
 
-    /// Only a backend can clear or convict an input that was on two lost ones. So no CPU answers it
-    /// while one that it may use seems to be up, for its first few tries: all may be down unknown to us.
-    pub(super) fn needs_a_backend(&self, id: JobId) -> bool {
-        let query = self.any_task(id).filter(|it| it.role == Role::Model && it.isolation.is_some());
-        query.is_some_and(|it| {
-            !it.was_answered
-                && it.tried.len() <= MOST_SERVERS
-                && self.quarantine.losses(|| it.fingerprint()) >= 2
-                && self.cx.servers.have_a_backend_for(&it.needs())
-        })
+    /// Whether its jobs must stay off the backends. A parity query's must if any member's do.
+    pub(super) fn is_cpu_only(&self, id: JobId, now: Time) -> bool {
+        let cpu_only = &self.cx.cpu_only;
+        let inputs = |it: &Task<C, T>| it.fingerprints(Role::Model);
+        !cpu_only.is_empty()
+            && self.table.get(&id).into_iter().flat_map(inputs).any(|it| cpu_only.contains(it, now))
     }
 
     /// Which job goes where, or `None` if the task has joined the backlog.
@@ -250,7 +246,7 @@ impl<C: Code, T> Tasks<C, T> {
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
         let tries = task.tried.len() + 1;
         let patience = if tries < MOST_TRIES
-            && tries + task.kept_back().len() < self.cx.servers.holding(task.code.digest())
+            && tries + task.kept_back.len() < self.cx.servers.holding(task.code.digest())
         {
             // Each server that turns it away makes a free lane elsewhere less likely.
             (wait + schedule.patience() * (tries as u32 + 1) / 2).min(longest_wait)
@@ -265,6 +261,7 @@ impl<C: Code, T> Tasks<C, T> {
 
         let is_alone = self.counted_on(id) == 0;
         let priority = self.priority_of_job(id, route.place.link);
+        let cpu_only = self.is_cpu_only(id, now);
         let task = self.table.get_mut(&id).expect("it was just there");
         task.tried.push(route.place.link);
         task.servers_left -= 1;
@@ -300,9 +297,7 @@ impl<C: Code, T> Tasks<C, T> {
             start_by,
             patience,
             extra,
-            is_suspect: task.isolation.is_some()
-                && !self.quarantine.is_empty()
-                && task.fingerprints(role).iter().any(|&it| self.quarantine.needs_a_control(it)),
+            cpu_only,
             priority,
             heartbeat: Some(heartbeat.map_or(slowest, |it| it.min(slowest))),
             quiet,
@@ -351,16 +346,13 @@ impl<C: Code, T> Tasks<C, T> {
             None => self.flights_of(id).map(|(place, _)| place).collect(),
         };
         apart_from.extend(self.places_of_copies(id));
-        let avoided = self.needs_a_backend(id).then(|| {
-            Vec::from_iter(self.cx.servers.without_backends().chain(task.tried.iter().copied()))
-        });
         let anywhere = Needs {
             bundle,
             turn: schedule.timing.turn,
             safe_wait: schedule.safe_wait(),
             apart_from: &[],
-            tried: avoided.as_deref().unwrap_or(&task.tried),
-            kept_back: task.kept_back(),
+            tried: &task.tried,
+            kept_back: &task.kept_back,
             lane: needs_a_lane.then(|| self.lane_needs(id, now)),
             blind: self.rules.is_blind,
         };

@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
-use crate::frontend::isolation::KeptBack;
 use crate::frontend::plan::{Plan, Schedule};
 use crate::frontend::servers::Needs;
 use crate::frontend::servers::Witness;
@@ -40,8 +39,8 @@ pub struct Task<C: Code, T> {
     /// Whose groups it may join. `None` if it takes no reconstruction.
     pub tenant: Option<Tenant>,
     pub cover: Cover,
-    /// Set if its servers have outside backends.
-    pub isolation: Option<KeptBack>,
+    /// The servers that it may not use, so that its request cannot crash every backend.
+    pub kept_back: SmallVec<[ServerId; 1]>,
     /// Set while it shares its jobs with its [copies](super::copies).
     pub copy_key: Option<CopyKey>,
     /// Where its jobs have been sent.
@@ -62,10 +61,8 @@ pub struct Task<C: Code, T> {
     pub failed_on: Vec<LinkId>,
     /// Outputs that no second server has [confirmed](super::confirming).
     pub unconfirmed: Vec<(Witness, C::Output)>,
-    /// Whether the model has given an output for it, which shows that its input is harmless.
+    /// Whether it has had an output that shows its input to be harmless. A CPU's in a backend's place does not.
     pub has_run: bool,
-    /// Whether it had lately done so for another query of that input, as this one came.
-    pub was_answered: bool,
     /// The worst that has befallen its jobs so far.
     pub setback: Setback,
     /// For how long in all we had been paused when it began.
@@ -143,7 +140,7 @@ impl<C: Code, T> Task<C, T> {
             batch: None,
             tenant: None,
             cover: Cover::None,
-            isolation: None,
+            kept_back: SmallVec::new(),
             copy_key: None,
             tried: SmallVec::new(),
             servers_left: 1,
@@ -155,7 +152,6 @@ impl<C: Code, T> Task<C, T> {
             failed_on: Vec::new(),
             unconfirmed: Vec::new(),
             has_run: false,
-            was_answered: false,
             setback: Setback::None,
             paused_before: Duration::ZERO,
             waiting: None,
@@ -178,14 +174,10 @@ impl<C: Code, T> Task<C, T> {
         if self.goes_first { self.schedule.began } else { self.schedule.expires }
     }
 
-    pub fn kept_back(&self) -> &[ServerId] {
-        self.isolation.as_deref().unwrap_or_default()
-    }
-
     /// Any server that it has not tried, and may use.
     pub fn needs(&self) -> Needs<'_> {
         let any = Needs::any_server(self.code.digest(), self.schedule.timing.turn);
-        Needs { tried: &self.tried, kept_back: self.kept_back(), ..any }
+        Needs { tried: &self.tried, kept_back: &self.kept_back, ..any }
     }
 
     pub fn group(&self) -> Option<GroupId> {

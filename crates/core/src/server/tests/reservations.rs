@@ -86,7 +86,10 @@ fn a_query_stops_the_background_job_that_has_done_least_and_only_if_it_must() {
     send(server, 2, Priority::BACKGROUND, 5);
     assert_eq!(send(server, 3, Priority::LIVE, 6), ["start 3"]);
     assert_eq!(send(server, 4, Priority::LIVE, 7), ["stop lane 1"]);
-    server.handle(Event::Finished { lane: 1, result: Err(DropReason::Cancelled) }, at(8));
+    server.handle(
+        Event::Finished { lane: 1, result: Err(DropReason::Cancelled), ran_on: Default::default() },
+        at(8),
+    );
     assert_eq!(drain(server, 8), ["start 4", "Cancelled 2"]);
 }
 
@@ -171,7 +174,14 @@ fn a_lane_is_kept_from_a_stopped_job_only_if_that_can_wait() {
         server.handle(finished(), at(901));
         send(server, 3, Priority::BACKGROUND, 901);
         assert!(send_quick(server, 4, 950).contains(&"stop lane 0".into()));
-        server.handle(Event::Finished { lane: 0, result: Err(DropReason::Cancelled) }, at(950));
+        server.handle(
+            Event::Finished {
+                lane: 0,
+                result: Err(DropReason::Cancelled),
+                ran_on: Default::default(),
+            },
+            at(950),
+        );
         drain(server, 950);
         server.handle(finished(), at(951));
         server.handle(reserve(PEER, Priority::BACKGROUND, slack_ms), at(951));

@@ -17,7 +17,7 @@ fn tell(server: &mut Server<u64, ()>, event: Event<u64, ()>, ms: u64) -> Vec<Str
 }
 
 fn dropped(why: DropReason) -> Event<u64, ()> {
-    Event::Finished { lane: 0, result: Err(why) }
+    Event::Finished { lane: 0, result: Err(why), ran_on: Default::default() }
 }
 
 /// It has served that tenant, and is running job 1 for the bad one.
