@@ -47,12 +47,13 @@ FIGURES: dict[str, Callable[[Run], float]] = {
     "worst five seconds %": lambda run: max(
         100 * missed_in(run["seconds"][at : at + 5]) for at in range(len(run["seconds"]) - 4)
     ),
+    "rollouts unfinished": lambda run: 1 - run["rollouts_finished"],
     "left their zone %": lambda run: 100 * run["cross_zone"],
     "capacity unused in the surge %": lambda run: (
         100 - 10 * sum(second["exact"] for second in run["seconds"][5:15]) / run["full"]
     ),
     "seconds to recover": seconds_to_recover,
-    "servers idle %": lambda run: 100 - 100 * run["exact"] / len(run["seconds"]) / run["full"],
+    "capacity unused %": lambda run: 100 - 100 * run["exact"] / len(run["seconds"]) / run["full"],
     "small tenant missed %": lambda run: 100 * run["streams"]["small"]["missed"],
     "worst kind missed %": lambda run: 100 * max(it["missed"] for it in run["streams"].values()),
 }
@@ -76,14 +77,16 @@ GOALS = {
     "retry-storm": Goal(
         "retry-storm", {"capacity unused in the surge %": 5, "seconds to recover": 2}
     ),
-    "rollout-and-restart": Goal("rollout-and-restart", {"worst five seconds %": 0.1}),
+    "rollout-and-restart": Goal(
+        "rollout-and-restart", {"worst five seconds %": 0.1, "rollouts unfinished": 0}
+    ),
     "all-is-well": Goal("all-is-well", {"left their zone %": 1}),
     "capped-link": Goal("capped-link", {"missed %": 1}, link_load=0.8),
     "flooded-link": Goal("capped-link", {"missed %": 55}, link_load=1.9),
     "slow-servers": Goal("slow-servers", {"missed %": 0.6}),
     "gray-servers": Goal("gray-servers", {"rebuilt %": 5}),
     "gray-link": Goal("gray-link", {"rebuilt %": 5}),
-    "small-tenant": Goal("small-tenant", {"small tenant missed %": 0.1, "servers idle %": 5}),
+    "small-tenant": Goal("small-tenant", {"small tenant missed %": 0.1, "capacity unused %": 5}),
     "phone-mix": Goal("phone-mix", {"worst kind missed %": 0.1}),
 }
 
@@ -117,11 +120,11 @@ def bench(workload: str, keys: dict[str, object], *flags: str) -> Run:
 
 @cache
 def full_rate(calm: str) -> float:
-    """The most exact answers a second, with no redundancy and time to queue."""
+    """The most exact answers a second, on loopback, with no redundancy and with time to queue."""
     rate = 200.0
     while True:
         keys = {"traffic.qps": [[0, rate]], "deadline_ms": 200, "duration_s": 8, "warmup_s": 2}
-        run = bench(calm, keys, "--policy=plain")
+        run = bench(calm, keys, "--policy=plain", "--set=network={}")
         if run["missed"] > 0.1:
             return float(run["exact"] / 8)
         rate *= 1.5

@@ -34,7 +34,10 @@ pub fn playable(mut workload: Workload) -> Result<Workload> {
         ("`traffic.retries`", traffic.retries > 0),
         ("`traffic.streams`", !traffic.streams.is_empty()),
         ("`link` faults", has(FaultKind::Link)),
-        ("`starve` faults, but for a neighbour of a real model", has(FaultKind::Starve)),
+        (
+            "`starve` faults on frontends, by quota or with an injected delay",
+            has(FaultKind::Starve),
+        ),
     ];
     let refused = Vec::from_iter(keys.into_iter().filter(|it| it.1).map(|it| it.0));
     ensure!(
