@@ -26,7 +26,7 @@ A table's names are in the column whose heading says so, or in its only column o
 - **A full parser of Python** would also take imports, but is far larger than the need.
 
 The cost is that a bare JSON map that was saved with sorted keys, with over ten classes, is now refused. A list, or the same map under `id2label`, is taken.
-Lines such as `1 star` have no grammar, so `lines.rs` still judges them by their looks, and refuses where it is in doubt. Columns that only spaces separate are not recognised.
+Lines such as `1 star` have no grammar, so `lines.rs` still judges them by their looks, and refuses where it is in doubt. Columns that only spaces separate are refused if each line begins with a number, and are otherwise taken for one name.
 
 ## Names in the ONNX file
 

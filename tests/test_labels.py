@@ -40,6 +40,9 @@ READABLE = {
     + lines('"{name}",4{number},7', range(3)),
     "CSV with no heading": lines('4{number},"{name}",0,9', range(3)),
     "CSV of one column": "label\n" + lines('"{name}"', range(3)),
+    "CSV with an empty column": "name,\n" + lines('"{name}",', range(3)),
+    "numbered under a heading": "names:\n" + lines("  {number}: {name}"),
+    "CSV from its second column": ",name\n" + lines(',"{name}"', range(3)),
     "CSV from pandas": ",0\n" + lines('{number},"{name}"', range(3)),
     "semicolons": "class;name;synset\n" + lines("{number};{name};n0144076{number}"),
     "numbered with a comma": lines("{number}, {name}"),
@@ -61,6 +64,7 @@ READABLE = {
 WITH_NUMBERS = [["2", "0", "1"], ["0-2", "3-9", "10-19"], ["50 km/h", "30 km/h", "stop"]]
 WITH_NUMBERS += [["age: [0, 18)", "size=[5-9]", "sad :("]]
 WITH_NUMBERS += [[",", "'", "["], ["Smith, Ann", "Lee, Bo", "Roe, Cy"], ['"Heroes"', "'a'", "b,"]]
+WITH_NUMBERS += [["Golf, 2012", "Polo, 2010", "Up, 2015"]]
 WITH_NUMBERS += [["001.Cat", "002.Dog", "003.Cow"], ["Boeing 747", "Airbus 320", "ATR 72"]]
 
 
@@ -95,6 +99,8 @@ def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
         (b"70,a,x\n80,b\n90,c,x", "same number of columns"),
         (b'{"0": "a", "1": "b", "1": "c", "2": "d"}', "shares the number 1"),
         (b'{"a": 3, "b": 1, "c": 2}', "another column"),
+        (b"70 a 0\n80 b 0\n90 c 0", "spaces between its columns"),
+        (b'{"labels": ["a", "b", "c"], "names": ["c", "b", "a"]}', "several lists"),
         (b"{'a', 'b', 'c'}", "no order"),
         (b'["a", null, "c"]', "where a name should be"),
         (b"1 star\n2 stars\n3 stars", "or a part of its name"),

@@ -68,7 +68,7 @@ add("--reduce-to", metavar="PIXELS", help="decode large JPEGs at no less: quicke
 add("--output", metavar="NAME", help="the class scores, if the model has several outputs")
 add("--form", choices=[*FORMS, EMBEDDING], help="what that output means: see docs/outputs.md")
 add("--threshold", type=float, help="the probability at which a photo has a tag (default: 0.5)")
-add("--labels", type=Path, metavar="FILE", help="class names: one a line, numbered or not, or JSON")
+add("--labels", type=Path, metavar="FILE", help="class names: one a line, or CSV, JSON or YAML")
 add("--name", help="the name that clients ask for (default: the file's)")
 add("--version", help="(default: 1)")
 

@@ -28,6 +28,9 @@ const SCALING: &[&str] = &[
     "Neg",
     "Pow",
     "Clip",
+    "Affine",
+    "Scaler",
+    "ImageScaler",
     "QLinearAdd",
     "QLinearMul",
     "BatchNormalization",
@@ -35,8 +38,17 @@ const SCALING: &[&str] = &[
     "MeanVarianceNormalization",
 ];
 /// These resize or crop a photo, or take its colours apart.
-const REARRANGING: &[&str] =
-    &["Resize", "Upsample", "CenterCropPad", "Slice", "Split", "Gather", "ReverseSequence"];
+const REARRANGING: &[&str] = &[
+    "Resize",
+    "Upsample",
+    "GridSample",
+    "Crop",
+    "CenterCropPad",
+    "Slice",
+    "Split",
+    "Gather",
+    "ReverseSequence",
+];
 
 /// The input that a configuration's library gives its model.
 #[derive(Clone, Copy)]

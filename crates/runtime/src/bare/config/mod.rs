@@ -129,7 +129,8 @@ impl Config {
 
         let mut labels = Vec::new();
         if let Some(field) = field.filter(|field| !are_made_up(&model.values[field])) {
-            let names = Tree::json(&super::read_text(&model.path)?)?.field(field).cloned();
+            let names =
+                Tree::json(&super::read_text(&model.path)?)?.fields(&[field]).last().cloned();
             let other = || Tree::Other(model.values[field].to_string());
             labels.push((model.name(field), names.unwrap_or_else(other)));
         }

@@ -10,7 +10,7 @@ const QUOTES: [char; 2] = ['"', '\''];
 
 type Split = fn(&str) -> Option<Entry>;
 
-pub fn read(text: &str, classes: usize) -> Result<Vec<String>> {
+pub fn read(text: &str, is_csv: bool, classes: usize) -> Result<Vec<String>> {
     let mut lines = Vec::from_iter(text.lines().map(str::trim));
     if let Some(line) = lines.iter().find(|line| opens_a_literal(line)) {
         bail!("the line {line:?} is source code, and the file holds more than its list");
@@ -22,11 +22,20 @@ pub fn read(text: &str, classes: usize) -> Result<Vec<String>> {
     if lines.len() != classes {
         lines.retain(|line| !line.trim_matches(SEPARATORS).is_empty());
     }
+    if (is_csv || lines.len() == classes + 1)
+        && lines.first().is_some_and(|it| table::heads_names(it))
+    {
+        lines.remove(0);
+    }
+    ensure!(!has_spaced_columns(&lines), "it is a table with only spaces between its columns");
     let yaml_items = lines.iter().map(|line| line.strip_prefix("- ")).collect::<Option<_>>();
     let mut lines = yaml_items.unwrap_or(lines);
     // A spreadsheet or a piece of source code ends each line alike, but perhaps for the last.
     if lines.len() > 1 && lines.iter().rev().skip(1).all(|line| line.ends_with([',', ';'])) {
         lines.iter_mut().for_each(|line| *line = line.trim_end_matches([',', ';']));
+    }
+    if lines.len() > 1 && lines.iter().all(|line| line.starts_with([',', ';'])) {
+        lines.iter_mut().for_each(|line| *line = line.trim_start_matches([',', ';']));
     }
     let names = match numbered(&lines, classes)? {
         Some(names) => names,
@@ -42,7 +51,21 @@ pub fn read(text: &str, classes: usize) -> Result<Vec<String>> {
         2 * names.iter().filter(is_row).count() <= names.len(),
         "it is a table whose rows do not all have the same number of columns"
     );
-    Ok(unquoted(names))
+    Ok(names)
+}
+
+/// Whether each line has a number, and at least two more cells that padding or a number sets apart.
+fn has_spaced_columns(lines: &[&str]) -> bool {
+    let is_row = |line: &&str| {
+        let Some((first, rest)) = line.split_once(' ').map(|it| (it.0, it.1.trim())) else {
+            return false;
+        };
+        let ends_in_number = rest.rsplit_once(' ').is_some_and(|it| table::is_quantity(it.1));
+        order::number(first).is_some()
+            && rest.starts_with(char::is_alphanumeric)
+            && (ends_in_number || rest.contains("  "))
+    };
+    lines.len() > 1 && lines.iter().all(is_row)
 }
 
 /// Whether a list of quoted names begins on this line.
@@ -123,7 +146,7 @@ fn in_doubt(lines: &[&str]) -> anyhow::Error {
 }
 
 /// Quotes are a part of a name, unless every name has them or a spreadsheet had to add them.
-fn unquoted(names: Vec<String>) -> Vec<String> {
+pub fn unquoted(names: Vec<String>) -> Vec<String> {
     fn inside(name: &str, quote: char) -> Option<&str> {
         name.strip_prefix(quote)?.strip_suffix(quote)
     }

@@ -75,10 +75,11 @@ fn read(file: &Path, classes: usize) -> Result<Vec<String>> {
     {
         return literal.context("it is neither JSON nor a Python list or dict")?.names(None);
     }
-    let names = match table::read(&text, kind == "csv" || kind == "tsv", classes)? {
+    let is_csv = kind == "csv" || kind == "tsv";
+    let names = lines::unquoted(match table::read(&text, is_csv)? {
         Some(names) => names,
-        None => lines::read(whole, classes)?,
-    };
+        None => lines::read(whole, is_csv, classes)?,
+    });
     let without_ids = names.iter().map(|name| {
         let (id, name) = name.split_once([' ', '\t', ':', ','])?;
         order::is_wordnet_id(id).then(|| name.trim().to_owned())

@@ -36,11 +36,11 @@ fn is_one_of(heading: &str, headings: &[&str]) -> bool {
     headings.contains(&&*heading.to_lowercase().replace(|it: char| !it.is_alphabetic(), ""))
 }
 
-fn is_quantity(cell: &str) -> bool {
+pub fn is_quantity(cell: &str) -> bool {
     cell.replace(',', ".").parse().is_ok_and(f64::is_finite)
 }
 
-fn heads_names(cell: &str) -> bool {
+pub fn heads_names(cell: &str) -> bool {
     !cell.contains(char::is_numeric) && (is_one_of(cell, OF_NAMES) || is_one_of(cell, OF_EITHER))
 }
 
@@ -51,7 +51,7 @@ pub fn has_cells(line: &str) -> bool {
 }
 
 /// `None` if it has only one column or its rows differ in length. `is_csv` is by the file's name.
-pub fn read(text: &str, is_csv: bool, classes: usize) -> Result<Option<Vec<String>>> {
+pub fn read(text: &str, is_csv: bool) -> Result<Option<Vec<String>>> {
     for separator in SEPARATORS {
         let mut reader = csv::ReaderBuilder::new();
         reader.delimiter(separator as u8).has_headers(false).flexible(true);
@@ -77,28 +77,17 @@ pub fn read(text: &str, is_csv: bool, classes: usize) -> Result<Option<Vec<Strin
             tops_numbers && !is_quantity(first[at])
         };
         let has_names = first.iter().any(|cell| heads_names(cell));
-        let is_headless = rows.len() == classes && rows.iter().any(|row| row.len() > 1);
-        let is_numbered = is_headless && first.iter().any(|cell| is_quantity(cell));
-        let has_heading = has_names && !is_numbered || (0..first.len()).any(is_heading);
+        let has_number = first.iter().any(|cell| is_quantity(cell));
+        let has_heading = has_names && !has_number || (0..first.len()).any(is_heading);
         let columns = (0..first.len()).map(|at| Column {
             heading: has_heading.then_some(first[at]),
             cells: rows[has_heading.into()..].iter().map(|row| row[at]).collect(),
         });
         let columns = Vec::from_iter(columns.filter(|it| !it.cells.concat().is_empty()));
-        let is_table = match &columns[..] {
-            [] => false,
-            [only] => {
-                let is_unsplit = !only.cells.iter().all(|cell| has_cells(cell));
-                has_names && is_unsplit && (is_csv || only.cells.len() == classes)
-            }
-            _ => {
-                is_csv
-                    || has_heading
-                    || !columns.iter().all(Column::is_text)
-                    || text.lines().any(has_cells)
-            }
-        };
-        if is_table {
+        // A name may have commas and end in a number, as `Golf, 2012` does.
+        let is_prose = !has_heading
+            && (columns.iter().all(Column::is_text) || columns.len() == 2 && columns[0].is_text());
+        if columns.len() > 1 && (is_csv || !is_prose || text.lines().any(has_cells)) {
             return names(columns).map(Some);
         }
     }
@@ -113,7 +102,7 @@ fn names(mut columns: Vec<Column>) -> Result<Vec<String>> {
         &|it| it.is_headed(OF_NAMES),
         &|it| it.is_headed(OF_EITHER) && is_wordy(it),
         &is_wordy,
-        &|it| it.is_text() || count == 1,
+        &|it| it.is_text(),
     ];
     let found = signs.map(|sign| Vec::from_iter((0..count).filter(|&at| sign(&columns[at]))));
     let Some(&[at]) = found.iter().map(Vec::as_slice).find(|it| !it.is_empty()) else {
@@ -134,8 +123,11 @@ fn names(mut columns: Vec<Column>) -> Result<Vec<String>> {
     if columns.iter().all(|it| it.cells.is_sorted_by_key(|cell| order::number(cell))) {
         return Ok(names.collect());
     }
+    let is_id = |heading: &str| {
+        ["id", "idx", "index", "target"].iter().any(|it| heading.to_lowercase().ends_with(it))
+    };
     ensure!(
-        columns.len() == 1 && is_index(&columns[0]),
+        matches!(&columns[..], [only] if is_index(only) || only.heading.is_some_and(is_id)),
         "another column numbers its rows in another order, and either could be the model's"
     );
     let is_key = at == 1 && columns[0].heading.is_none();

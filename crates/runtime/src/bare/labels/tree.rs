@@ -1,5 +1,6 @@
 //! Lists and maps in JSON, YAML and Python, with their entries in order and as they are spelled.
 
+use std::collections::HashMap;
 use std::fmt;
 
 use anyhow::{Result, bail, ensure};
@@ -27,14 +28,12 @@ pub enum Keys {
     Names,
 }
 
-/// The fields that hold names in a larger file. The first that it has is read.
-const FIELDS: [(&str, Option<Keys>); 6] = [
-    ("id2label", Some(Keys::Classes)),
-    ("label_names", Some(Keys::Classes)),
-    ("label2id", Some(Keys::Names)),
-    ("names", None),
-    ("labels", None),
-    ("classes", None),
+/// The fields that hold names in a larger file. Only the first row that it has is read.
+const FIELDS: [(&[&str], Option<Keys>); 4] = [
+    (&["id2label"], Some(Keys::Classes)),
+    (&["label_names"], Some(Keys::Classes)),
+    (&["label2id"], Some(Keys::Names)),
+    (&["labels", "names", "classes"], None),
 ];
 
 impl Tree {
@@ -59,28 +58,37 @@ impl Tree {
     }
 
     pub fn yaml(text: &str) -> Result<Self> {
-        let (mut outer, mut items) = (Vec::new(), Vec::new());
+        let (mut outer, mut items, mut anchors) = (Vec::new(), Vec::new(), HashMap::new());
         for event in Parser::new_from_str(text) {
-            let item = match event?.0 {
-                Event::Scalar { value, .. } if value.is_empty() => Self::Other("nothing".into()),
-                Event::Scalar { value, .. } => Self::Text(value.into()),
-                Event::Alias { .. } => Self::Other("an alias".into()),
-                Event::SequenceStart { .. } | Event::MappingStart { .. } => {
-                    outer.push(std::mem::take(&mut items));
+            let (event, span) = event?;
+            let (item, anchor) = match event {
+                Event::Scalar { .. } if span.is_empty() => (Self::Other("nothing".into()), 0),
+                Event::Scalar { value, anchor_id, .. } => (Self::Text(value.into()), anchor_id),
+                // Each is followed once, so that a small file cannot grow without bound.
+                Event::Alias { anchor_id, .. } => {
+                    (anchors.remove(&anchor_id).unwrap_or(Self::Other("an alias".into())), 0)
+                }
+                Event::SequenceStart { anchor_id, .. } | Event::MappingStart { anchor_id, .. } => {
+                    outer.push((std::mem::take(&mut items), anchor_id));
                     continue;
                 }
                 end @ (Event::SequenceEnd { .. } | Event::MappingEnd { .. }) => {
-                    let inner = std::mem::replace(&mut items, outer.pop().unwrap_or_default());
+                    let (before, anchor) = outer.pop().unwrap_or_default();
+                    let inner = std::mem::replace(&mut items, before);
                     let pairs = inner.as_chunks().0.iter().cloned().map(<(Self, Self)>::from);
                     match end {
-                        Event::MappingEnd { .. } => Self::Map(pairs.collect()),
-                        _ => Self::List(inner),
+                        Event::MappingEnd { .. } => (Self::Map(pairs.collect()), anchor),
+                        _ => (Self::List(inner), anchor),
                     }
                 }
                 _ => continue,
             };
+            if anchor != 0 {
+                anchors.insert(anchor, item.clone());
+            }
             items.push(item);
         }
+        items.retain(|document| !matches!(document, Self::Other(_)));
         ensure!(items.len() == 1, "it holds {} YAML documents", items.len());
         Ok(items.remove(0))
     }
@@ -91,23 +99,31 @@ impl Tree {
         Self::json(text).ok().or_else(|| python::parse(text))
     }
 
-    /// The list or map under this key. Of two, it is the last, as in Python.
-    pub fn field(&self, name: &str) -> Option<&Self> {
-        let Self::Map(pairs) = self else { return None };
-        let pair = pairs.iter().rfind(|pair| matches!(&pair.0, Self::Text(key) if key == name))?;
-        matches!(pair.1, Self::List(_) | Self::Map(_)).then_some(&pair.1)
+    /// The lists and maps under any of these keys.
+    pub fn fields<'a>(&'a self, names: &'a [&str]) -> impl Iterator<Item = &'a Self> {
+        let pairs = if let Self::Map(pairs) = self { &pairs[..] } else { &[] };
+        let is_wanted = |key: &Self| matches!(key, Self::Text(key) if names.contains(&&**key));
+        let values = pairs.iter().filter(move |pair| is_wanted(&pair.0)).map(|pair| &pair.1);
+        values.filter(|it| matches!(it, Self::List(_) | Self::Map(_)))
     }
 
     /// In the model's order. `keys` is what a library defines a map's keys to be.
     pub fn names(&self, keys: Option<Keys>) -> Result<Vec<String>> {
-        let inner = FIELDS.iter().find_map(|&(name, keys)| Some((self.field(name)?, keys)));
-        let (pairs, keys) = match inner.unwrap_or((self, keys)) {
-            (Self::List(names), _) => {
-                return names.iter().map(|it| Ok(it.name()?.into())).collect();
+        for (fields, keys) in FIELDS {
+            let each = self.fields(fields).map(|it| it.names(keys)).collect::<Result<Vec<_>>>()?;
+            if let [names, others @ ..] = &each[..] {
+                ensure!(
+                    others.iter().all(|it| it == names),
+                    "it has several lists of names, which differ"
+                );
+                return Ok(names.clone());
             }
-            (Self::Map(pairs), keys) => (pairs, keys),
-            (Self::Other(what), _) => bail!("it has {what} where a list or a map should be"),
-            (Self::Text(_), _) => bail!("it is neither a list nor a map"),
+        }
+        let pairs = match self {
+            Self::List(names) => return names.iter().map(|it| Ok(it.name()?.into())).collect(),
+            Self::Map(pairs) => pairs,
+            Self::Other(what) => bail!("it has {what} where a list or a map should be"),
+            Self::Text(_) => bail!("it is neither a list nor a map"),
         };
         let numbered = |keys| {
             let mut entries = Vec::new();
