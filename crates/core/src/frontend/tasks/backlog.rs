@@ -9,7 +9,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::Tasks;
-use super::task::{Setback, Task, Ticket, Why};
+use super::task::{Order, Setback, Task, Ticket, WaitingFor, Why};
 use super::timers::Timer;
 use crate::backoff::retry_after;
 use crate::frontend::api::{Action, Refusal};
@@ -59,35 +59,37 @@ impl<C: Code, T> Tasks<C, T> {
         };
         let until =
             expires - JOBS_TO_SPARE * if timing.measured { timing.nearly_all } else { takes };
-        task.makes_way = (now < until || slack >= (JOBS_TO_SPARE - 1) * takes)
+        let makes_way = (now < until || slack >= (JOBS_TO_SPARE - 1) * takes)
             && version.can_bind_late(self.rules)
             && self.cx.versions.would_hold_up_another(
                 (task.code.digest(), takes),
                 &self.cx.servers,
                 now,
             );
-        if task.makes_way
-            && std::mem::take(&mut self.cx.versions.get_or_add(&task.code).is_owed_a_turn)
-        {
-            (task.makes_way, task.goes_first) = (false, true);
-        } else if task.makes_way && now < until {
-            task.hurries_to = Some(std::mem::replace(&mut task.priority, Priority::PATIENT));
-            self.timers.set(until, Timer::Hurry(id));
+        if !makes_way {
+            return;
+        }
+        let goes_first =
+            std::mem::take(&mut self.cx.versions.get_or_add(&task.code).is_owed_a_turn);
+        task.order = if goes_first { Order::First } else { Order::MakesWay };
+        if !goes_first && now < until {
+            let own = std::mem::replace(&mut task.priority, Priority::PATIENT);
+            self.timers.set(until, Timer::Hurry(id, own));
         }
     }
 
     /// On the last lane, a query that makes way yields however little time it has left. Otherwise a few
     /// that come together would shut the other model out.
     pub(super) fn priority_of_job(&self, id: JobId, link: LinkId) -> Priority {
-        let Task { code, makes_way, priority, .. } = &self.table[&id];
-        let yields = *makes_way && self.cx.servers.may_be_the_last_lane(link, code.digest());
+        let task @ Task { code, priority, .. } = &self.table[&id];
+        let yields = task.makes_way() && self.cx.servers.may_be_the_last_lane(link, code.digest());
         if yields { Priority::PATIENT } else { *priority }
     }
 
-    pub(super) fn hurry(&mut self, id: JobId, now: Time) {
+    pub(super) fn hurry(&mut self, id: JobId, priority: Priority, now: Time) {
         let Some(task) = self.table.get_mut(&id) else { return };
-        task.priority = task.hurries_to.take().unwrap_or(task.priority);
-        if task.awaits_a_lane.is_some() {
+        task.priority = priority;
+        if task.awaits_a_lane() {
             self.try_to_start(id, true, now);
         }
     }
@@ -114,10 +116,10 @@ impl<C: Code, T> Tasks<C, T> {
             && now < task.schedule.stops_others_at()
             && self.cx.servers.have_jobs_to_stop()
         {
-            self.timers.set(task.schedule.stops_others_at(), Timer::Hurry(id));
+            self.timers.set(task.schedule.stops_others_at(), Timer::Hurry(id, Priority::LIVE));
         }
         task.suffer(Setback::Queued);
-        task.awaits_a_lane = Some(Ticket { why, queue });
+        task.waiting_for = WaitingFor::Lane(Ticket { why, queue });
         self.backlog.queues.entry(queue).or_default().insert((task.due(), id));
         Ok(())
     }
@@ -125,7 +127,8 @@ impl<C: Code, T> Tasks<C, T> {
     /// Returns why the task needed a job, if it was there.
     pub(super) fn leave_backlog(&mut self, id: JobId) -> Option<Why> {
         let task = self.table.get_mut(&id)?;
-        let Ticket { why, queue, .. } = task.awaits_a_lane.take()?;
+        let WaitingFor::Lane(Ticket { why, queue }) = task.waiting_for else { return None };
+        task.waiting_for = WaitingFor::Nothing;
         let jobs = self.backlog.queues.get_mut(&queue)?;
         jobs.remove(&(task.due(), id));
         if jobs.is_empty() {
@@ -146,7 +149,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task @ Task { priority, schedule, .. } = &self.table[&id];
         // Queries that make way would only stop each other, so they claim no more than background work's.
         let is_modest =
-            task.makes_way && !task.had_trouble() && self.cx.servers.have_jobs_to_stop();
+            task.makes_way() && !task.had_trouble() && self.cx.servers.have_jobs_to_stop();
         LaneNeeds {
             priority: if is_modest { Priority::PATIENT } else { *priority },
             may_stop: self.may_stop_others(id, now),
@@ -191,7 +194,7 @@ impl<C: Code, T> Tasks<C, T> {
         task.collisions += 1;
         let must_wait = flight.priority.yields() && task.collisions >= MOST_COLLISIONS;
         if must_wait {
-            task.is_owed_a_job = true;
+            task.must_retry = true;
             task.retry_at = now + retry_after((task.collisions - MOST_COLLISIONS) as u32);
             self.timers.set(task.retry_at, Timer::Retry(flight.job));
         }
@@ -226,7 +229,9 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Returns whether the task has left the backlog.
     fn try_to_start(&mut self, id: JobId, is_review: bool, now: Time) -> bool {
-        let Task { priority, awaits_a_lane: Some(Ticket { why, .. }), .. } = self.table[&id] else {
+        let Task { priority, waiting_for: WaitingFor::Lane(Ticket { why, .. }), .. } =
+            self.table[&id]
+        else {
             unreachable!("it is in the backlog")
         };
         self.revise_guess(id);
@@ -245,7 +250,7 @@ impl<C: Code, T> Tasks<C, T> {
             self.retry_later(id, now);
             self.give_up_if_hopeless(id, refusal, now);
         }
-        self.table.get(&id).is_none_or(|task| task.awaits_a_lane.is_none())
+        self.table.get(&id).is_none_or(|task| !task.awaits_a_lane())
     }
 
     fn reserve_lanes(&mut self, now: Time) {

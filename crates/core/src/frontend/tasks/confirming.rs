@@ -27,7 +27,7 @@ impl<C: Code, T> Tasks<C, T> {
                 && witness.numerics.allows(&*task.code, output, theirs)
         });
         // Its input has proved harmless.
-        task.servers_left += usize::from(!std::mem::replace(&mut task.has_run, true));
+        task.servers_left += usize::from(!std::mem::replace(&mut task.is_harmless, true));
         task.unconfirmed.push((witness, output.clone()));
         self.forget_full_servers(flight.job);
         is_confirmed

@@ -49,8 +49,8 @@ impl<C: Code, T> Tasks<C, T> {
         let task = Some(&self.table[&id]).filter(|it| it.role == Role::Model)?;
         let has_backends = self.cx.servers.have_backends(task.code.digest());
         let spans_requests = has_backends || self.quarantine.suspects(|| task.fingerprint());
-        let request = if spans_requests { None } else { Some(task.batch?) };
-        let (tenant, input) = (task.owner, task.fingerprint());
+        let request = if spans_requests { None } else { Some(task.request?) };
+        let (tenant, input) = (task.tenant, task.fingerprint());
         self.copies.forget_old_answers(now);
         // No worker contains a crash in a backend, and an input may crash one only now and then.
         let is_trusted = (!has_backends || task.code.is_random(Role::Model))
@@ -69,7 +69,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// A seat counts as one. A silent server's jobs count as none, and a slow one's as one, so that no
     /// single server can hold up an input. A query whose input has since run counts no more.
     fn jobs_with(&self, key: CopyKey, heeds_expiry: impl Fn(Time) -> bool) -> usize {
-        let counts = |it: &Task<C, T>| !it.has_run && heeds_expiry(it.schedule.expires);
+        let counts = |it: &Task<C, T>| !it.is_harmless && heeds_expiry(it.schedule.expires);
         let (mut jobs, mut slow) = (0, BTreeSet::<LinkId>::new());
         let sent = self.copies.by_input.get(&key).into_iter().flat_map(|it| &it.sent);
         for &id in sent.filter(|&&id| self.any_task(id).is_some_and(counts)) {
@@ -121,7 +121,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// The task's input has run and done no harm.
     pub(super) fn trust_copies(&mut self, id: JobId, now: Time) {
-        let input = self.any_task(id).and_then(|it| Some((it.owner, *it.fingerprint.get()?)));
+        let input = self.any_task(id).and_then(|it| Some((it.tenant, *it.fingerprint.get()?)));
         if let Some(input) = input {
             self.copies.forget_old_answers(now);
             self.copies.answered[0].insert(input);
@@ -147,7 +147,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn copies_of(&self, task: &Task<C, T>) -> impl Iterator<Item = &Queries> {
         let input = task.fingerprint.get().filter(|_| task.role == Role::Model);
         input.filter(|_| !task.code.is_random(Role::Model)).into_iter().flat_map(|&input| {
-            let key = |request| CopyKey { tenant: task.owner, input, request };
+            let key = |request| CopyKey { tenant: task.tenant, input, request };
             self.copies.by_input.range(key(None)..=key(Some(u64::MAX))).map(|(_, it)| it)
         })
     }
@@ -183,14 +183,14 @@ impl<C: Code, T> Tasks<C, T> {
     /// Tells the quarantine of the jobs that hang, and has every waiting query looked at again.
     pub(super) fn review_copies(&mut self, now: Time) {
         self.copies.forget_old_answers(now);
-        let is_open = |&id: &JobId| self.any_task(id).is_some_and(|it| !it.has_run);
+        let is_open = |&id: &JobId| self.any_task(id).is_some_and(|it| !it.is_harmless);
         let is_a_query = |&id: &JobId| self.any_task(id).is_some_and(|it| it.role == Role::Model);
         let jobs = self.cx.servers.hanging_jobs().filter(is_open).take(MOST_HANGING);
         let (own, parity): (Vec<_>, Vec<_>) = jobs.partition(is_a_query);
         let mut hanging = BTreeMap::new();
         for id in own {
             let task = self.any_task_mut(id).expect("it was just there");
-            let key = CopyKey { tenant: task.owner, input: task.fingerprint(), request: None };
+            let key = CopyKey { tenant: task.tenant, input: task.fingerprint(), request: None };
             task.copy_key.get_or_insert(key);
             if !self.copies.was_answered(key.tenant, key.input) {
                 *hanging.entry(key.input).or_default() += 1;

@@ -22,7 +22,7 @@ const DESERTED_AFTER: Duration = Duration::from_secs(2);
 impl<C: Code, T> Tasks<C, T> {
     /// Carries out the plan of a query that is still unanswered.
     pub(super) fn cover(&mut self, id: JobId, now: Time) {
-        let is_bare = |it: &&Task<C, T>| matches!(it.cover, Cover::None) && it.waiting.is_some();
+        let is_bare = |it: &&Task<C, T>| matches!(it.cover, Cover::None) && it.client.is_some();
         let Some(task) = self.table.get(&id).filter(is_bare) else { return };
         let can_spend = self.cx.versions.get_or_add(&task.code).budget.can_spend();
         match task.plan.seat {
@@ -37,7 +37,7 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn send_spare(&mut self, id: JobId, now: Time) {
         let Some(task) = self.table.get(&id) else { return };
         let arriving =
-            self.arriving.filter(|&(batch, until)| task.batch == Some(batch) && now < until);
+            self.arriving.filter(|&(request, until)| task.request == Some(request) && now < until);
         if let Some((_, until)) = arriving {
             self.timers.set(until, Timer::Spare(id));
         } else if task.role.is_parity() {
@@ -57,9 +57,10 @@ impl<C: Code, T> Tasks<C, T> {
         let room =
             self.cx.servers.holding_nearby(code.digest()).saturating_sub(1 + task.kept_back.len());
         let expires = task.schedule.expires;
-        let Some(tenant) = task.tenant.filter(|_| room > 0 && task.servers_left > 0) else {
+        let tenant = task.tenant;
+        if !task.may_rebuild || room == 0 || task.servers_left == 0 {
             return;
-        };
+        }
         if self.waits_for_copy(id) || !self.claim_a_job(id, now) {
             return;
         }
@@ -147,7 +148,7 @@ impl<C: Code, T> Tasks<C, T> {
             task.cover = Cover::None;
             task.servers_left += usize::from(was_harmless);
             // A parity query that a server took and lost was its one group's, and it gets no other.
-            task.tenant = task.tenant.filter(|_| was_harmless);
+            task.may_rebuild &= was_harmless;
             if self.flights_of(member).next().is_none() {
                 let refusal = if was_harmless { Refusal::Overloaded } else { Refusal::Unavailable };
                 self.try_again(member, refusal, now);
@@ -168,12 +169,12 @@ impl<C: Code, T> Tasks<C, T> {
     fn send_parity(&mut self, id: GroupId, size: SizeId, now: Time) {
         let group = self.groups.get_mut(id).expect("it has live tasks");
         let members = || group.members().iter().filter_map(|member| self.table.get(member));
-        let (inputs, owner) = (group.inputs().to_vec(), group.tenant());
+        let (inputs, tenant) = (group.inputs().to_vec(), group.tenant());
         let most_patient = members().max_by_key(|task| task.schedule.expires).expect("one waits");
         let (code, role, expires) =
             (group.code().clone(), Role::Parity(size), most_patient.schedule.expires);
         let plan = Plan { backup_after: None, seat: None, ..most_patient.plan };
-        let batch = most_patient.batch;
+        let request = most_patient.request;
         let mut kept_back = SmallVec::from_iter(members().flat_map(|it| it.kept_back.clone()));
         kept_back.dedup();
         let priority = members().map(|task| task.priority).min().unwrap_or_default();
@@ -187,8 +188,8 @@ impl<C: Code, T> Tasks<C, T> {
             cover: Cover::Group(id),
             priority,
             members: inputs,
-            owner,
-            batch,
+            tenant,
+            request,
             kept_back,
             servers_left: SERVERS_FOR_PARITY,
             ..task

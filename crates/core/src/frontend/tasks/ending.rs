@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::task::{Setback, Task, Why};
+use super::task::{Setback, Task, WaitingFor, Why};
 use super::timers::Timer;
 use super::{MAY_WAKE_WITHIN, Tasks};
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal};
@@ -71,14 +71,14 @@ impl<C: Code, T> Tasks<C, T> {
         };
         let version = self.cx.versions.get_or_add(&task.code);
         let stays_saturated = version.budget.stays_saturated();
-        is_free || version.tenants.stream(task.owner).rebuilt.spend_if_allowed(stays_saturated)
+        is_free || version.tenants.stream(task.tenant).rebuilt.spend_if_allowed(stays_saturated)
     }
 
     /// What the query could be answered with now, that its client would take.
     pub(super) fn reconstruction(&mut self, id: JobId) -> Option<Answer<C>> {
         let task = &self.table[&id];
-        let (tenant, least) = (task.tenant?, task.waiting.as_ref()?.min_confidence);
-        let agreement = self.cx.versions.get_or_add(&task.code).tenants.agreement_of(tenant);
+        let least = task.client.as_ref().filter(|_| task.may_rebuild)?.min_confidence;
+        let agreement = self.cx.versions.get_or_add(&task.code).tenants.agreement_of(task.tenant);
         if agreement.is_too_low() || self.quarantine.has_failed(|| task.fingerprint()) {
             return None;
         }
@@ -95,7 +95,7 @@ impl<C: Code, T> Tasks<C, T> {
             |it: &Flight| !it.written_off && it.sent_at + schedule.timing.median < schedule.expires;
         let holds =
             exact.map(|(_, it)| if is_likely(it) { schedule.expires } else { schedule.overdue_at });
-        let for_a_lane = self.table[&id].awaits_a_lane.map(|_| self.can_run_again_until(id));
+        let for_a_lane = self.table[&id].awaits_a_lane().then(|| self.can_run_again_until(id));
         holds.chain(for_a_lane).max().unwrap_or(schedule.began).min(self.release_by(id))
     }
 
@@ -111,7 +111,7 @@ impl<C: Code, T> Tasks<C, T> {
     fn release_by(&self, id: JobId) -> Time {
         let task @ Task { schedule: Schedule { timing, began, expires, .. }, .. } =
             &self.table[&id];
-        let has_spare = |it: &Version<C>| it.rebuilt_used(task.owner) < MOST_USED_EARLY;
+        let has_spare = |it: &Version<C>| it.rebuilt_used(task.tenant) < MOST_USED_EARLY;
         let is_early = task.is_from_a_proxy()
             && self.cx.versions.get(task.code.digest()).is_some_and(has_spare);
         *expires - (timing.round_trip * 2 / 3).min((*expires - *began) / 8) * is_early.into()
@@ -121,19 +121,19 @@ impl<C: Code, T> Tasks<C, T> {
     /// count on will answer it.
     pub(super) fn try_again(&mut self, id: JobId, or_else: Refusal, now: Time) {
         let Some(task) = self.table.get(&id) else { return };
-        let may_rebuild = task.tenant.is_some();
+        let may_rebuild = task.may_rebuild;
         let could_answer = |it: &Flight| !it.written_off && (it.role == task.role || may_rebuild);
         // A reconstruction is no hope if its client may not have it.
         let has_hope = self.flights_of(id).any(|(_, flight)| could_answer(flight))
             || may_rebuild
                 && now >= self.can_run_again_until(id)
                 && self.group_of(id).is_some_and(Group::can_rebuild)
-                && (task.waiting.is_none() || self.reconstruction(id).is_some());
+                && (task.client.is_none() || self.reconstruction(id).is_some());
         let task = &self.table[&id];
         // One failure may be the server's fault, so every policy asks again.
         let has_failed = !task.failed_on.is_empty();
         let asks_again =
-            self.rules.resends || has_failed || task.is_owed_a_job || task.awaits_renewal;
+            self.rules.resends || has_failed || task.must_retry || task.awaits_renewal();
         if !has_hope && asks_again && self.is_needed(id) {
             let why = if has_failed || task.had_trouble() { Why::Trouble } else { Why::TurnedAway };
             if self.next_job(id, why, now).is_err() {
@@ -170,13 +170,13 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn give_up_if_hopeless(&mut self, id: JobId, refusal: Refusal, now: Time) {
         self.release(id, now);
         let Some(task) = self.table.get(&id) else { return };
-        if task.awaits_a_lane.is_some() || self.flights_of(id).next().is_some() {
+        if task.awaits_a_lane() || self.flights_of(id).next().is_some() {
             return;
         }
         let (servers, bundle) = (&self.cx.servers, task.code.digest());
         match task.group() {
             Some(group) if task.role.is_parity() => self.dissolve(group, now),
-            Some(group) if task.waiting.is_some() && task.tenant.is_some() => {
+            Some(group) if task.client.is_some() && task.may_rebuild => {
                 // It has only its group left, and so cannot wait for that to fill.
                 if task.had_trouble() && !self.rules.is_blind {
                     self.seal(group, now);
@@ -192,7 +192,7 @@ impl<C: Code, T> Tasks<C, T> {
                 );
             }
             _ if self.may_await_renewal(id, now) => return self.await_renewal(id, now),
-            _ if task.is_owed_a_job
+            _ if task.must_retry
                 && (servers.holding(bundle) == 0 || servers.silent_share(bundle) == 1.0) =>
             {
                 return self.retry_later(id, now);
@@ -206,7 +206,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// `overloaded` call to another frontend, in the first half of its time. So no server must have reported it.
     fn is_better_off_elsewhere(&self, id: JobId, now: Time) -> bool {
         let task @ Task { schedule: Schedule { began, expires, .. }, .. } = &self.table[&id];
-        task.is_owed_a_job
+        task.must_retry
             && task.is_from_a_proxy()
             && self.limit_of(id, now) < Limit::OneServer
             && self.cx.servers.have_other_frontends()
@@ -223,13 +223,13 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     pub(super) fn await_renewal(&mut self, id: JobId, now: Time) {
-        self.table.entry(id).and_modify(|it| it.awaits_renewal = true);
+        self.table.entry(id).and_modify(|it| it.waiting_for = WaitingFor::Renewal);
         self.retry_later(id, now);
     }
 
     pub fn stop_awaiting_renewal(&mut self, now: Time) {
         self.renewal_due = now;
-        let waiting = self.table.iter().filter(|(_, task)| task.awaits_renewal);
+        let waiting = self.table.iter().filter(|(_, task)| task.awaits_renewal());
         for id in Vec::from_iter(waiting.map(|(&id, _)| id)) {
             self.refuse(id, Refusal::Unavailable, now);
         }
@@ -238,7 +238,7 @@ impl<C: Code, T> Tasks<C, T> {
     /// Drops the clients that have gone, and ends their work unless a group needs it for another.
     pub fn abandon(&mut self, is_gone: impl Fn(&T) -> bool, now: Time) {
         let take_client = |(&id, task): (&JobId, &mut Task<C, T>)| {
-            task.waiting.take_if(|waiting| is_gone(waiting.client())).map(|_| id)
+            task.client.take_if(|client| is_gone(client.handle())).map(|_| id)
         };
         for id in Vec::from_iter(self.table.iter_mut().filter_map(take_client)) {
             if !self.is_needed(id) {
@@ -264,7 +264,7 @@ impl<C: Code, T> Tasks<C, T> {
             _ if task.failed_on.len() >= 2 => Refusal::ModelFailed,
             Refusal::Overloaded if servers == 0 => Refusal::Unavailable,
             // A client with time left would take an `unavailable` input to the next frontend.
-            Refusal::Unavailable if task.waiting.is_some() && servers > 0 && is_in_quarantine() => {
+            Refusal::Unavailable if task.client.is_some() && servers > 0 && is_in_quarantine() => {
                 Refusal::Quarantined
             }
             refusal => refusal,
@@ -288,7 +288,7 @@ impl<C: Code, T> Tasks<C, T> {
         let Some(rebuilt) = rebuilt else { return };
         let task = &self.table[&id];
         let (code, input) = (task.code.clone(), task.input.clone());
-        let unchecked = Unchecked { code, tenant: task.owner, input, rebuilt, is_check: false };
+        let unchecked = Unchecked { code, tenant: task.tenant, input, rebuilt, is_check: false };
         // Its input may have caused the trouble, so the check is one of its query's servers.
         let is_barred = task.had_trouble() && task.servers_left == 0
             || self.limit_of(id, now) == Limit::Quarantined;
@@ -327,9 +327,9 @@ impl<C: Code, T> Tasks<C, T> {
                     } else {
                         0.0
                     };
-                    version.tenants.stream(task.owner).rebuilt.answered(silent);
+                    version.tenants.stream(task.tenant).rebuilt.answered(silent);
                 }
-                if task.makes_way {
+                if task.makes_way() {
                     version.had_a_lane_at = now;
                 }
                 self.stats.rebuilt_for_room += u64::from(for_want_of_room);
@@ -338,13 +338,13 @@ impl<C: Code, T> Tasks<C, T> {
                 if task.priority != Priority::BACKGROUND =>
             {
                 version.budget.crowded_out();
-                version.is_owed_a_turn = task.makes_way
+                version.is_owed_a_turn = task.makes_way()
                     && version.had_a_lane_at < task.schedule.began
                     && !self.cx.servers.hold_a_lane_for(task.code.digest());
             }
             _ => {}
         }
-        if task.waiting.is_some() {
+        if task.client.is_some() {
             version.review(&mut outcome);
         }
         if let Some(group) = task.group().and_then(|group| self.groups.leave(group)) {
@@ -352,7 +352,7 @@ impl<C: Code, T> Tasks<C, T> {
             let news = version.watch(group.tenant(), |agreement| agreement.sample(group, now));
             self.cx.actions.extend(news.map(Action::CrossedFloor));
         }
-        self.cx.actions.extend(task.waiting.take().map(|waiting| waiting.respond(outcome, now)));
+        self.cx.actions.extend(task.client.take().map(|client| client.respond(outcome, now)));
         if has_jobs {
             // A frozen server must not keep whole requests in memory.
             for input in task.members.iter_mut().chain([&mut task.input]) {

@@ -142,7 +142,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn clear_inputs(&mut self, link: LinkId, flight: &Flight, now: Time) {
         if let Some(task) = self.any_task_mut(flight.job).filter(|_| flight.role == Role::Model) {
-            task.has_run = true;
+            task.is_harmless = true;
             self.trust_copies(flight.job, now);
         }
         if !self.quarantine.is_empty() {
@@ -165,11 +165,11 @@ impl<C: Code, T> Tasks<C, T> {
         self.checks.job_done(&mut self.cx, (link, flight), &output, now);
         let copies = (flight.role == Role::Model).then(|| self.unanswered_copies(flight.job));
         let copies = Vec::from_iter(copies.into_iter().flatten().map(|it| (it, output.clone())));
-        let has_run = self.any_task(flight.job).is_some_and(|it| it.has_run);
+        let is_harmless = self.any_task(flight.job).is_some_and(|it| it.is_harmless);
         self.use_output(link, flight, output, is_proven, now);
         for (copy, output) in copies {
             if let Some(task) = self.table.get_mut(&copy) {
-                task.has_run |= has_run;
+                task.is_harmless |= is_harmless;
                 self.take_output(copy, output, now);
             }
         }
@@ -218,14 +218,15 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn smaller_job_done(&mut self, id: JobId, size: SizeId, output: C::Output, now: Time) {
         let task = self.table.get_mut(&id).expect("its job was just done");
-        if let (Cover::Alone, Some(tenant)) = (&task.cover, task.tenant) {
+        if matches!(task.cover, Cover::Alone) && task.may_rebuild {
             let member = (id, task.input.clone());
-            task.cover = Cover::Group(self.groups.of_one(&task.code, tenant, member, size, output));
+            task.cover =
+                Cover::Group(self.groups.of_one(&task.code, task.tenant, member, size, output));
         }
         self.release(id, now);
         // If its client will not take this reconstruction, it has only its own job to hope for.
         if self.table.contains_key(&id) && self.reconstruction(id).is_none() {
-            self.table.entry(id).and_modify(|task| task.tenant = None);
+            self.table.entry(id).and_modify(|task| task.may_rebuild = false);
         }
         let lacks_room =
             |it: &Task<C, T>| it.setback == Setback::CrowdedOut && now < it.schedule.last_start;
@@ -235,8 +236,8 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn report_inputs(&mut self, link: LinkId, flight: &Flight, why: DropReason, now: Time) {
         // A timeout often comes after another server's answer.
-        let is_cleared =
-            flight.role == Role::Model && self.any_task(flight.job).is_some_and(|it| it.has_run);
+        let is_cleared = flight.role == Role::Model
+            && self.any_task(flight.job).is_some_and(|it| it.is_harmless);
         if is_cleared
             || !matches!(why, DropReason::Failed | DropReason::Crashed | DropReason::BackendFailed)
         {
@@ -274,7 +275,7 @@ impl<C: Code, T> Tasks<C, T> {
                 if task.role.is_parity() {
                     task.servers_left = 0;
                 } else if why == DropReason::Crashed {
-                    task.tenant = task.tenant.filter(|_| flight.role != Role::Model);
+                    task.may_rebuild &= flight.role != Role::Model;
                 } else if may_turn_to_a_cpu {
                     task.servers_left = 1;
                 }
@@ -299,7 +300,7 @@ impl<C: Code, T> Tasks<C, T> {
         let refusal = match why {
             DropReason::Failed if flight.role == Role::Model => {
                 task.failed_on.push(link);
-                task.tenant = None;
+                task.may_rebuild = false;
                 if self.cx.servers.holding(flight.bundle) == 1 {
                     task.tried.retain(|tried| *tried != link);
                 }
@@ -397,8 +398,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn owe_jobs(&mut self, link: LinkId) {
         for (&id, task) in self.table.iter_mut().filter(|it| it.1.role == Role::Model) {
-            task.is_owed_a_job |=
-                task.awaits_a_lane.is_some() || self.cx.servers.flight(link, id).is_some();
+            task.must_retry |= task.awaits_a_lane() || self.cx.servers.flight(link, id).is_some();
         }
     }
 

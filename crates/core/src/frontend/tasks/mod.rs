@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use queues::{Backlog, Copies};
 use rustc_hash::FxHashMap;
-use task::{Task, Waiting, Why};
+use task::{Client, Task, Why};
 use timers::{Timer, Timers};
 
 use super::api::{Action, Cause, Query, Refusal};
@@ -146,13 +146,13 @@ impl<C: Code, T> Tasks<C, T> {
         let kept_back = query.batch.and_then(|it| self.cx.servers.kept_from(it, code.digest()));
         let id = self.add(Task {
             kept_back: kept_back.into_iter().collect(),
-            owner: tenant,
+            tenant,
             priority: query.priority,
-            batch: query.batch,
+            request: query.batch,
             fingerprint,
-            tenant: (!exact_only).then_some(tenant),
+            may_rebuild: !exact_only,
             servers_left,
-            waiting: Some(Waiting::new(client, deadline, claim.map(|it| it.tag), min_confidence)),
+            client: Some(Client::new(client, deadline, claim.map(|it| it.tag), min_confidence)),
             ..Task::new(code, Role::Model, input, schedule, plan)
         });
 
@@ -162,7 +162,7 @@ impl<C: Code, T> Tasks<C, T> {
         match (self.next_job(id, Why::Begun, now), plan.cover_after()) {
             (Err(_), _) if self.may_await_renewal(id, now) => self.await_renewal(id, now),
             (Err(refusal), _) => self.refuse(id, refusal, now),
-            (Ok(()), _) if self.table[&id].awaits_a_lane.is_some() => {}
+            (Ok(()), _) if self.table[&id].awaits_a_lane() => {}
             (Ok(()), Some(Duration::ZERO)) => self.cover(id, now),
             (Ok(()), Some(age)) => self.timers.set(now + age, Timer::Cover(id)),
             (Ok(()), None) => {}
@@ -172,10 +172,10 @@ impl<C: Code, T> Tasks<C, T> {
     /// Whether the input has been reported, or has had no output though a job of it outlives its query.
     pub fn may_be_harmful(&self, bundle: Digest, inputs: &[Fingerprint], now: Time) -> bool {
         let is_open = |(&id, task): (&JobId, &Task<C, T>)| {
-            (task.code.digest(), task.role, task.has_run) == (bundle, Role::Model, false)
+            (task.code.digest(), task.role, task.is_harmless) == (bundle, Role::Model, false)
                 && self.flights_of_any(id).next().is_some()
                 && inputs.contains(&task.fingerprint())
-                && !self.copies.was_answered(task.owner, task.fingerprint())
+                && !self.copies.was_answered(task.tenant, task.fingerprint())
         };
         inputs.iter().any(|&it| self.quarantine.limit(|| it, now) >= Limit::OneServer)
             || self.ended.iter().any(is_open)
@@ -219,7 +219,7 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Whether a client waits for the task's output, or for an answer that may be rebuilt from it.
     fn is_needed(&self, id: JobId) -> bool {
-        let is_awaited = |id: &JobId| self.table.get(id).is_some_and(|it| it.waiting.is_some());
+        let is_awaited = |id: &JobId| self.table.get(id).is_some_and(|it| it.client.is_some());
         is_awaited(&id) || self.group_of(id).is_some_and(|it| it.members().iter().any(is_awaited))
     }
 }
@@ -271,7 +271,7 @@ impl<C: Code, T> Tasks<C, T> {
                 Timer::Cover(id) => self.cover(id, now),
                 Timer::Spare(id) => self.send_spare(id, now),
                 Timer::Release(id) => self.release(id, now),
-                Timer::Hurry(id) => self.hurry(id, now),
+                Timer::Hurry(id, priority) => self.hurry(id, priority, now),
                 Timer::Retry(id) => self.retry(id, now),
                 Timer::Discard(group) => self.groups.discard_if_deserted(group),
                 Timer::Expire(id) => {
@@ -326,7 +326,7 @@ impl<C: Code, T> Tasks<C, T> {
                 Timer::Cover(id)
                 | Timer::Spare(id)
                 | Timer::Release(id)
-                | Timer::Hurry(id)
+                | Timer::Hurry(id, _)
                 | Timer::Retry(id)
                 | Timer::Expire(id) => self.table.contains_key(&id),
             };
@@ -348,7 +348,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.table.get(&job)?;
         Some(JobStatus {
             server: self.cx.servers.info(link)?,
-            client: task.waiting.as_ref().map(Waiting::client),
+            client: task.client.as_ref().map(Client::handle),
             group: task.group().map(|id| id.0),
             slot: self.group_of(job).and_then(|it| it.members().iter().position(|&it| it == job)),
         })

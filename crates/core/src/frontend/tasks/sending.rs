@@ -5,7 +5,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::Tasks;
-use super::task::{Cover, Setback, Task, Why};
+use super::task::{Cover, Setback, Task, WaitingFor, Why};
 use super::timers::Timer;
 use crate::frontend::api::Refusal;
 use crate::frontend::context::SLOWEST_HEARTBEAT;
@@ -119,7 +119,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task @ Task { schedule, .. } = &self.table[&id];
         let version = self.cx.versions.get(task.code.digest()).expect("its task keeps it");
         let (has_other, left) = (self.counted_on(id) > 0, schedule.expires - now);
-        let used = version.rebuilt_used(task.owner);
+        let used = version.rebuilt_used(task.tenant);
         let is_paid = has_other || task.setback >= Setback::CrowdedOut;
         let used = (self.may_shrink(task, version, has_other, used)).then_some(if is_paid {
             0.0
@@ -190,7 +190,7 @@ impl<C: Code, T> Tasks<C, T> {
         // A deadline that is too short for the model is no want of room. The plan sees to that.
         let is_only_hurried =
             schedule.slack.is_zero() && route.wait.is_zero() && task.tried.is_empty();
-        let used = version.rebuilt_used(task.owner);
+        let used = version.rebuilt_used(task.tenant);
         if is_only_hurried || !self.may_shrink(task, version, has_other, used) {
             return own;
         }
@@ -214,9 +214,9 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Whether the model is too slow for the task, and no more answers may be rebuilt for that.
     fn is_past_rebuilding(&self, id: JobId) -> bool {
-        let Task { code, owner, schedule: Schedule { began, timing, expires, .. }, .. } =
+        let Task { code, tenant, schedule: Schedule { began, timing, expires, .. }, .. } =
             &self.table[&id];
-        let is_spent = |it: &Version<C>| it.rebuilt_used(*owner) > 1.0;
+        let is_spent = |it: &Version<C>| it.rebuilt_used(*tenant) > 1.0;
         *began + timing.nearly_all > *expires
             && self.cx.versions.get(code.digest()).is_some_and(is_spent)
     }
@@ -232,7 +232,7 @@ impl<C: Code, T> Tasks<C, T> {
         // If nothing is wrong, it would run in place of the query's own, for want of room.
         let may_replace = self.rules.parity == Use::AsPlanned
             && (used <= 1.0 || task.setback == Setback::CrowdedOut);
-        let may_be_alone = task.tenant.is_some() && task.group().is_none();
+        let may_be_alone = task.may_rebuild && task.group().is_none();
         may_be_alone
             && self.rules.chooses_sizes()
             && (has_other || task.had_trouble() || may_replace)
@@ -265,7 +265,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.table.get_mut(&id).expect("it was just there");
         task.tried.push(route.place.link);
         task.servers_left -= 1;
-        (task.is_owed_a_job, task.awaits_renewal) = (false, false);
+        (task.must_retry, task.waiting_for) = (false, WaitingFor::Nothing);
         if !route.is_batch && !route.wait.is_zero() {
             task.suffer(Setback::Queued);
         }
@@ -273,7 +273,7 @@ impl<C: Code, T> Tasks<C, T> {
         if let (Role::Model, Role::Parity(size)) = (task.role, role) {
             input = task.code.encode(size, &[input]);
             if is_alone && task.setback < Setback::CrowdedOut {
-                self.cx.versions.get_or_add(&task.code).tenants.stream(task.owner).rebuilt.spend();
+                self.cx.versions.get_or_add(&task.code).tenants.stream(task.tenant).rebuilt.spend();
                 task.suffer(Setback::CrowdedOut);
             }
             if let Cover::None = task.cover {
@@ -292,7 +292,7 @@ impl<C: Code, T> Tasks<C, T> {
             bundle: task.code.digest(),
             role,
             input,
-            tenant: task.owner.0,
+            tenant: task.tenant.0,
             sent_at: now,
             start_by,
             patience,
@@ -339,8 +339,9 @@ impl<C: Code, T> Tasks<C, T> {
         let (bundle, schedule) = (task.code.digest(), &task.schedule);
         let joins_now =
             why == Why::Begun && task.plan.seat.is_some_and(|it| it.join_after.is_zero());
-        let filling =
-            task.tenant.filter(|_| joins_now).and_then(|it| self.groups.filling(bundle, it));
+        let filling = (joins_now && task.may_rebuild)
+            .then(|| self.groups.filling(bundle, task.tenant))
+            .flatten();
         let mut apart_from = match task.group().or(filling) {
             Some(group) => self.places_of(group),
             None => self.flights_of(id).map(|(place, _)| place).collect(),

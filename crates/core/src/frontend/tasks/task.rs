@@ -26,18 +26,13 @@ pub struct Task<C: Code, T> {
     pub schedule: Schedule,
     pub plan: Plan,
     pub priority: Priority,
-    /// Its client's, while it has time to yield.
-    pub hurries_to: Option<Priority>,
-    /// Whether it has time to spare, and its job takes longer than another model's queries can wait.
-    pub makes_way: bool,
-    /// Whether it would, but that its model is owed a turn.
-    pub goes_first: bool,
+    pub order: Order,
     /// Whose input it is.
-    pub owner: Tenant,
-    /// See [`Query::batch`](crate::frontend::Query::batch).
-    pub batch: Option<u64>,
-    /// Whose groups it may join. `None` if it takes no reconstruction.
-    pub tenant: Option<Tenant>,
+    pub tenant: Tenant,
+    /// The request that it is a row of: see [`Query::batch`](crate::frontend::Query::batch).
+    pub request: Option<u64>,
+    /// Whether its client takes a reconstruction, and it may still have one.
+    pub may_rebuild: bool,
     pub cover: Cover,
     /// The servers that it may not use, so that its request cannot crash every backend.
     pub kept_back: SmallVec<[ServerId; 1]>,
@@ -45,30 +40,47 @@ pub struct Task<C: Code, T> {
     pub copy_key: Option<CopyKey>,
     /// Where its jobs have been sent.
     pub tried: SmallVec<[LinkId; 2]>,
-    /// How many more may take it. One that turns it away has not.
+    /// How many more servers may take it. One that turns it away has not.
     pub servers_left: usize,
-    /// Set while it needs a job, and is in the [backlog](super::backlog).
-    pub awaits_a_lane: Option<Ticket>,
+    pub waiting_for: WaitingFor,
     /// How often a lane that it was sent to had just been taken.
     pub collisions: usize,
     /// When it is next to ask for a job, having been refused one.
     pub retry_at: Time,
     /// It is without a job by our own doing, so every policy asks again.
-    pub is_owed_a_job: bool,
-    /// The same, but only until our right to use the servers should have been renewed.
-    pub awaits_renewal: bool,
-    /// Those whose model failed on it.
+    pub must_retry: bool,
+    /// The servers whose model failed on it.
     pub failed_on: Vec<LinkId>,
     /// Outputs that no second server has [confirmed](super::confirming).
     pub unconfirmed: Vec<(Witness, C::Output)>,
     /// Whether it has had an output that shows its input to be harmless. A CPU's in a backend's place does not.
-    pub has_run: bool,
+    pub is_harmless: bool,
     /// The worst that has befallen its jobs so far.
     pub setback: Setback,
     /// For how long in all we had been paused when it began.
     pub paused_before: Duration,
     /// `None` for a parity query, and once its client has gone.
-    pub waiting: Option<Waiting<T>>,
+    pub client: Option<Client<T>>,
+}
+
+/// How a slow model's query shares lanes with a quick model's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Order {
+    ByDeadline,
+    /// It has time to spare, and its job takes longer than the other model's queries can wait.
+    MakesWay,
+    /// It would make way, but its model has gone without a lane for too long.
+    First,
+}
+
+/// What must happen before a task can have its next job.
+#[derive(Clone, Copy)]
+pub enum WaitingFor {
+    Nothing,
+    /// It is in the [backlog](super::backlog).
+    Lane(Ticket),
+    /// The renewal of our right to use the servers. Until that is due, every policy asks again.
+    Renewal,
 }
 
 /// Why a task needs a job.
@@ -133,28 +145,25 @@ impl<C: Code, T> Task<C, T> {
             schedule,
             plan,
             priority: Priority::LIVE,
-            hurries_to: None,
-            makes_way: false,
-            goes_first: false,
-            owner: Tenant::default(),
-            batch: None,
-            tenant: None,
+            order: Order::ByDeadline,
+            tenant: Tenant::default(),
+            request: None,
+            may_rebuild: false,
             cover: Cover::None,
             kept_back: SmallVec::new(),
             copy_key: None,
             tried: SmallVec::new(),
             servers_left: 1,
-            awaits_a_lane: None,
+            waiting_for: WaitingFor::Nothing,
             collisions: 0,
             retry_at: Time::ZERO,
-            is_owed_a_job: false,
-            awaits_renewal: false,
+            must_retry: false,
             failed_on: Vec::new(),
             unconfirmed: Vec::new(),
-            has_run: false,
+            is_harmless: false,
             setback: Setback::None,
             paused_before: Duration::ZERO,
-            waiting: None,
+            client: None,
         }
     }
 
@@ -171,7 +180,7 @@ impl<C: Code, T> Task<C, T> {
 
     /// Its place in the backlog.
     pub fn due(&self) -> Time {
-        if self.goes_first { self.schedule.began } else { self.schedule.expires }
+        if self.order == Order::First { self.schedule.began } else { self.schedule.expires }
     }
 
     /// Any server that it has not tried, and may use.
@@ -180,12 +189,24 @@ impl<C: Code, T> Task<C, T> {
         Needs { tried: &self.tried, kept_back: &self.kept_back, ..any }
     }
 
+    pub fn makes_way(&self) -> bool {
+        self.order == Order::MakesWay
+    }
+
+    pub fn awaits_a_lane(&self) -> bool {
+        matches!(self.waiting_for, WaitingFor::Lane(_))
+    }
+
+    pub fn awaits_renewal(&self) -> bool {
+        matches!(self.waiting_for, WaitingFor::Renewal)
+    }
+
     pub fn group(&self) -> Option<GroupId> {
         if let Cover::Group(group) = self.cover { Some(group) } else { None }
     }
 
     pub fn is_from_a_proxy(&self) -> bool {
-        self.waiting.as_ref().is_some_and(|it| it.tag.is_some())
+        self.client.as_ref().is_some_and(|it| it.tag.is_some())
     }
 
     pub fn suffer(&mut self, setback: Setback) {
@@ -197,7 +218,10 @@ impl<C: Code, T> Task<C, T> {
     pub fn note_overrun(&mut self, link: LinkId) {
         self.tried.retain(|tried| *tried != link);
         if self.servers_left == 1 {
-            (self.priority, self.makes_way) = (Priority::LIVE, false);
+            self.priority = Priority::LIVE;
+            if self.makes_way() {
+                self.order = Order::ByDeadline;
+            }
         }
     }
 
@@ -223,30 +247,30 @@ impl<C: Code, T> Task<C, T> {
     /// What the server of a job in this role should keep, in case we fall silent. Whoever collects
     /// an output takes it to be exact.
     pub fn keep(&self, role: Role) -> Option<Keep> {
-        let waiting = self.waiting.as_ref().filter(|_| role == Role::Model)?;
-        Some(Keep { tag: waiting.tag?, until: waiting.deadline, owner: self.owner.0 })
+        let client = self.client.as_ref().filter(|_| role == Role::Model)?;
+        Some(Keep { tag: client.tag?, until: client.deadline, owner: self.tenant.0 })
     }
 }
 
 /// A client that has had no response yet.
-pub struct Waiting<T> {
-    client: T,
+pub struct Client<T> {
+    handle: T,
     deadline: Time,
     tag: Option<Tag>,
     pub min_confidence: f32,
 }
 
-impl<T> Waiting<T> {
-    pub fn new(client: T, deadline: Time, tag: Option<Tag>, min_confidence: f32) -> Self {
-        Self { client, deadline, tag, min_confidence }
+impl<T> Client<T> {
+    pub fn new(handle: T, deadline: Time, tag: Option<Tag>, min_confidence: f32) -> Self {
+        Self { handle, deadline, tag, min_confidence }
     }
 
-    pub fn client(&self) -> &T {
-        &self.client
+    pub fn handle(&self) -> &T {
+        &self.handle
     }
 
-    /// The only way to get the client back, so each one gets exactly one response.
+    /// The only way to get the handle back, so each client gets exactly one response.
     pub fn respond<C: Code>(self, outcome: Result<Answer<C>, Miss>, now: Time) -> Action<C, T> {
-        Action::respond(self.client, self.deadline, outcome, now)
+        Action::respond(self.handle, self.deadline, outcome, now)
     }
 }

@@ -3,7 +3,7 @@ use std::collections::BinaryHeap;
 
 use crate::Time;
 use crate::frontend::groups::GroupId;
-use crate::protocol::JobId;
+use crate::protocol::{JobId, Priority};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Timer {
@@ -16,7 +16,8 @@ pub enum Timer {
     /// The query is overdue, and a reconstruction may answer it.
     Release(JobId),
     /// A query no longer has time to be stopped and run again, or to wait for a job that could be.
-    Hurry(JobId),
+    /// It takes this priority.
+    Hurry(JobId, Priority),
     /// There may be a server, or a re-send to spare, by now.
     Retry(JobId),
     Expire(JobId),
