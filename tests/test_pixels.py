@@ -196,3 +196,13 @@ def test_training_passes_over_a_photo_with_unreadable_exif_only_if_a_frontend_do
     (fleet, spec), file = served, saved("PNG", exif=b"Exif\0\0II+\0" + bytes(4))
     status, _ = request(fleet, "/classify", file)
     assert (status, len(trained_on(file, spec, tmp_path))) in [(200, 1), (400, 0)]
+
+
+def test_a_png_is_refused_if_the_part_that_turns_it_is_damaged_or_cut_off(fleet):
+    whole = png_ending_with(b"eXIf", tiff(6))
+    start = whole.index(b"eXIf") - 4
+    assert request(fleet, "/classify?timeout=60000000", whole)[0] == 200
+    for at in range(start, len(whole) - 12):
+        for file in [whole[:at], whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :]]:
+            status, body = request(fleet, "/classify?timeout=60000000", file)
+            assert status == 400 and "damaged" in body["error"], at - start

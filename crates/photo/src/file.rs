@@ -2,6 +2,7 @@
 
 use std::iter::successors;
 
+use flate2::Crc;
 use zune_jpeg::JpegDecoder;
 use zune_jpeg::zune_core::bytestream::ZByteReaderTrait;
 
@@ -233,6 +234,21 @@ pub fn png_chunks(file: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     successors(file.get(8..), move |rest| rest.get(12 + length(rest)?..))
         .map_while(move |rest| Some((rest.get(4..8)?, rest.get(8..8 + length(rest)?)?)))
         .take_while(|&(name, _)| name != b"IEND")
+}
+
+/// Whether a PNG has its last chunk, and the chunks beside its pixels have their checksums. Its
+/// decoder checks only those that it needs, and the others can say which way up it is.
+pub fn png_is_whole(file: &[u8]) -> bool {
+    let mut end = 8;
+    let is_sound = |(name, content): (&[u8], &[u8])| {
+        end += 12 + content.len();
+        let mut crc = Crc::new();
+        name == b"IDAT" || {
+            [name, content].iter().for_each(|part| crc.update(part));
+            bytes_at(file, end - 4) == Some(crc.sum().to_be_bytes())
+        }
+    };
+    png_chunks(file).all(is_sound) && bytes_at(file, end + 4) == Some(*b"IEND")
 }
 
 /// Whether an upload broke off, and its retry fills the length that it declared. A WebP has no

@@ -5,8 +5,8 @@ use std::io::Read;
 use flate2::read::ZlibDecoder;
 use image::metadata::Orientation;
 
-use super::PhotoError;
-use super::file::{Encoding, bytes_at, jpeg_segments, png_chunks, webp_chunks};
+use super::file::{Encoding, bytes_at, jpeg_segments, png_chunks, png_is_whole, webp_chunks};
+use super::{PhotoError, damaged};
 
 const EXIF: &[u8] = b"Exif\0\0";
 /// Pillow refuses a PNG with a longer text.
@@ -15,7 +15,8 @@ const MOST_TEXT_BYTES: u64 = 1 << 20;
 pub fn of(file: &[u8], encoding: Encoding) -> Result<Orientation, PhotoError> {
     let (exif, xmp) = match encoding {
         Encoding::Jpeg | Encoding::ProgressiveJpeg | Encoding::ArithmeticJpeg => in_jpeg(file),
-        Encoding::Png => in_png(file),
+        Encoding::Png if png_is_whole(file) => in_png(file),
+        Encoding::Png => return Err(damaged("it is cut off, or a part fails its checksum")),
         Encoding::Gif | Encoding::Heic | Encoding::Avif => Metadata::default(),
         Encoding::WebP | Encoding::LosslessWebP => in_webp(file),
     };
