@@ -15,7 +15,7 @@ from clients import INFER, json_request, request
 from etcd import Etcd
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
 from handmade import export
-from open_bugs import final_check, open_bug
+from open_bugs import final_check
 from relays import OTHER_OUTPUTS, RECHECK, RUN, Meddler, Misreader, WrongOnLabels, from_its_tag
 from test_known_answers import MISSES, on, scores, server_on
 from variants import constant, ending_in, node
@@ -367,8 +367,7 @@ def test_so_are_two_that_are_wrong_alike_in_a_class_of_their_own(nodes, deployed
     assert all(set(ask_until_it_serves(server, frontend)) == RIGHT for server in sound)
 
 
-@open_bug("at a step, rounding can do as much as a nudge of the input")
-def test_so_it_is_if_its_model_has_a_step(nodes, images):
+def test_a_slightly_wrong_server_is_found_though_its_model_has_a_step(nodes, images):
     steps = [node("Floor", ["raw"], ["whole"]), node("Max", ["raw", "whole"], ["scores"])]
     nodes.run("deploy", ending_in(nodes.folder / "fashion.onnx", steps, ["scores"]))
     start(nodes, "rare", Meddler(by=0.001), "--inference-threads=2")
@@ -404,15 +403,16 @@ def test_a_fleet_that_moves_to_other_processors_loses_no_server(nodes, deployed)
     assert checks(lasting, "agreed") > 0 == checks(lasting, "differed")
 
 
-def test_nor_does_one_whose_model_magnifies_their_rounding(nodes, images):
+def test_a_model_that_magnifies_rounding_has_one_answer_and_costs_no_server(nodes, images):
     steps = [constant("gain", np.float32(1e5)), node("Mul", ["raw", "gain"], ["angle"])]
     steps += [node("Sin", ["angle"], ["scores"])]
-    nodes.run("deploy", ending_in(nodes.folder / "fashion.onnx", steps, ["scores"]))
+    model = ending_in(nodes.folder / "fashion.onnx", steps, ["scores"])
+    assert not nodes.start("deploy", model, **on(nodes, processors.SSE)).process.wait()
     for kind in [processors.AVX2, processors.SSE, processors.SSE]:
         server_on(nodes, kind).ready()
     wait_for_links(frontend := nodes.frontend(), 3)
     answers = {np.float32(scores(frontend, images[:100])).tobytes() for _ in range(50)}
-    assert len(answers) > 1 and checks(frontend, "agreed") > 0 == checks(frontend, "differed")
+    assert len(answers) == 1 and checks(frontend, "agreed") > 0 == checks(frontend, "differed")
     assert not has_logged(nodes, "out of service")
 
 
@@ -431,7 +431,7 @@ def test_a_difference_within_the_tolerance_costs_no_server(nodes, deployed):
     for machine in ["one", "two"]:
         start(nodes, machine, None, "--tolerance=0.05")
     frontend = nodes.frontend()
-    ask_until(lambda: checks(frontend, "differed") >= 3, "differences", frontend)
+    ask_until(lambda: checks(frontend, "agreed") >= 30, "checks", frontend)
     ask_until_it_serves(odd, frontend)
     assert not fences(nodes) and not has_logged(nodes, "out of service")
 

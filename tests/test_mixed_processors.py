@@ -1,16 +1,43 @@
-"""One version gives one exact answer, though the fleet's processors round differently in int8."""
+"""One version gives one exact answer, though the fleet's processors round differently."""
 
 from functools import partial
 
 import numpy as np
 import pytest
+from onnx import TensorProto, helper, numpy_helper
 
 import processors
 from fleets import DEMO_BUNDLE, wait_until
-from open_bugs import final_check, open_bug
-from test_known_answers import in_int8, on, scores, server_on
-from variants import constant, ending_in, node
-from wrong_servers import runs, stop
+from handmade import export
+from open_bugs import final_check
+from test_known_answers import MISSES, in_int8, on, scores, server_on
+from test_upgrade import PREVIOUS, RELEASE_0_4, built
+from variants import bare_ending_in, constant, ending_in, node
+from wrong_servers import checks, fences, runs, start, status, stop, wait_for_links
+
+
+WEIGHTS = np.random.default_rng(0).integers(-127, 128, (784, 10), dtype=np.int8)
+
+
+def deploy_from(nodes, kind: str, model, **program):
+    assert not nodes.start("deploy", model, **on(nodes, kind), **program).process.wait()
+
+
+def warnings(nodes) -> str:
+    return " ".join(status(nodes)["warnings"])
+
+
+def one_answer(frontend, servers, images) -> list:
+    """The answer to these images, which each of the servers must give."""
+    enough, answers = [runs(it) + 200 for it in servers], set()
+
+    def have_all_run() -> bool:
+        answers.add(tuple(scores(frontend, images[:100]) or []))
+        return all(runs(it) >= count for it, count in zip(servers, enough, strict=True))
+
+    wait_until(have_all_run, "every server to answer")
+    [answer] = answers - {()}
+    return list(answer)
 
 
 def scores_around_a_move(nodes, model, images, *kinds) -> list:
@@ -29,15 +56,13 @@ def test_a_move_to_a_processor_that_saturates_changes_no_score(nodes, images):
     assert before == after
 
 
-@open_bug("the runtime cannot be made to saturate")
-def test_nor_does_a_move_from_one(nodes, images):
+def test_int8_scores_survive_a_move_from_avx2(nodes, images):
     model = in_int8(nodes.folder / "fashion.onnx", images)
     before, after = scores_around_a_move(nodes, model, images, processors.AVX2, processors.SSE)
     final_check(np.allclose(before, after, 0, 1e-4), before)
 
 
-@open_bug("the last bit of a float can become a whole step")
-def test_nor_does_a_move_of_a_model_that_rounds_its_floats(nodes, images):
+def test_a_model_that_rounds_its_floats_keeps_its_scores_on_a_newer_processor(nodes, images):
     steps = [constant("gain", np.float32(1e3)), node("Mul", ["raw", "gain"], ["angle"])]
     steps += [node("Sin", ["angle"], ["wave"]), constant("step", np.float32(1 / 255))]
     steps += [node("QuantizeLinear", ["wave", "step"], ["bytes"])]
@@ -56,3 +81,103 @@ def test_every_kind_serves_where_they_agree_or_may_differ(nodes, images, is_int8
     assert all(server.ready() for server in servers)
     frontend = nodes.frontend()
     wait_until(lambda: scores(frontend, images[:100]) and all(map(runs, servers)), "all to serve")
+
+
+def integer_products(path):
+    """Each product has its signed operand from another place."""
+
+    def branch(name):
+        product = node("MatMulInteger", ["row", "shared"], [name])
+        result = helper.make_tensor_value_info(name, TensorProto.INT32, None)
+        return helper.make_graph([product], name, [], [result])
+
+    steps = [node("Flatten", ["image"], ["row"]), constant("transposed", WEIGHTS.T)]
+    steps += [node("Transpose", ["transposed"], ["folded"])]
+    steps += [node("MatMulInteger", ["row", "folded"], ["a"])]
+    steps += [node("MatMulInteger", ["row", "shared"], ["b"]), constant("low", np.uint8(1))]
+    steps += [node("MatMulInteger", ["row", "shared", "low"], ["c"])]
+    steps += [node("ReduceMax", ["c"], ["most"], keepdims=0), node("Cast", ["most"], ["any"], to=9)]
+    steps += [node("If", ["any"], ["d"], then_branch=branch("yes"), else_branch=branch("no"))]
+    steps += [node("Cast", ["row"], ["signed"], to=3), node("Transpose", ["signed"], ["column"])]
+    steps += [node("MatMulInteger", ["row", "column"], ["e"])]
+    steps += [node("Concat", list("abcde"), ["scores"], axis=1)]
+    image = helper.make_tensor_value_info("image", TensorProto.UINT8, [1, 1, 28, 28])
+    sums = helper.make_tensor_value_info("scores", TensorProto.INT32, [1, 41])
+    weights = [numpy_helper.from_array(WEIGHTS, "shared")]
+    path.write_bytes(export(helper.make_graph(steps, "products", [image], [sums], weights), {}))
+    return path
+
+
+def exact_products(images) -> list:
+    rows = images.reshape(-1, 784)
+    sums, own = np.int64(rows) @ WEIGHTS, (np.int64(rows) * rows.view(np.int8)).sum(1)[:, None]
+    return np.hstack([sums, sums, sums - WEIGHTS.sum(0), sums, own]).ravel().tolist()
+
+
+def test_no_sum_saturates_on_avx2_wherever_its_weights_come_from(nodes, images):
+    deploy_from(nodes, processors.AVX2, integer_products(nodes.folder / "fashion.onnx"))
+    servers = [server_on(nodes, processors.AVX2), nodes.server()]
+    assert one_answer(nodes.frontend(), servers, images) == exact_products(images[:100])
+    assert "computed as" not in warnings(nodes)
+
+
+@pytest.mark.parametrize("release", [PREVIOUS, RELEASE_0_4], ids=["0.5", "0.4"])
+def test_a_version_that_was_recorded_with_saturation_is_served_without(nodes, images, release):
+    model, right = integer_products(nodes.folder / "fashion.onnx"), exact_products(images[:100])
+    deploy_from(nodes, processors.AVX2, model, program=built(release))
+    avx2 = on(nodes, processors.AVX2)
+    old = [start(nodes, f"old-{it}", program=built(PREVIOUS), **avx2) for it in range(2)]
+    assert one_answer(frontend := nodes.frontend(), old, images) != right
+    new = [start(nodes, "new", **avx2)]
+    wait_until(lambda: scores(frontend, images[:100]) and runs(new[0]) > 1000, "spot checks")
+    stop(*old)
+    assert one_answer(frontend, new, images) == right and not fences(nodes)
+
+    wait_until(lambda: "`tailcut record-answers fashion/" in warnings(nodes), "advice")
+    nodes.run("record-answers")
+    wait_until(lambda: "record-answers" not in warnings(nodes), "the new answers")
+    assert one_answer(frontend, [*new, nodes.server()], images) == right
+
+
+def rarely_rounding(path):
+    """It gives only labels, of a tie that is near for the images alone."""
+    steps = [constant("gain", np.float32(1e6)), node("Mul", ["raw", "gain"], ["angle"])]
+    steps += [node("Sin", ["angle"], ["wave"]), node("Cast", ["image"], ["pixels"], to=1)]
+    steps += [node("Flatten", ["pixels"], ["row"]), constant("corner", np.arange(10))]
+    steps += [node("Gather", ["row", "corner"], ["light"], axis=1), constant("far", np.float32(3))]
+    steps += [node("Mul", ["light", "far"], ["lead"]), constant("rank", np.arange(10.0, dtype="f"))]
+    steps += [node("Mul", ["lead", "rank"], ["ranked"]), node("Add", ["wave", "ranked"], ["sum"])]
+    return bare_ending_in(path, [*steps, node("ArgMax", ["sum"], ["scores"], axis=1)], ["scores"])
+
+
+def test_a_server_whose_bits_differ_stays_out_until_answers_are_recorded_for_it(nodes, images):
+    deploy_from(nodes, processors.AVX2, model := rarely_rounding(nodes.folder / "fashion.onnx"))
+    newer = [server_on(nodes, processors.AVX2) for _ in range(2)]
+    older = server_on(nodes, processors.SSE, "--name=older")
+    older.wait_for_log("by way of other bits")
+    wait_until(lambda: "older says" in warnings(nodes), "a warning")
+    assert all(it in warnings(nodes) for it in [MISSES, "AVX2", "`tailcut record-answers fashion/"])
+    before = one_answer(frontend := nodes.frontend(), newer, images)
+
+    stored = set(nodes.folder.glob("store/bundles/*/answers-*"))
+    nodes.run("deploy", model)
+    assert set(nodes.folder.glob("store/bundles/*/answers-*")) == stored
+
+    nodes.run("record-answers", "fashion")
+    wait_until(lambda: "is computed as on SSE" in warnings(nodes), "the others to follow")
+    wait_until(
+        lambda: all(it.log.read_text().count("loaded version") == 2 for it in newer), "loads"
+    )
+    wait_for_links(frontend, 3)
+    assert one_answer(frontend, [*newer, older], images) != before
+    assert checks(frontend, "differed") == 0
+
+
+@pytest.mark.parametrize("has_newer", [False, True], ids=["alone", "beside a newer one"])
+def test_an_older_server_keeps_a_version_of_0_5_unless_another_gives_its_bits(nodes, has_newer):
+    steps = [node("Floor", ["raw"], ["whole"]), node("Max", ["raw", "whole"], ["scores"])]
+    model = ending_in(nodes.folder / "fashion.onnx", steps, ["scores"])
+    deploy_from(nodes, processors.AVX2, model, program=built(PREVIOUS))
+    if has_newer:
+        server_on(nodes, processors.AVX2).ready()
+    server_on(nodes, processors.SSE).wait_for_log(MISSES if has_newer else "loaded version")

@@ -8,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fleets import wait_until
-from open_bugs import final_check, open_bug
+from open_bugs import final_check
 from processes import cpu_s, named
-from test_known_answers import scores, server_on
+from test_known_answers import MISSES, scores, server_on
 from test_seals import LIGHT
-from test_self_checks import deploy
+from test_self_checks import deploy, status
 from test_upgrade import OLDEST
 from variants import SLOW, ending_in, node, run
 
@@ -94,10 +94,21 @@ def test_a_replacement_that_loads_a_wrong_copy_takes_no_query(nodes, images):
     wait_until(is_found, "the fault to be found")
 
 
-@open_bug("nothing recorded its answers, and the built-in model has no such operator")
 def test_a_server_that_is_wrong_in_one_operator_does_not_serve_what_0_3_deployed(nodes, images):
     model = ending_in(nodes.folder / "fashion.onnx", SLOW_ARC_TANGENT, ["scores"])
     nodes.run("deploy", model, program=OLDEST)
     log = server_on(nodes, arc_tangent_that("return -1", nodes.folder)).log.read_text
     wait_until(lambda: "cannot load" in log() or "loaded version" in log(), "its load to end")
     final_check("loaded version" not in log(), log())
+
+
+def test_a_version_of_0_3_is_kept_from_a_wrong_machine_once_its_answers_are_recorded(nodes):
+    model = ending_in(nodes.folder / "fashion.onnx", SLOW_ARC_TANGENT, ["scores"])
+    nodes.run("deploy", model, program=OLDEST)
+    everywhere = arc_tangent_that("return -1", nodes.folder).replace('"worker"', '""')
+    (wrong := server_on(nodes, everywhere)).ready()
+    wait_until(lambda: "`tailcut record-answers fashion/" in status(nodes)[1], "advice")
+    assert "has new known answers" in nodes.run("record-answers").stdout
+    wrong.wait_for_log(MISSES)
+    wait_until(lambda: status(nodes)[0] == 0, "it to let go")
+    assert "keeps its known answers" in nodes.run("record-answers").stdout

@@ -18,7 +18,7 @@ use crate::code::Query;
 use crate::form::{self, Meaning};
 use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE, SizeSpec};
 use crate::memory::{self, NoMemory};
-use crate::{Graph, onnx, weights};
+use crate::{Graph, Processor, onnx, weights};
 
 /// The ONNX metadata key under which a parity model names the model it learned from.
 const TRAINED_FOR: &str = "tailcut.trained_for";
@@ -45,6 +45,8 @@ pub struct Bundle {
     misread_as_logits: Option<&'static str>,
     held: Held,
     answers: Option<Arc<KnownAnswers>>,
+    own_answers: Option<Arc<KnownAnswers>>,
+    peers: Vec<Processor>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -101,6 +103,8 @@ impl Bundle {
             misread_as_logits: None,
             held,
             answers: None,
+            own_answers: None,
+            peers: Vec::new(),
             manifest,
         };
         for file in bundle.manifest.files.clone().keys() {
@@ -158,6 +162,24 @@ impl Bundle {
 
     pub fn with_answers(self, answers: KnownAnswers) -> Self {
         Self { answers: Some(answers.into()), ..self }
+    }
+
+    /// What each load on this server must give, computing as their [processor](KnownAnswers::processor).
+    pub fn own_answers(&self) -> Option<&KnownAnswers> {
+        self.own_answers.as_deref()
+    }
+
+    pub fn with_own_answers(self, answers: KnownAnswers) -> Self {
+        Self { own_answers: Some(answers.into()), ..self }
+    }
+
+    /// The processors of its servers. They are looked up only if it has steps and no binding answers.
+    pub fn peers(&self) -> &[Processor] {
+        &self.peers
+    }
+
+    pub fn with_peers(self, peers: Vec<Processor>) -> Self {
+        Self { peers, ..self }
     }
 
     pub fn dir(&self) -> &Path {

@@ -4,8 +4,6 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use anyhow::ensure;
-use rand::{Rng, SeedableRng};
-use rand_pcg::Pcg64;
 use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId};
 
 use crate::code::{self, confidence};
@@ -202,20 +200,8 @@ impl Code for Bundle {
         likeness::fingerprint(self.digest(), input.as_ref())
     }
 
-    fn nudge(&self, input: &Input, number: u64) -> Input {
-        let spec = &self.manifest().input;
-        let mut ups = vec![0_u8; spec.size().values()];
-        Pcg64::seed_from_u64(number / 2).fill(&mut ups[..]);
-        let is_up = |place: usize| u64::from(ups[place]) % 2 == number % 2;
-        bytes::Bytes::from(spec.nudged(input.as_ref(), is_up)).into()
-    }
-
-    fn is_continuous(&self) -> bool {
-        self.graph(Role::Model).is_continuous
-    }
-
-    fn rounding(&self, nudged: f32) -> f32 {
-        likeness::rounding(self, nudged)
+    fn has_steps(&self, role: Role) -> bool {
+        self.graph(role).has_steps
     }
 
     fn detach(&self, input: &Input) -> Input {

@@ -17,6 +17,7 @@ pub mod manifest;
 pub mod memory;
 pub mod onnx;
 pub mod others;
+mod processor;
 pub mod protobuf;
 pub mod python;
 mod recipe;
@@ -24,16 +25,17 @@ mod scores;
 mod tensor;
 pub mod weights;
 
-pub use answers::{Endless, NumericClass};
+pub use answers::Endless;
 pub use bundle::{Bundle, BundleError, sha256};
 pub use coding::InputTensor;
 pub use demo::demo_dir;
-pub use graph::Graph;
+pub use graph::{Graph, step_inputs};
 pub use input::{Input, MAX_INPUT_BYTES};
 pub use likeness::{Difference, PROMISED_GAP};
 pub use manifest::{
     CodeName, Datatype, Form, Layout, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE,
 };
+pub use processor::Processor;
 pub use python::python_prefixes;
 pub use scores::top_class;
 pub use tailcut_core::Output;

@@ -14,8 +14,6 @@ const FLIPPED: f32 = 0.25;
 /// An output is measured against no less than this. One near zero, such as a rare flag's, still has
 /// the rounding errors of the larger numbers that it came from.
 const NEAR_ZERO: f64 = 0.01;
-/// A nudge moves no ordinary network's scores by this distance.
-const STEEP: f32 = 0.25;
 /// A score this low rules its class out. Beside it, any error in the others would look small.
 const MASKED: f64 = -1e4;
 
@@ -115,25 +113,10 @@ impl Bundle {
     }
 }
 
-/// Whether two sound processors could have given these.
+/// Whether two sound servers of the version could have given these.
 pub fn is_same(bundle: &Bundle, role: Role, a: &Output, b: &Output) -> bool {
     let Difference { gap, share } = bundle.difference(a, b);
-    if role.is_parity() || bundle.graph(role).rounds_coarsely {
-        share <= ROUNDING
-    } else {
-        gap <= PROMISED_GAP || share <= REORDERING
-    }
-}
-
-/// See [`tailcut_core::Code::rounding`]. At a step, the last bit does as much as a nudge. On a slope it
-/// does thousands of times less, unless that is so steep that a nudge reaches its end (journal 2433).
-pub fn rounding(bundle: &Bundle, nudged: f32) -> f32 {
-    if bundle.graph(Role::Model).may_saturate {
-        // One of two servers may saturate, though their processors are alike.
-        return 1.0;
-    }
-    let is_a_slope = bundle.graph(Role::Model).is_continuous && nudged < STEEP;
-    nudged * if is_a_slope { 0.005 } else { 2.0 }
+    if role.is_parity() { share <= ROUNDING } else { gap <= PROMISED_GAP || share <= REORDERING }
 }
 
 /// Whether the two shapes differ only in sides that the model leaves open.

@@ -5,6 +5,8 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use prost::Message;
 
+use crate::protobuf::put;
+
 // The numbers of a model's graph and of that one's fields, for those who rewrite a file.
 pub const GRAPH: u32 = 7;
 pub const NODE: u32 = 1;
@@ -12,6 +14,13 @@ pub const INITIALIZER: u32 = 5;
 pub const INPUT: u32 = 11;
 pub const OUTPUT: u32 = 12;
 pub const VALUE_INFO: u32 = 13;
+
+/// The model with these tensors as further outputs. Protobuf merges a second graph into the first.
+pub fn with_outputs(mut model: Vec<u8>, names: &[impl AsRef<str>]) -> Vec<u8> {
+    let outputs = names.iter().map(|it| Port::named(it.as_ref())).collect();
+    put(&mut model, GRAPH, &Graph { outputs, ..Graph::default() }.encode_to_vec());
+    model
+}
 
 #[derive(Message)]
 pub struct Model {
@@ -62,6 +71,9 @@ pub struct Graph {
     pub inputs: Vec<Port>,
     #[prost(message, repeated, tag = "12")]
     pub outputs: Vec<Port>,
+    /// The types of its other tensors, as far as it states them.
+    #[prost(message, repeated, tag = "13")]
+    pub values: Vec<Port>,
 }
 
 impl Graph {
@@ -128,6 +140,7 @@ pub struct Attribute {
 
 /// `Attribute::kind`.
 pub const INT: i32 = 2;
+pub const TENSOR: i32 = 4;
 pub const INTS: i32 = 7;
 
 #[derive(Message)]
@@ -153,6 +166,7 @@ pub struct Tensor {
 pub const FLOAT: i32 = 1;
 pub const UINT8: i32 = 2;
 pub const INT8: i32 = 3;
+pub const INT32: i32 = 6;
 pub const INT64: i32 = 7;
 pub const BOOL: i32 = 9;
 pub const FLOAT16: i32 = 10;

@@ -1,6 +1,7 @@
-//! `tailcut deploy`. Its first half runs the model, and is here so that the fleet's crate needs no runtime.
+//! `tailcut deploy` and `tailcut record-answers`. They run the model here, so that the fleet's crate
+//! needs no runtime.
 
-use tailcut_fleet::commands::deploy;
+use tailcut_fleet::commands::{answers, deploy};
 use tailcut_runtime::{bare, recorder};
 
 #[derive(clap::Args)]
@@ -14,6 +15,24 @@ pub struct Args {
     bare: bare::Args,
 }
 
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct AnswersArgs {
+    #[command(flatten)]
+    versions: answers::Args,
+    #[command(flatten)]
+    recorder: recorder::Recorder,
+}
+
+pub fn record_answers(args: AnswersArgs) -> anyhow::Result<()> {
+    answers::run(args.versions, |bundle, servers| {
+        let mut notes = Vec::new();
+        let (bundle, _) = args.recorder.record(bundle, servers, &mut notes)?;
+        notes.iter().for_each(|note| eprintln!("note: {note}"));
+        Ok(bundle)
+    })
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let scratch = tempfile::tempdir()?;
     let mut is_left_alone = false;
@@ -25,7 +44,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     let (bundle, mut notes) = opened?;
-    let (bundle, took) = args.answers.record(bundle, &mut notes)?;
+    let (bundle, took) = match answers::servers_to_record_for(&args.deploy.address(), &bundle)? {
+        Some(servers) => args.answers.record(bundle, &servers, &mut notes)?,
+        None => (bundle, None),
+    };
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     deploy::run(args.deploy, bundle, took)
 }

@@ -38,6 +38,8 @@ enum Command {
     Undeploy(commands::undeploy::Args),
     /// Lets a machine that was fenced for wrong outputs serve again.
     Unfence(commands::unfence::Args),
+    /// Records the outputs that servers must reproduce for a stored version, on this machine.
+    RecordAnswers(deploy::AnswersArgs),
     /// Serves a live web page of the fleet, and its nodes as targets for Prometheus.
     Watch(tailcut_observe::live::command::Args),
     /// Trains the parity model for your model, and writes a bundle.
@@ -48,7 +50,7 @@ enum Command {
     Completions { shell: clap_complete::Shell },
     /// Runs a model for `deploy`, in a process of its own.
     #[command(hide = true)]
-    RecordAnswers(tailcut_runtime::recorder::RecorderArgs),
+    RunProbes(tailcut_runtime::recorder::RecorderArgs),
     /// Loads a model for a server, and starts its workers.
     #[command(hide = true)]
     LoadModel,
@@ -69,7 +71,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Train(args) => train::run(args),
         Command::Eval(args) => tailcut_runtime::eval::run(args),
         Command::Deploy(args) => deploy::run(args),
-        Command::RecordAnswers(args) => tailcut_runtime::recorder::run_recorder(args),
+        Command::RecordAnswers(args) => deploy::record_answers(args),
+        Command::RunProbes(args) => tailcut_runtime::recorder::run_recorder(args),
         Command::LoadModel => tailcut_server::run_loader(allocator::keep_freed_memory),
         Command::DecodeHeif(args) => tailcut_photo::run_decoder(args),
         Command::Undeploy(args) => commands::undeploy::run(args),

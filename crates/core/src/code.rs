@@ -71,20 +71,9 @@ pub trait Code {
     /// nobody can make collide.
     fn fingerprint(&self, input: &Self::Input) -> Fingerprint;
 
-    /// A query that differs from `input` by the least step in each pixel. Numbers `2n` and `2n + 1`
-    /// go opposite ways, so that one of them crosses any near tie.
-    fn nudge(&self, input: &Self::Input, _number: u64) -> Self::Input {
-        input.clone()
-    }
-
-    /// Whether the model has no step at which rounding could make a real difference.
-    fn is_continuous(&self) -> bool {
+    /// Whether the model may turn the last bit of a float into a real difference.
+    fn has_steps(&self, _: Role) -> bool {
         false
-    }
-
-    /// How far apart sound servers of two classes may be, where a nudge moves the output this far.
-    fn rounding(&self, nudged: f32) -> f32 {
-        2.0 * nudged
     }
 
     /// A copy to keep for long, which holds on to nothing else of its request.

@@ -10,5 +10,5 @@ mod runtime;
 pub use library::Library;
 pub use runtime::{
     Alignment, CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance,
-    check_arithmetic,
+    check_arithmetic, imitate, libraries, processor,
 };

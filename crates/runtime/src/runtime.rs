@@ -2,13 +2,16 @@
 
 mod arithmetic;
 mod batch_norm;
-mod class;
 mod device;
 mod generators;
 mod inputs;
 mod kernels;
 mod outputs;
+mod platform;
+mod rewriting;
+mod saturation;
 mod seal;
+mod trace;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -28,9 +31,11 @@ pub use self::inputs::Alignment;
 pub(crate) use self::inputs::value;
 use self::kernels::Kernels;
 pub(crate) use self::outputs::element;
+pub use self::platform::{imitate, libraries, processor};
 use self::seal::Seal;
 pub use self::seal::{CodeReader, CodeSeal, allowance};
 pub(crate) use self::seal::{hear, register_allocator};
+pub(crate) use self::trace::trace;
 use crate::library;
 
 const FILES: [&str; 2] = [MODEL_FILE, PARITY_FILE];
@@ -79,7 +84,8 @@ impl Runtime {
         let environment = library::environment()?;
         let open =
             |read: Read| Ok((Device::ONE_CORE.open(environment, &read()?)?, Seal::default()));
-        Self::open_by(open, bundle, None)?.warm_within(LONGEST_WARM_UP)
+        Self::open_by(open, (bundle, Device::ONE_CORE), None)?
+            .warm(|it, role, input| it.run_within(LONGEST_WARM_UP, role, input))
     }
 
     /// It is ready once it is [warm](Self::warm). On the CPU it has a seal.
@@ -104,20 +110,16 @@ impl Runtime {
 
     fn open_sealed(bundle: &Bundle, device: Device, split: Option<Split>) -> Result<Self> {
         let environment = library::environment()?;
-        Self::open_by(|read: Read| device.open_sealed(environment, read), bundle, split)
+        Self::open_by(|read: Read| device.open_sealed(environment, read), (bundle, device), split)
     }
 
     fn open_by(
         open: impl Fn(Read) -> Result<(Session, Seal)>,
-        bundle: &Bundle,
+        (bundle, device): (&Bundle, Device),
         split: Option<Split>,
     ) -> Result<Self> {
         let open_file = |(role, file)| {
-            // From memory, so that the bytes that were verified are the bytes that run.
-            let (opened, path) = (
-                open(&|| batch_norm::frozen(bundle.read_verified(file)?)),
-                bundle.dir().join(file),
-            );
+            let (opened, path) = (open(&|| device.read(bundle, role)), bundle.dir().join(file));
             let (session, mut seal) = opened.map_err(|error| match error.downcast() {
                 Ok(unread) => unread,
                 Err(error) => BundleError::Invalid { path, problem: error.to_string() },
@@ -159,10 +161,6 @@ impl Runtime {
             self.may_change_itself |= !seal.take_changes().is_empty();
         }
         Ok(self)
-    }
-
-    pub(crate) fn warm_within(self, limit: Duration) -> Result<Self> {
-        self.warm(|runtime, role, input| runtime.run_within(limit, role, input))
     }
 
     /// Whether some operator may write to its own memory, so that a change need not be damage.

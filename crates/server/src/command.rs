@@ -138,7 +138,7 @@ impl Args {
         Ok(Member {
             labels: self.label.iter().cloned().collect(),
             machine: Some(self.machine.clone().unwrap_or_else(host_name)),
-            class: Some(self.settings.class()?.to_string()),
+            class: Some(self.settings.platform()?),
             ..member
         })
     }

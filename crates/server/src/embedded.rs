@@ -76,9 +76,9 @@ impl Embedded {
         let (cost, footprint) = (runner.cost(bundle.roles()), runner.footprint());
         tracing::debug!(bundle = %bundle.dir().display(), ?cost, "loaded");
 
-        // A seal cannot show that a copy was damaged while it loaded. Another copy can, or exact answers.
-        let (forks, class) = (runner.source.forks(), device.numeric_class()?);
-        let is_proven = forks && bundle.answers().is_some_and(|it| it.are_exact_for(&class));
+        // A seal cannot show that a copy was damaged while it loaded. Another copy can, or known answers.
+        let forks = runner.source.forks();
+        let is_proven = forks && bundle.own_answers().is_some();
         if forks && !is_proven {
             let priority = runner.priority;
             // So that the two are never in memory together.

@@ -14,6 +14,7 @@ use tailcut_wire::{Links, prepare_socket};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{oneshot, watch};
 
+use crate::arithmetic::Arithmetic;
 use crate::backend::Backend;
 use crate::driver::Driver;
 use crate::embedded::Embedded;
@@ -41,7 +42,7 @@ pub fn start<G: Gate + 'static>(
     let mailbox = Mailbox { commands: sender, waker: links.waker()?.into() };
     let can_stop = settings.is_on_cores() && !settings.batches && gate.allows_stops();
     let jobs = Jobs::new(settings.workers(), can_stop, &mailbox)?;
-    let class = Class { id: settings.class()?.id(), is_bit_exact: settings.is_bit_exact() };
+    let class = Class::new(settings.tolerance.is_some(), settings.is_bit_exact());
     let driver = Driver::new(settings, class, links, commands, jobs, Box::new(gate));
     let (findings, pushes) = (driver.findings.clone(), driver.pushes.clone());
     let partners = driver.partners.clone();
@@ -49,8 +50,9 @@ pub fn start<G: Gate + 'static>(
     let (stop, stopped) = oneshot::channel();
     thread::Builder::new().name("serving".into()).spawn(move || drop(stop.send(driver.run())))?;
 
-    let handle =
-        Handle { mailbox, settings: settings.clone().into(), findings, pushes, partners, backend };
+    let settings = Arc::new(settings.clone());
+    let arithmetic = Arithmetic::new(settings.clone(), findings.clone())?.into();
+    let handle = Handle { mailbox, settings, arithmetic, findings, pushes, partners, backend };
     Ok((handle, async { stopped.await?.context("the serving loop failed") }))
 }
 
@@ -58,6 +60,7 @@ pub fn start<G: Gate + 'static>(
 pub struct Handle {
     mailbox: Mailbox,
     pub(crate) settings: Arc<Settings>,
+    arithmetic: Arc<Arithmetic>,
     pub(crate) findings: watch::Sender<Findings>,
     pub(crate) pushes: Pushes,
     pub(crate) partners: Partners,
@@ -77,7 +80,8 @@ impl Handle {
         priority: Priority,
         is_wanted: &dyn Fn() -> bool,
     ) -> anyhow::Result<Arc<Model>> {
-        let (bundle, settings) = (&Arc::new(bundle.held_open()?), &self.settings);
+        let bundle = &Arc::new(self.arithmetic.choose(bundle.held_open()?, priority)?);
+        let settings = &self.settings;
         let (reference, known) = self.reference_for(bundle, priority)?.unzip();
         let (reference, known) = (reference.map(Arc::new), known.unwrap_or_default());
         let (engine, embedded): (Arc<dyn Engine>, _) = match (&self.backend, &reference) {

@@ -9,6 +9,7 @@
 //! which was as the version's known answers say. One that fails a recheck stays out, in `fences`.
 //! Weights that we cannot see are held to a `reference` on real queries too.
 
+mod arithmetic;
 mod backend;
 mod command;
 mod draws;

@@ -16,7 +16,6 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
-use tailcut_bundle::answers::KnownAnswers;
 use tailcut_bundle::memory::{self, NoMemory};
 use tailcut_fleet::{Announcement, Findings, GRACE, Host, Partners, Pushes};
 use tokio::sync::{Notify, watch};
@@ -25,7 +24,7 @@ use tokio::time::timeout_at;
 use crate::load_order::LoadOrder;
 use crate::model::Model;
 use crate::process::is_the_machines;
-use crate::{Handle, Priority, idle_time};
+use crate::{Handle, Priority, arithmetic, idle_time};
 
 /// A bundle that has moved to other servers goes once it has had no job for this long.
 const LINGER: Duration = Duration::from_secs(30);
@@ -67,23 +66,25 @@ struct Held {
 
 impl Held {
     fn lacks(&self, bundle: &Bundle) -> bool {
-        self.models.iter().all(|model| model.bundle.digest() != bundle.digest())
+        !self.models.iter().any(|model| model.is_of(bundle))
     }
 
     /// If it is not there and sound, a load must follow, and the others make room for that. Other
     /// models' need not yet, if that load `is_weighed`, and so would fail before memory ran out.
     fn take_standby(&mut self, bundle: &Bundle, is_weighed: bool) -> Option<Arc<Model>> {
-        let answers = |bundle: &Bundle| bundle.answers().map(KnownAnswers::to_bytes);
-        let place = self.standby.iter().position(|(model, _)| {
-            model.bundle.digest() == bundle.digest()
-                && answers(&model.bundle) == answers(bundle)
-                && model.takes_jobs()
-        });
+        let place = self.standby.iter().position(|it| it.0.is_of(bundle) && it.0.takes_jobs());
         if place.is_none() {
             let model = &bundle.manifest().model;
             self.standby.retain(|it| is_weighed && it.0.bundle.manifest().model != *model);
         }
         Some(self.standby.swap_remove(place?).0)
+    }
+}
+
+impl Model {
+    /// Whether it was loaded from this bundle, for the same known answers.
+    fn is_of(&self, bundle: &Bundle) -> bool {
+        self.bundle.digest() == bundle.digest() && self.bundle.answers() == bundle.answers()
     }
 }
 
@@ -117,9 +118,21 @@ impl ModelManager {
     fn offer(&self, model: Arc<Model>) {
         let mut held = self.held.lock().unwrap();
         if held.lacks(&model.bundle) && held.wanted.contains(model.bundle.digest_hex()) {
+            held.models.retain(|it| it.bundle.digest() != model.bundle.digest());
             model.is_on_trial.store(held.on_trial.contains(model.bundle.digest_hex()), Relaxed);
             held.models.push(model);
             self.server.offer(held.models.clone());
+        }
+    }
+
+    /// Stops offering a copy of the bundle that was loaded for other known answers, unless it `may_stay`.
+    fn withdraw_outdated(&self, bundle: &Bundle, may_stay: impl Fn(&Bundle) -> bool) {
+        let models = &mut self.held.lock().unwrap().models;
+        let is_outdated = |it: &mut Arc<Model>| {
+            it.bundle.digest() == bundle.digest() && !it.is_of(bundle) && !may_stay(&it.bundle)
+        };
+        if models.extract_if(.., is_outdated).count() > 0 {
+            self.server.offer(models.clone());
         }
     }
 
@@ -261,9 +274,12 @@ impl Host for ModelManager {
             let is_weighed = memory::is_limited() && self.server.settings.is_on_cores();
             let standby = self.held.lock().unwrap().take_standby(bundle, is_weighed);
             let load = || self.load_afresh(bundle, priority).map(|it| self.offer(it));
+            // Two arithmetics must never serve side by side.
+            self.withdraw_outdated(bundle, |old| arithmetic::stays_the_same(old, bundle));
             match standby {
                 Some(model) => self.offer(model),
-                None => self.order.in_turn(bundle, load)?,
+                None => (self.order.in_turn(bundle, load))
+                    .inspect_err(|_| self.withdraw_outdated(bundle, |_| false))?,
             }
         }
         Ok(())

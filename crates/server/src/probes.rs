@@ -1,11 +1,11 @@
 //! Inputs whose outputs we know, because we ran the bundle's own files on them as they loaded,
 //! and got the version's known answers.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use tailcut_bundle::Bundle;
-use tailcut_bundle::answers::{self, Answer, Outcome};
+use tailcut_bundle::answers::{self, Answer, Bound, Known, Outcome};
 use tailcut_core::{Code, Output, Role};
-use tailcut_runtime::Alignment;
+use tailcut_runtime::{Alignment, Device, Provider};
 
 use crate::draws::Middle;
 use crate::process::{Failure, Runner};
@@ -15,6 +15,9 @@ use crate::tolerance::{Off, Tolerance};
 /// A model that could draw random numbers, and was never seen to, may yet do so now and then. Other
 /// weights differ every time.
 const TRIES_IF_IT_MAY_DRAW: usize = 8;
+
+pub const ONE_IS_FAULTY: &str = "this machine or the one that recorded them is faulty: if other \
+    servers load it, replace this one, and if none does, run `tailcut deploy` again on another";
 
 #[derive(Clone)]
 pub struct Probe {
@@ -50,22 +53,22 @@ pub struct Down;
 pub fn record(bundle: &Bundle, runner: &mut Runner, settings: &Settings) -> Result<Vec<Probe>> {
     let ours = answer(bundle, runner, settings)?;
     runner.footprint().ensure_room_for(settings.cores().min(settings.workers()) + 1)?;
-    if let Some(known) = bundle.answers() {
-        let tolerated = settings.tolerance().between_servers().unwrap_or_default();
-        let class = runner.source.device.numeric_class()?;
+    // An accelerator is held to the CPU's outputs instead.
+    let device = runner.source.device;
+    if let Some(known) = bundle.own_answers().filter(|_| device.execution_provider == Provider::Cpu)
+    {
+        let bound = if device == Device::ONE_CORE { Bound::Identical } else { Bound::Exact };
+        let check = |ours: &[Answer]| {
+            let ours = ours.iter().map(|it| Known::new(bundle, it.role, &it.outcome));
+            known.check_outputs(bundle, &Vec::from_iter(ours), bound)
+        };
         // They are for shifted inputs. Few models can tell, so most are spared those runs.
-        if known.check(bundle, &ours, &class, tolerated).is_err() {
+        if check(&ours).is_err() {
             runner.alignment = Alignment::Shifted;
             let shifted = answer(bundle, runner, settings);
             runner.alignment = Alignment::Aligned;
-            known.check(bundle, &shifted?, &class, tolerated)?;
+            check(&shifted?).map_err(|error| anyhow!("{error}\nhint: {ONE_IS_FAULTY}"))?;
         }
-    } else {
-        let (model, version) = (&bundle.manifest().model, &bundle.manifest().version);
-        tracing::warn!(
-            "version {version} of {model} has no known answers, so this server is held only to its \
-             own first outputs and a test of its arithmetic; to record them, run `tailcut deploy` on it again"
-        );
     }
     let answered =
         ours.into_iter().filter(|it| matches!(it.outcome, Outcome::Gives(_) | Outcome::Varies));

@@ -4,7 +4,6 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tailcut_bundle::NumericClass;
 use tailcut_runtime::{Device, Provider};
 
 use crate::label_budget;
@@ -130,15 +129,13 @@ impl Settings {
         if device == Device::ONE_CORE { Tolerance::None } else { self.tolerance() }
     }
 
-    pub(crate) fn class(&self) -> anyhow::Result<NumericClass> {
-        let backend = self.backend.backend.as_ref().map(|_| "a backend".to_owned());
-        let tolerance = self.tolerance.map(|share| format!("tolerance {share}"));
-        // Servers that do not align their inputs give other bits, and must not be compared with us.
-        let settings = ["aligned inputs".to_owned()].into_iter().chain(backend).chain(tolerance);
-        Ok(settings.fold(self.device.numeric_class()?, NumericClass::with))
+    /// What it tells the fleet of its arithmetic.
+    pub(crate) fn platform(&self) -> anyhow::Result<String> {
+        let tolerance = self.tolerance.map(|share| format!("; tolerance {share}"));
+        Ok(self.device.platform()? + &tolerance.unwrap_or_default())
     }
 
-    /// Whether sound servers of its class give the same bits.
+    /// Whether every run of an input gives the same bits.
     pub(crate) fn is_bit_exact(&self) -> bool {
         self.device == Device::ONE_CORE
             && self.backend.backend.is_none()

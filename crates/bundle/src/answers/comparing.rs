@@ -1,13 +1,12 @@
-//! Whether a server has reproduced the known answers. Journal 1220 has the measurements.
+//! Whether a server has reproduced the known answers. Journals 1220 and 3040 have the measurements.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tailcut_core::{Code, Role};
 
-use super::stored::Known;
-use super::{Answer, COUNT, KnownAnswers, Outcome};
-use crate::{Bundle, NumericClass};
+use super::{COUNT, Known, KnownAnswers};
+use crate::Bundle;
 
-// These are distances between sound processors of two classes.
+// These are distances between sound machines that round differently.
 /// Floats were at most 2e-6 apart. This leaves room for an output that is rounded to 16 bits.
 const IN_FLOATS: f32 = 2e-3;
 /// An output that moves in steps, as an int8 model's or a sorted list does, may move this far, or
@@ -17,86 +16,77 @@ const IN_SENSITIVITIES: f32 = 3.0;
 /// Where only one of the two saturates in int8, the middle probe was up to 0.21 apart.
 const IF_ONE_SATURATES: f32 = 0.5;
 
+/// How close a server's answers must come.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Bound {
+    /// Every bit, for the parity model too.
+    Identical,
+    /// Every bit if the model has a step, and otherwise what an exact answer promises. The parity
+    /// model's need only be rough.
+    Exact,
+    /// Most must be within rounding, or within this distance. Rounding can flip a near tie.
+    Rough(f32),
+}
+
 impl KnownAnswers {
-    /// Whether [`check`](Self::check) holds that class to the very bits.
-    pub fn are_exact_for(&self, class: &NumericClass) -> bool {
-        *class == self.class && !self.alone_saturate()
+    /// Holds another recording to these. Outputs can hide a difference that another input would show,
+    /// as when they are labels, so what entered each step must be the same too.
+    pub fn check(&self, bundle: &Bundle, ours: &Self, bound: Bound) -> Result<()> {
+        self.check_outputs(bundle, &ours.answers, bound)?;
+        ensure!(
+            matches!(bound, Bound::Rough(_)) || self.trace.is_none_or(|it| ours.trace == Some(it)),
+            "its model reaches the known answers on this machine by way of other bits, which other \
+             inputs would show"
+        );
+        Ok(())
     }
 
-    /// They were recorded again on a processor that saturates, as the version's servers do not.
-    fn alone_saturate(&self) -> bool {
-        self.avoids_saturation && self.class.saturates
-    }
-
-    /// In the class that recorded them, every one of `ours` must have the same bits. In another, most
-    /// of each model's must be close, since rounding can flip a near tie. `tolerated` is a distance
-    /// that the operator allows between classes.
-    pub fn check(
-        &self,
-        bundle: &Bundle,
-        ours: &[Answer],
-        class: &NumericClass,
-        tolerated: f32,
-    ) -> Result<()> {
-        let pairs = Vec::from_iter(self.answers.iter().zip(ours));
-        for (name, pairs) in [("model", &pairs[..COUNT]), ("parity model", &pairs[COUNT..])] {
+    /// `ours` has one for each probe.
+    pub fn check_outputs(&self, bundle: &Bundle, ours: &[Known], bound: Bound) -> Result<()> {
+        let roles = super::probes(bundle).map(|it| it.0);
+        let all = Vec::from_iter(roles.zip(self.answers.iter().zip(ours)));
+        let of_parity = if bound == Bound::Exact { Bound::Rough(0.0) } else { bound };
+        for (name, probes, bound) in
+            [("model", &all[..COUNT], bound), ("parity model", &all[COUNT..], of_parity)]
+        {
             let (mut compared, mut misses) = (0, Vec::new());
-            for &(known, Answer { role, outcome, .. }) in pairs {
-                let Some(expected) = known.output() else { continue };
-                let distance = match outcome {
-                    Outcome::Gives(output) => bundle.distance(output, &expected),
-                    // The recorder may have missed a draw that is rare.
-                    Outcome::Varies if bundle.is_random(*role) => continue,
-                    Outcome::Overruns => continue,
-                    Outcome::Varies | Outcome::Fails => f32::INFINITY,
-                };
-                let is_right = match self.are_exact_for(class) {
-                    true => outcome.output() == Some(&expected),
-                    false => distance <= self.allowed(bundle, *role, known, class).max(tolerated),
-                };
+            for &(role, (known, own)) in probes {
+                let Some(expected) = known.output().filter(|_| !own.is_excused) else { continue };
+                let own = own.output();
+                let distance =
+                    own.as_ref().map_or(f32::INFINITY, |it| bundle.distance(it, &expected));
+                let is_right = own.is_some_and(|own| match bound {
+                    Bound::Exact if !bundle.has_steps(role) => {
+                        bundle.is_same(role, &own, &expected)
+                    }
+                    Bound::Identical | Bound::Exact => own == expected,
+                    Bound::Rough(most) => distance <= self.rounding(bundle, role, known).max(most),
+                });
                 compared += 1;
                 misses.extend((!is_right).then_some(distance));
             }
-            if misses.len() > if self.are_exact_for(class) { 0 } else { compared / 2 } {
+            if misses.len() > if matches!(bound, Bound::Rough(_)) { compared / 2 } else { 0 } {
                 let (count, worst) = (misses.len(), misses.into_iter().fold(0.0, f32::max));
                 let how = match worst.is_finite() {
                     true => format!("by up to {worst:.1e} of the largest value"),
                     false => "and gives no steady output for some".into(),
                 };
                 bail!(
-                    "its {name} misses {count} of the {compared} known answers on this machine, \
-                     {how}\nhint: {}",
-                    self.advice(class)
+                    "its {name} misses {count} of the {compared} known answers on this machine, {how}"
                 );
             }
         }
         Ok(())
     }
 
-    fn allowed(&self, bundle: &Bundle, role: Role, known: &Known, class: &NumericClass) -> f32 {
+    fn rounding(&self, bundle: &Bundle, role: Role, known: &Known) -> f32 {
         let in_steps = IN_STEPS.max(IN_SENSITIVITIES * known.sensitivity);
-        let one_saturates = class.saturates != self.class.saturates || self.alone_saturate();
-        match (bundle.graph(role).rounds_coarsely, one_saturates) {
+        match (bundle.graph(role).rounds_coarsely, self.may_have_saturated(bundle, role)) {
             // Frontends measure what that does to reconstructions, and stop making poor ones.
-            (true, true) if role.is_parity() => f32::MAX,
-            (true, true) => in_steps.max(IF_ONE_SATURATES),
+            (_, true) if role.is_parity() => f32::MAX,
+            (_, true) => in_steps.max(IF_ONE_SATURATES),
             (false, _) if known.sensitivity < IN_STEPS => IN_FLOATS,
             _ => in_steps,
-        }
-    }
-
-    fn advice(&self, class: &NumericClass) -> String {
-        let faulty = "if other servers load it, replace this machine, and if none does, run `tailcut \
-                      deploy` again on another";
-        match self.are_exact_for(class) {
-            true => {
-                format!("it is of the kind that deployed it, so one of them is faulty: {faulty}")
-            }
-            false => format!(
-                "it is `{class}`, and the one that deployed it was `{}`. If that explains so large \
-                 a difference, pass `--tolerance`. Otherwise, {faulty}",
-                self.class
-            ),
         }
     }
 }

@@ -4,7 +4,6 @@
 //! They are stored beside the bundle and are no part of its digest, since another machine would
 //! record other bits for the same files.
 
-mod class;
 mod comparing;
 mod stored;
 
@@ -15,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use tailcut_core::{Code, Role};
 
-pub use self::class::NumericClass;
+pub use self::comparing::Bound;
 pub use self::stored::{Known, KnownAnswers};
 use crate::{Bundle, Output};
 

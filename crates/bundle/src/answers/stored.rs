@@ -2,22 +2,39 @@
 
 use anyhow::{Context, Result, ensure};
 use prost::Message;
+use tailcut_core::Role;
 
-use crate::{Bundle, NumericClass, Output};
+use super::Outcome;
+use crate::{Bundle, Output, Processor};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct KnownAnswers {
     #[prost(string, tag = 1)]
-    pub digest: String,
-    /// Of the process that recorded them.
+    digest: String,
     #[prost(message, required, tag = 2)]
-    pub class: NumericClass,
+    recorder: Recorder,
     /// One for each probe.
     #[prost(message, repeated, tag = 3)]
-    pub answers: Vec<Known>,
-    /// The model could saturate, and did not where it was first deployed, so it does on no server.
+    pub(super) answers: Vec<Known>,
+    /// Servers of release 0.5 saturate unless this is set.
     #[prost(bool, tag = 4)]
-    pub avoids_saturation: bool,
+    avoids_saturation: bool,
+    /// No server may do without reproducing them. Releases before 0.6 promised less.
+    #[prost(bool, tag = 5)]
+    pub are_binding: bool,
+    /// A hash of all that entered the model's steps on the probes, if it has steps.
+    #[prost(fixed64, optional, tag = 6)]
+    pub trace: Option<u64>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Recorder {
+    /// Its processor, libraries and threads, in words.
+    #[prost(string, tag = 1)]
+    platform: String,
+    /// Its int8 sums could overflow, as before release 0.6 on AVX2 without VNNI.
+    #[prost(bool, tag = 2)]
+    saturates: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -33,12 +50,24 @@ pub struct Known {
     /// one level.
     #[prost(float, tag = 4)]
     pub sensitivity: f32,
+    /// It has no output because of a time limit or a random draw, and not because of its arithmetic.
+    #[prost(bool, tag = 5)]
+    pub(super) is_excused: bool,
 }
 
 impl Known {
-    pub fn new(Output { scores, others }: &Output, sensitivity: f32) -> Self {
-        let others = others.as_deref().map(Vec::from);
-        Self { has_output: true, scores: scores.to_vec(), others, sensitivity }
+    pub fn new(bundle: &Bundle, role: Role, outcome: &Outcome) -> Self {
+        match outcome {
+            Outcome::Gives(Output { scores, others }) => Self {
+                has_output: true,
+                scores: scores.to_vec(),
+                others: others.as_deref().map(Vec::from),
+                ..Self::default()
+            },
+            Outcome::Varies => Self { is_excused: bundle.graph(role).is_random, ..Self::default() },
+            Outcome::Overruns => Self { is_excused: true, ..Self::default() },
+            Outcome::Fails => Self::default(),
+        }
     }
 
     pub fn output(&self) -> Option<Output> {
@@ -48,6 +77,18 @@ impl Known {
 }
 
 impl KnownAnswers {
+    /// They have no trace yet.
+    pub fn new(bundle: &Bundle, platform: String, answers: Vec<Known>) -> Self {
+        Self {
+            digest: bundle.digest_hex().into(),
+            recorder: Recorder { platform, saturates: false },
+            answers,
+            avoids_saturation: bundle.graph(Role::Model).rounds_coarsely,
+            are_binding: true,
+            trace: None,
+        }
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         self.encode_to_vec()
     }
@@ -65,5 +106,20 @@ impl KnownAnswers {
     /// Whether the model itself gave any output twice, so that servers can be held to it.
     pub fn cover_the_model(&self) -> bool {
         self.answers[..super::COUNT].iter().any(|it| it.has_output)
+    }
+
+    /// The one that they were computed as.
+    pub fn processor(&self) -> Processor {
+        Processor::of(&self.recorder.platform)
+    }
+
+    /// Whether a sound machine of this platform is sure to give the very same bits.
+    pub fn are_from(&self, bundle: &Bundle, platform: &str) -> bool {
+        self.recorder.platform == platform
+            && bundle.roles().all(|role| !self.may_have_saturated(bundle, role))
+    }
+
+    pub fn may_have_saturated(&self, bundle: &Bundle, role: Role) -> bool {
+        self.recorder.saturates && bundle.graph(role).rounds_coarsely
     }
 }

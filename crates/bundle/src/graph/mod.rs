@@ -26,10 +26,15 @@ const SIZING: &[&str] =
 const SMOOTH: &[&str] =
     &["Erf", "Gelu", "HardSigmoid", "HardSwish", "LayerNormalization", "Sigmoid", "Softmax"];
 /// With those, the operators of ordinary networks. None turns a small change into a step.
-const CONTINUOUS: &str = "Add AveragePool BatchNormalization Clip Concat Conv Div Dropout Expand \
-    Flatten Gather Gemm GlobalAveragePool GlobalMaxPool Identity LeakyRelu LogSoftmax MatMul MaxPool \
-    Mul PRelu Pad Pow ReduceL2 ReduceMean Relu Reshape Slice Split Sqrt Squeeze Sub Tanh Transpose \
-    Unsqueeze";
+const CONTINUOUS: &str = "Abs Add Attention AveragePool BatchNormalization BiasGelu Celu Clip Concat \
+    Conv ConvTranspose DepthToSpace Div Dropout Einsum Elu Exp Expand FastGelu Flatten FusedConv \
+    FusedGemm FusedMatMul Gather GatherElements GatherND Gemm GlobalAveragePool GlobalLpPool \
+    GlobalMaxPool GroupNormalization Identity InstanceNormalization LRN LeakyRelu Log LogSoftmax \
+    LpNormalization LpPool MatMul Max MaxPool Mean Min Mish Mul MultiHeadAttention Neg PRelu Pad Pow \
+    QuickGelu RMSNormalization Reciprocal ReduceL1 ReduceL2 ReduceLogSumExp ReduceMax ReduceMean \
+    ReduceMin ReduceSum ReduceSumSquare Relu Reshape Resize ScatterElements ScatterND Selu \
+    SkipLayerNormalization Slice Softplus Softsign SpaceToDepth Split Sqrt Squeeze Sub Sum Tanh Tile \
+    Transpose Trilu Unsqueeze Upsample Where";
 const MANY_CONVOLUTIONS: usize = 8;
 
 #[derive(Clone, Debug)]
@@ -50,10 +55,9 @@ pub struct Graph {
     pub is_opaque: bool,
     /// It computes in 8 or 16 bits, where two processors can differ by a whole step.
     pub rounds_coarsely: bool,
-    /// It has weights of a full 8 bits, whose sums some processors [cut short](crate::NumericClass::saturates).
-    pub may_saturate: bool,
-    /// Its outputs move no more than in proportion to its input.
-    pub is_continuous: bool,
+    /// Some operator may turn the last bit of a float into a real difference, as rounding, a
+    /// comparison or a sort does. Any operator that we do not know is taken for one.
+    pub has_steps: bool,
     /// It has many convolutions, and none of the usual gates, smooth activations or norms among them.
     pub is_convolutional: bool,
 }
@@ -69,7 +73,9 @@ impl Graph {
             RANDOM.contains(&&*node.operator) || node.operator == "Dropout" && trains
         };
         let is_quantised = |node: &&Node| {
-            ["Quantize", "QLinear", "Integer", "NBits"].iter().any(|it| node.operator.contains(it))
+            ["Quantize", "QLinear", "QGemm", "QAttention", "Integer", "NBits"]
+                .iter()
+                .any(|it| node.operator.contains(it))
         };
         let mut weights = model.graph.iter().flat_map(|graph| &graph.initializers);
         let branches = |node: &&Node| node.attributes.iter().any(|it| it.graph.is_some());
@@ -96,35 +102,39 @@ impl Graph {
             may_hang: nodes.iter().any(|node| is_opaque(node) || has_open_size(node)),
             is_opaque: nodes.iter().any(is_opaque),
             rounds_coarsely,
-            may_saturate: model.graph.iter().flat_map(|it| &it.initializers).any(is_wide),
-            is_continuous: !rounds_coarsely
-                && !nodes.iter().any(is_opaque)
-                && model.graph.as_ref().is_some_and(is_continuous),
+            has_steps: rounds_coarsely
+                || nodes.iter().any(is_opaque)
+                || model.graph.as_ref().is_none_or(|it| !step_inputs(it).is_empty()),
             lists: model.graph.iter().flat_map(rows::lists).collect(),
             mixes_rows: proof.err().filter(|_| !rows::takes_one_row(model)),
         }
     }
 }
 
-/// Whether two of these weights, each times a byte, could add up to more than 16 bits hold.
-fn is_wide(weights: &Tensor) -> bool {
-    let raw = weights.raw.iter().map(|it| i32::from(it.cast_signed()));
-    weights.element == onnx::INT8
-        && weights.shape.len() > 1
-        && raw.chain(weights.small_ints.iter().copied()).any(|it| it.unsigned_abs() > 64)
+/// The tensors that go into a step and depend on the input's values, not merely on its shape.
+pub fn step_inputs(graph: &onnx::Graph) -> BTreeSet<&str> {
+    let mut varying = BTreeSet::from_iter(graph.inputs.iter().map(|it| &*it.name));
+    graph.initializers.iter().for_each(|it| _ = varying.remove(&*it.name));
+    let mut found = BTreeSet::new();
+    for node in graph.nodes.iter().filter(|node| node.operator != "Shape") {
+        // A branch or a loop may read any tensor of the graph around it.
+        let read = with_nested(std::slice::from_ref(node)).into_iter().flat_map(|it| &it.inputs);
+        let read = Vec::from_iter(read.map(String::as_str).filter(|it| varying.contains(it)));
+        if !read.is_empty() {
+            varying.extend(node.outputs.iter().map(String::as_str).filter(|it| !it.is_empty()));
+            found.extend(read.into_iter().filter(|_| !is_continuous(node)));
+        }
+    }
+    found
 }
 
-/// Only what depends on the input's values counts, and not what is computed from its shape.
-fn is_continuous(graph: &onnx::Graph) -> bool {
-    let mut varying = BTreeSet::from_iter(graph.inputs.iter().map(|it| &it.name));
-    graph.nodes.iter().all(|node| {
-        if node.operator == "Shape" || !node.inputs.iter().any(|it| varying.contains(it)) {
-            return true;
-        }
-        varying.extend(&node.outputs);
-        CONTINUOUS.split(' ').chain(SMOOTH.iter().copied()).any(|it| it == node.operator)
-            || node.operator == "Cast" && node.int("to") == Some(onnx::FLOAT.into())
-    })
+fn is_continuous(node: &Node) -> bool {
+    match &*node.operator {
+        "Cast" => node.int("to") == Some(onnx::FLOAT.into()),
+        // Its second output says where the largest value was.
+        "MaxPool" if node.outputs.len() > 1 => false,
+        operator => CONTINUOUS.split(' ').chain(SMOOTH.iter().copied()).any(|it| it == operator),
+    }
 }
 
 /// Whether this input of a node is left out, or a constant that is false.

@@ -100,10 +100,6 @@ impl Code for Multiply {
         Fingerprint::new((*input as u64) << 8 | u64::from(self.version))
     }
 
-    fn nudge(&self, input: &i64, number: u64) -> i64 {
-        input + [1, -1][number as usize % 2]
-    }
-
     fn to_bytes(&self, input: &i64) -> Arc<[u8]> {
         input.to_le_bytes().into()
     }

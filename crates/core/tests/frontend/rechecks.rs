@@ -1,4 +1,4 @@
-//! Servers that their class contradicts, in orders of events that real processes seldom give.
+//! Servers that others contradict, in orders of events that real processes seldom give.
 //! `tests/test_fences.py` has the same on real processes, with the store.
 
 use std::collections::BTreeSet;
@@ -13,8 +13,8 @@ use tailcut_core::protocol::{Class, RecheckId, Tag, Update};
 
 use crate::harness::{Harness, Multiply, Outcome, Sent, ring_of};
 
-const CPU: Class = Class { id: 1, is_bit_exact: true };
-const GPU: Class = Class { id: 2, is_bit_exact: false };
+const CPU: Class = Class::new(false, true);
+const GPU: Class = Class::new(false, false);
 /// Simulated servers declare none.
 const CLASSES: [Option<Class>; 2] = [Some(CPU), None];
 const ODD: usize = 2;
@@ -256,7 +256,7 @@ fn a_server_that_tolerates_the_difference_stays() {
     let h = &mut fleet(5, None);
     h.tell(h.link_to(ODD), Update::Tolerates(0.6));
     serve(h, 20_000, is_odd);
-    assert!(h.frontend.status().stats.checks.differed > 0 && h.shared.is_empty());
+    assert!(h.frontend.status().stats.checks.agreed > 300 && h.shared.is_empty());
     assert_eq!(serve(h, 100, is_odd).servers, 5);
 }
 
@@ -337,22 +337,18 @@ fn devices_that_each_differ_in_turn_all_leave_but_two_which_must_agree() {
 }
 
 #[test]
-fn processors_that_differ_all_serve_in_any_mix() {
-    for seed in 0..12 {
-        let mut rng = Pcg32::seed_from_u64(seed);
-        let (size, kinds) = (rng.random_range(3..9), rng.random_range(2..4));
-        let kind_of = Vec::from_iter((0..99).map(|_| rng.random_range(0..kinds)));
-        let differs = |server: usize, input| input % kinds == kind_of[server];
-        let (h, mut members) = (&mut fleet(0, None), Vec::from_iter(0..size));
-        h.classes = kind_of.iter().map(|&kind| Some(Class { id: kind as u64, ..CPU })).collect();
-        for _ in 0..12 {
-            members[rng.random_range(0..size)] = members.iter().max().unwrap() + 1;
-            h.list(&members);
-            let seen = serve(h, 2000, differs);
-            assert_eq!((seen.servers, seen.refused), (size, 0), "seed {seed}");
+fn a_majority_with_a_tolerance_does_not_outvote_a_server_that_is_closer() {
+    let h = &mut fleet(5, Some(CPU));
+    (0..3).for_each(|server| h.tell(h.link_to(server), Update::Tolerates(0.6)));
+    for input in 1000..5000 {
+        h.run_until(h.now_ms() + 1, &[]);
+        h.query(input);
+        h.end_reloads();
+        while let Some(sent) = h.sent.pop() {
+            h.reply(&sent, sent.job.bundle, [2, 2, 2, 1, 99][sent.server] * sent.job.input);
         }
-        assert!(h.reloaded.is_empty() && h.contradicted.is_empty());
     }
+    assert_eq!((Vec::from_iter(h.fenced.keys()), &h.contradicted[..]), (vec![&4], &[4][..]));
 }
 
 #[test]
@@ -477,19 +473,6 @@ fn it_serves_again_if_a_fresh_load_mends_it() {
     }
 }
 
-#[test]
-fn near_ties_that_its_class_decides_otherwise_cost_it_nothing() {
-    const TIE: i64 = 5000;
-    for (mut h, way) in fleets_with_a_lone_server().into_iter().zip([1, -1]) {
-        for client in 0..5000 {
-            h.query_with(client, |query| query.input = TIE);
-            end_jobs(&mut h, &mut |server, it| way * (it - TIE) + i64::from(server == ODD) > 0);
-        }
-        assert!(h.frontend.status().stats.checks.agreed > 70);
-        assert!(h.reloaded.is_empty() && h.contradicted.is_empty());
-    }
-}
-
 /// A frontend that takes over from one which stopped during a tie. Only `keeper` still has the input.
 fn successor_in_a_tie(keeper: usize) -> Harness {
     let mut first = fleet(4, Some(CPU));
@@ -545,28 +528,4 @@ fn a_query_whose_last_server_is_contradicted_goes_back_to_one_that_had_no_room()
     h.handle(Event::Suspects(contradicted(5, None, wrong).0.shared));
     end_jobs(h, &mut |server, _| server == wrong);
     assert_eq!(h.outcome(7), Some(&Outcome::Exact(7)));
-}
-
-#[test]
-fn a_lone_server_that_only_rounds_otherwise_is_not_fenced_beside_a_faulty_one() {
-    const LONE: usize = 0;
-    let mut classes = [Some(CPU); 6];
-    classes[LONE] = Some(GPU);
-    let h = &mut fleet_of(Policy::Plain, &classes);
-    // Each query is at a step, which a nudge crosses too. The fault shows on the lone server's queries.
-    for input in (1..20_000).map(|it| 10 * it) {
-        h.run_until(h.now_ms() + 1, &[]);
-        h.query(input);
-        let is_faulty = h.jobs(input)[0].server == LONE || !h.contradicted.is_empty();
-        h.end_reloads();
-        while let Some(sent) = h.sent.pop() {
-            let tenths = match sent.server {
-                ODD if is_faulty => 50,
-                LONE => 11,
-                _ => 10 + sent.job.input % 2,
-            };
-            h.reply(&sent, sent.job.bundle, tenths * sent.job.input);
-        }
-    }
-    assert_eq!(Vec::from_iter(h.fenced.keys()), [&ODD]);
 }

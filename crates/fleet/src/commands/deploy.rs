@@ -46,6 +46,10 @@ pub struct Args {
 }
 
 impl Args {
+    pub fn address(&self) -> Address {
+        self.store.address()
+    }
+
     /// See [`stored_among`].
     pub fn stored(&self, manifest: &Manifest) -> Result<(Option<String>, bool)> {
         let models = block_on(async { Model::list(&*self.store.address().open()?).await })?;

@@ -1,5 +1,6 @@
 //! The operator's commands. They give their orders only to the store.
 
+pub mod answers;
 mod common;
 pub mod configure;
 pub mod deploy;

@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tailcut_bundle::{Bundle, BundleError};
+use tailcut_core::Role;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::context::Context;
 use crate::backoff::{Backoff, jittered};
 use crate::bundles;
 use crate::bundles::{BadBundle, BundleStore, Cache, Pin};
-use crate::records::{Kind, Problem, Version};
+use crate::records::{Kind, Problem, Report, Version};
 use crate::store::Address;
 use crate::validation::check_name;
 
@@ -25,6 +26,8 @@ use crate::validation::check_name;
 const SPREAD: Duration = Duration::from_secs(2);
 /// A bad bundle stays bad until someone deploys it again.
 const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
+/// A load must not wait for a store that is down.
+const LIST_WITHIN: Duration = Duration::from_secs(2);
 const FIRST_REASON_STANDS: Duration = Duration::from_secs(4);
 const LONGEST_REASON_STANDS: Duration = Duration::from_secs(900);
 /// A fetch that gives way still gets a tenth of a full core. At the lowest priority it could starve.
@@ -91,7 +94,7 @@ impl Loader {
     async fn mend_cache(&self, version: &Version) {
         let (mut findings, digest) = (self.context.host.findings(), &version.digest);
         while findings.wait_for(|it| it.cannot_reload.contains(digest)).await.is_ok() {
-            if let Err(error) = self.fetch(version, None, false).await {
+            if let Err(error) = self.fetch(version, false).await {
                 tracing::warn!("cannot fetch bundle {digest} again: {error:#}");
             }
             sleep(jittered(RETRY_BAD_BUNDLE)).await;
@@ -116,31 +119,31 @@ impl Loader {
         Ok(())
     }
 
-    /// For known answers that came after the load, so that the next start needs no bundle store.
-    pub async fn cache_answers(self: Arc<Self>, version: Version, bundle: Arc<Bundle>) {
-        while self.fetch(&version, Some((*bundle).clone()), false).await.is_err() {
-            sleep(jittered(RETRY_BAD_BUNDLE)).await;
-        }
+    pub fn is_for_a_server(&self) -> bool {
+        self.context.session.me.kind == Kind::Server
     }
 
-    /// The version's bundle, unless it is `open` already, with its known answers if we need them.
-    async fn fetch(
-        &self,
-        version: &Version,
-        open: Option<Bundle>,
-        gives_way: bool,
-    ) -> Result<Bundle> {
+    /// Where no known answers bind a model with steps, a server goes by the processors of the others.
+    async fn with_peers(&self, bundle: Bundle) -> Bundle {
+        let is_bound = bundle.answers().is_some_and(|it| it.are_binding);
+        if is_bound || !self.is_for_a_server() || !bundle.graph(Role::Model).has_steps {
+            return bundle;
+        }
+        let nodes = timeout(LIST_WITHIN, Report::list(&*self.context.session.store)).await;
+        let nodes = nodes.into_iter().flatten().next().unwrap_or_default();
+        let peers = Report::processors_of(&bundle.manifest().model, &nodes);
+        bundle.with_peers(peers)
+    }
+
+    /// The version's bundle, with its known answers if we need them.
+    async fn fetch(&self, version: &Version, gives_way: bool) -> Result<Bundle> {
         let Version { digest, stored_in, answers, .. } = version.clone();
-        let answers = answers.filter(|_| self.context.session.me.kind == Kind::Server);
+        let answers = answers.filter(|_| self.is_for_a_server());
         let (dir, store) = (self.cache.dir(&digest), self.address.clone());
         let from = move || BundleStore::open(&bundles::location(stored_in.as_deref(), &store)?);
         let fetch = async move {
             // The store says what to serve. The disk only saves a download, and only if it verifies.
-            let cached = match open {
-                None => bundles::open_cached(&digest, &dir).await,
-                open => open,
-            };
-            let bundle = match cached {
+            let bundle = match bundles::open_cached(&digest, &dir).await {
                 Some(cached) => cached,
                 None => from()?.fetch(&digest, &dir).await?,
             };
@@ -159,8 +162,8 @@ impl Loader {
         check_name(digest)?;
         let context = self.context.clone();
         let gives_way = spawn_blocking(move || context.host.gives_way(urgent)).await?;
-        let (bundle, dir) =
-            (Arc::new(self.fetch(version, None, gives_way).await?), self.cache.dir(digest));
+        let bundle = self.fetch(version, gives_way).await?;
+        let (bundle, dir) = (Arc::new(self.with_peers(bundle).await), self.cache.dir(digest));
         let (context, loading) = (self.context.clone(), bundle.clone());
         if let Err(error) = spawn_blocking(move || context.host.load(&loading, gives_way)).await? {
             // The cache may be deleted at any time, and another node may have filled it again since.

@@ -16,8 +16,21 @@ pub struct Loads(BTreeMap<String, Load>);
 
 struct Load {
     version: Version,
-    attempts: watch::Receiver<Attempt>,
-    tasks: JoinSet<()>,
+    attempts: watch::Sender<Attempt>,
+    _task: JoinSet<()>,
+}
+
+impl Load {
+    fn start(
+        loader: &Arc<Loader>,
+        version: &Version,
+        urgent: bool,
+        attempts: watch::Sender<Attempt>,
+    ) -> Self {
+        let task =
+            JoinSet::from_iter([loader.clone().load(version.clone(), urgent, attempts.clone())]);
+        Self { version: version.clone(), attempts, _task: task }
+    }
 }
 
 impl Loads {
@@ -29,17 +42,12 @@ impl Loads {
     ) {
         let mut old = std::mem::take(&mut self.0);
         for (version, urgent) in versions {
-            let mut load = old.remove(&version.digest).unwrap_or_else(|| {
-                let (sender, attempts) = watch::channel(None);
-                let mut tasks = JoinSet::new();
-                tasks.spawn(loader.clone().load(version.clone(), urgent, sender));
-                Load { version: version.clone(), attempts, tasks }
-            });
-            if load.version.answers != version.answers
-                && let Some(Ok(bundle)) = load.attempts.borrow().clone()
-            {
-                load.version = version.clone();
-                load.tasks.spawn(loader.clone().cache_answers(version.clone(), bundle));
+            let mut load = old
+                .remove(&version.digest)
+                .unwrap_or_else(|| Load::start(loader, version, urgent, watch::Sender::default()));
+            // A server must reproduce new known answers too. Its last try stands until that is over.
+            if load.version.answers != version.answers && loader.is_for_a_server() {
+                load = Load::start(loader, version, true, load.attempts.clone());
             }
             self.0.insert(version.digest.clone(), load);
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tailcut_bundle::Processor;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -42,7 +43,7 @@ pub struct Member {
     /// The machine that a server runs on, by which it is fenced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<String>,
-    /// A server's [numeric class](tailcut_bundle::NumericClass), in words.
+    /// A server's processor, libraries, threads and any tolerance, in words.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub class: Option<String>,
     /// Where its metrics are served.
@@ -59,6 +60,11 @@ impl Member {
 
     pub fn frontend(name: &str, address: &str) -> Self {
         Self { kind: Kind::Frontend, ..Self::server(name, address, "") }
+    }
+
+    /// That of a server which must give each version's known answers, and is allowed no other.
+    pub(crate) fn processor(&self) -> Option<Processor> {
+        self.class.as_deref().filter(|it| !it.contains("; tolerance ")).map(Processor::of)
     }
 
     pub(crate) fn parse(json: &str) -> Option<Self> {

@@ -119,6 +119,9 @@ pub struct Findings {
     pub was_wrong: Option<String>,
     /// Each `MODEL/VERSION` whose agreement is below a frontend's floor, for any tenant.
     pub withheld: BTreeSet<String>,
+    /// By bundle: why a server computes it slowly, or holds it to less than its known answers.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub arithmetic: BTreeMap<String, String>,
     /// A frontend's recent dispute, after which a server that may be wrong stayed in service.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unsettled: Option<String>,
@@ -167,6 +170,15 @@ impl Report {
             Self::parse_all(&store.list_except(Section::Reports, &skipped).await?, &mut |_| {});
         reports.retain(|report| !report.member.leaving);
         Ok(reports)
+    }
+
+    /// Of the servers that must give this model's known answers.
+    pub(crate) fn processors_of(model: &str, nodes: &[Self]) -> Vec<tailcut_bundle::Processor> {
+        nodes
+            .iter()
+            .filter(|it| it.is_server_of(model))
+            .filter_map(|it| it.member.processor())
+            .collect()
     }
 
     /// `note` is told the key of each shared part that they name.

@@ -90,6 +90,7 @@ impl Status {
             );
             warnings.extend(warnings::unserved(model, &nodes));
             warnings.extend(warnings::failed_loads(model, &nodes));
+            warnings.extend(super::arithmetic::warnings(model, &nodes));
             warnings.extend(warnings::below_floor(model, &nodes));
         }
         let fences = FenceStatus::list(suspects, &nodes).unwrap_or_else(|error| {

@@ -1,5 +1,6 @@
 //! The fleet as the store has it, and what is wrong with it.
 
+mod arithmetic;
 mod fences;
 mod fleet;
 mod model;

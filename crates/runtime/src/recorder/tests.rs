@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tailcut_bundle::answers::{COUNT, Outcome, probes, stripes};
+use tailcut_bundle::answers::{Bound, COUNT, Outcome, probes, stripes};
 use tailcut_bundle::{Endless, Output};
 
 use super::*;
@@ -10,16 +10,20 @@ fn demo(version: u8) -> Bundle {
     Bundle::open(format!("{}/../../demo/bundles/{version}", env!("CARGO_MANIFEST_DIR"))).unwrap()
 }
 
-/// Whether a server passes in the recorder's class and in another, once these probes' outcomes
-/// have been changed.
-fn passes(places: std::ops::Range<usize>, change: impl Fn(&Output) -> Outcome) -> [bool; 2] {
-    let (bundle, class) = (demo(1), Device::ONE_CORE.numeric_class().unwrap());
-    let stored = record_here(&bundle, Duration::MAX).unwrap().0.to_bytes();
-    let known = KnownAnswers::from_bytes(&bundle, &stored).unwrap();
+fn recorded(bundle: &Bundle) -> Vec<u8> {
+    record_here(bundle, Device::ONE_CORE, Duration::MAX, &|_| ()).unwrap().0.to_bytes()
+}
+
+/// Whether a server meets each bound, the closest first, once these probes' outcomes have been changed.
+fn passes(places: std::ops::Range<usize>, change: impl Fn(&Output) -> Outcome) -> [bool; 3] {
+    let bundle = demo(1);
+    let known = KnownAnswers::from_bytes(&bundle, &recorded(&bundle)).unwrap();
     let mut runtime = Runtime::load(&bundle).unwrap();
     let mut ours = record(&bundle, |role, input| runtime.run(role, input), |_, a, b| a == b);
     ours[places].iter_mut().for_each(|it| it.outcome = change(it.outcome.output().unwrap()));
-    [class.clone(), class.with("another")].map(|it| known.check(&bundle, &ours, &it, 0.0).is_ok())
+    let ours = Vec::from_iter(ours.iter().map(|it| Known::new(&bundle, it.role, &it.outcome)));
+    let bounds = [Bound::Identical, Bound::Exact, Bound::Rough(0.0)];
+    bounds.map(|it| known.check_outputs(&bundle, &ours, it).is_ok())
 }
 
 fn times(factor: f32) -> impl Fn(&Output) -> Outcome {
@@ -27,30 +31,29 @@ fn times(factor: f32) -> impl Fn(&Output) -> Outcome {
 }
 
 #[test]
-fn one_class_must_give_the_same_bits_and_another_must_be_close_on_most_probes() {
-    assert_eq!(passes(0..2 * COUNT, times(1.0)), [true, true]);
-    assert_eq!(passes(0..1, times(1.0 + f32::EPSILON)), [false, true]);
-    assert_eq!(passes(0..2 * COUNT, times(1.0001)), [false, true]);
-    assert_eq!(passes(0..3, times(-1.0)), [false, true]);
-    assert_eq!(passes(0..4, times(1.01)), [false, false]);
+fn a_smooth_model_may_differ_only_by_rounding_and_only_on_another_platform() {
+    assert_eq!(passes(0..2 * COUNT, times(1.0)), [true; 3]);
+    assert_eq!(passes(0..1, times(1.0 + f32::EPSILON)), [false, true, true]);
+    assert_eq!(passes(0..2 * COUNT, times(1.0001)), [false, false, true]);
+    assert_eq!(passes(0..3, times(-1.0)), [false, false, true]);
+    assert_eq!(passes(0..4, times(1.01)), [false; 3]);
 }
 
 #[test]
 fn the_parity_model_is_held_to_its_answers_too() {
-    assert_eq!(passes(COUNT..2 * COUNT, times(-1.0)), [false, false]);
+    assert_eq!(passes(COUNT..2 * COUNT, times(-1.0)), [false; 3]);
 }
 
 #[test]
 fn a_server_that_fails_or_varies_does_not_pass_for_a_model_that_does() {
-    assert_eq!(passes(0..COUNT, |_| Outcome::Varies), [false, false]);
-    assert_eq!(passes(0..COUNT, |_| Outcome::Fails), [false, false]);
-    assert_eq!(passes(0..COUNT, |_| Outcome::Overruns), [true, true]);
+    assert_eq!(passes(0..COUNT, |_| Outcome::Varies), [false; 3]);
+    assert_eq!(passes(0..COUNT, |_| Outcome::Fails), [false; 3]);
+    assert_eq!(passes(0..COUNT, |_| Outcome::Overruns), [true; 3]);
 }
 
 #[test]
 fn another_bundles_answers_are_refused() {
-    let stored = record_here(&demo(1), Duration::MAX).unwrap().0.to_bytes();
-    assert!(KnownAnswers::from_bytes(&demo(2), &stored).is_err());
+    assert!(KnownAnswers::from_bytes(&demo(2), &recorded(&demo(1))).is_err());
 }
 
 #[test]

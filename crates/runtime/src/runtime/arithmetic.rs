@@ -56,9 +56,9 @@ fn model() -> Model {
     let port = |name| Port::new(name, FLOAT, &[SIDE as i64; 2]);
     let graph = Graph {
         nodes: vec![node("MatMul", ["a", "b"], "sums"), node("Mul", ["sums", "c"], "answers")],
-        initializers: Vec::new(),
         inputs: ["a", "b", "c"].map(port).into(),
         outputs: vec![port("answers")],
+        ..Graph::default()
     };
     let opsets = vec![Opset { domain: String::new(), version: 13 }];
     Model { format: 8, graph: Some(graph), opsets, ..Model::default() }

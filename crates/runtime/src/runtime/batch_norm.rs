@@ -7,16 +7,11 @@ use std::collections::HashSet;
 use anyhow::Result;
 use bytes::Bytes;
 use prost::Message;
-use tailcut_bundle::onnx::{Attribute, GRAPH, Graph, Model, NODE, Node, Port};
+use tailcut_bundle::onnx::{Attribute, Graph, Model, Node, Port};
 use tailcut_bundle::protobuf::{fields, put};
 
-const FUNCTION: u32 = 25;
-const FUNCTIONS_NODE: u32 = 7;
-const INPUT: u32 = 1;
-const OUTPUT: u32 = 2;
-const NAME: u32 = 3;
-const ATTRIBUTE: u32 = 5;
-const SUBGRAPH: u32 = 6;
+use super::rewriting::{ATTRIBUTE, replace_nodes, rewired};
+
 /// An attribute's kind.
 const FLOAT: i32 = 1;
 
@@ -40,32 +35,19 @@ pub fn frozen(model: Vec<u8>) -> Result<Vec<u8>> {
     if !is_training {
         return Ok(model.into());
     }
-    let model = edited(&model, GRAPH, |it| freeze(it, NODE, &read))?;
-    edited(&model, FUNCTION, |it| freeze(it, FUNCTIONS_NODE, &read))
-}
-
-fn trains(node: &Node) -> bool {
-    node.operator == "BatchNormalization" && node.outputs.len() > 1
-}
-
-fn freeze(graph: &[u8], node_tag: u32, read: &HashSet<String>) -> Result<Vec<u8>> {
-    let mut copy = Vec::new();
-    for field in fields(graph)? {
-        if field.tag != node_tag {
-            copy.extend_from_slice(field.whole);
-            continue;
-        }
-        let (bytes, node) = (field.value, Node::decode(field.value)?);
-        let nodes = if !trains(&node) {
-            vec![edited(bytes, ATTRIBUTE, |it| edited(it, SUBGRAPH, |it| freeze(it, NODE, read)))?]
+    replace_nodes(&model, &|bytes, node| {
+        Ok(Some(if !trains(&node) {
+            return Ok(None);
         } else if node.outputs[1..].iter().any(|name| read.contains(name)) {
             on_copies(bytes, node)?
         } else {
             vec![with_full_momentum(bytes)?]
-        };
-        nodes.iter().for_each(|node| put(&mut copy, node_tag, node));
-    }
-    Ok(copy)
+        }))
+    })
+}
+
+fn trains(node: &Node) -> bool {
+    node.operator == "BatchNormalization" && node.outputs.len() > 1
 }
 
 fn with_full_momentum(layer: &[u8]) -> Result<Vec<u8>> {
@@ -98,26 +80,4 @@ fn on_copies(layer: &[u8], Node { mut inputs, outputs, .. }: Node) -> Result<Vec
     }
     nodes.push(rewired(layer, &inputs, &outputs)?);
     Ok(nodes)
-}
-
-fn rewired(node: &[u8], inputs: &[String], outputs: &[String]) -> Result<Vec<u8>> {
-    let mut copy = Vec::new();
-    inputs.iter().for_each(|name| put(&mut copy, INPUT, name.as_bytes()));
-    outputs.iter().for_each(|name| put(&mut copy, OUTPUT, name.as_bytes()));
-    for field in fields(node)?.into_iter().filter(|it| ![INPUT, OUTPUT, NAME].contains(&it.tag)) {
-        copy.extend_from_slice(field.whole);
-    }
-    Ok(copy)
-}
-
-/// The message, with each field of this tag edited.
-fn edited(message: &[u8], tag: u32, edit: impl Fn(&[u8]) -> Result<Vec<u8>>) -> Result<Vec<u8>> {
-    let mut copy = Vec::new();
-    for field in fields(message)? {
-        match field.tag == tag {
-            true => put(&mut copy, tag, &edit(field.value)?),
-            false => copy.extend_from_slice(field.whole),
-        }
-    }
-    Ok(copy)
 }

@@ -13,8 +13,12 @@ use ort::logging::LogLevel;
 use ort::session::Session;
 use ort::session::builder::{GraphOptimizationLevel, SessionBuilder};
 use rustix::fs::{MemfdFlags, memfd_create};
+use tailcut_bundle::Bundle;
+use tailcut_core::Role;
 
+use super::platform::processor;
 use super::seal::Seal;
+use super::{FILES, batch_norm, saturation};
 use crate::library;
 
 /// What a session logs once it has parsed its file.
@@ -34,9 +38,6 @@ pub struct Device {
     // cannot meet its deadline on one (journals 002 and 1620).
     #[arg(long, value_name = "N", default_value = "1")]
     pub inference_threads: NonZeroUsize,
-    /// Its sessions use slower kernels for int8, whose sums cannot saturate.
-    #[arg(skip)]
-    pub avoids_saturation: bool,
 }
 
 #[derive(
@@ -51,11 +52,8 @@ pub enum Provider {
 
 impl Device {
     /// What defines a version's outputs. It has no pool of threads.
-    pub const ONE_CORE: Self = Self {
-        execution_provider: Provider::Cpu,
-        inference_threads: NonZeroUsize::MIN,
-        avoids_saturation: false,
-    };
+    pub const ONE_CORE: Self =
+        Self { execution_provider: Provider::Cpu, inference_threads: NonZeroUsize::MIN };
 
     /// Fails if ONNX Runtime is not there, or could load no bundle on this device.
     pub fn check(self) -> Result<()> {
@@ -72,6 +70,19 @@ impl Device {
              place of `onnxruntime`, or set ORT_DYLIB_PATH to its library"
         );
         Ok(())
+    }
+
+    /// A model of the bundle, as this device is to run it. It is in memory, so that the bytes that were
+    /// verified are the bytes that run.
+    pub(super) fn read(self, bundle: &Bundle, role: Role) -> Result<Vec<u8>> {
+        let read =
+            || batch_norm::frozen(bundle.read_verified(FILES[usize::from(role.is_parity())])?);
+        let is_on_cpu = self.execution_provider == Provider::Cpu;
+        if !(is_on_cpu && bundle.graph(role).rounds_coarsely && processor().can_saturate()) {
+            return read();
+        }
+        let (_, optimised) = self.optimise(library::environment()?, read()?)?;
+        saturation::prevented(optimised()?)?.map_or_else(read, Ok)
     }
 
     pub(crate) fn open(self, environment: &Environment, onnx: &[u8]) -> ort::Result<Session> {
@@ -148,10 +159,6 @@ impl Device {
             .with_optimization_level(GraphOptimizationLevel::All)?
             .with_intra_threads(threads)?
             .with_inter_threads(1)?
-            .with_config_entry(
-                "session.x64quantprecision",
-                u8::from(self.avoids_saturation).to_string(),
-            )?
             // Or an idle server would keep its cores busy.
             .with_intra_op_spinning(false)?
             // Left to itself it would fall back on the CPU without a word.

@@ -64,7 +64,7 @@ fn model(seeds: &[i64]) -> Model {
     let outputs = nodes.iter().flat_map(|node| &node.outputs).map(|it| Port::named(it)).collect();
     Model {
         format: 8,
-        graph: Some(Graph { nodes, initializers: vec![trains], inputs: vec![], outputs }),
+        graph: Some(Graph { nodes, initializers: vec![trains], outputs, ..Graph::default() }),
         opsets: vec![Opset { domain: String::new(), version: 13 }],
         ..Model::default()
     }

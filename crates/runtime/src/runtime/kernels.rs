@@ -5,17 +5,14 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use ort::session::{RunOptions, Session};
-use prost::Message;
 use tailcut_bundle::answers::stripes;
-use tailcut_bundle::onnx::{GRAPH, Graph, Port};
+use tailcut_bundle::onnx::with_outputs;
 use tailcut_bundle::others::Element;
-use tailcut_bundle::protobuf::put;
-use tailcut_bundle::{Bundle, Datatype, InputTensor, MODEL_FILE, Output, floats};
+use tailcut_bundle::{Bundle, Datatype, InputTensor, Output, floats};
 use tailcut_core::Role;
 use tailcut_kernels::{Failure, InstructionSet, Network, WorkingSpace};
 
-use super::class::instruction_sets;
-use super::{Alignment, Device, Split, outputs, run_session, value};
+use super::{Alignment, Device, Split, outputs, processor, run_session, value};
 use crate::library;
 
 /// Of the probes that the two are compared on: noise, and stripes as wide as an image.
@@ -39,13 +36,13 @@ impl Kernels {
 
         let (environment, device) = (library::environment()?, Device::ONE_CORE);
         let (mut whole, optimised) =
-            device.optimise(environment, bundle.read_verified(MODEL_FILE)?)?;
+            device.optimise(environment, device.read(bundle, Role::Model)?)?;
         let expected = probe(bundle, None, &mut whole)?;
         drop(whole);
         let optimised = Bytes::from(optimised()?);
         let (network, head) = Network::split(optimised.clone(), input.shape[..].try_into()?, set)?;
         let body =
-            device.open(environment, &with_output(optimised.into(), network.output_name()))?;
+            device.open(environment, &with_outputs(optimised.into(), &[network.output_name()]))?;
         let mut kernels = Self { network, space: None, was_whole: None };
         kernels.compare_with(body, bundle)?;
         let mut head = device.seal(environment, head)?;
@@ -98,23 +95,21 @@ impl Kernels {
     }
 }
 
-/// Protobuf merges a second graph into the first.
-fn with_output(mut model: Vec<u8>, name: &str) -> Vec<u8> {
-    let graph = Graph { outputs: vec![Port::named(name)], ..Graph::default() };
-    put(&mut model, GRAPH, &graph.encode_to_vec());
-    model
-}
-
 /// None where the runtime has quicker instructions than our kernels do.
 fn instruction_set(is_int8: bool) -> Option<InstructionSet> {
-    InstructionSet::available().next().filter(|&set| {
+    let processor = processor();
+    let is_shown = |set: &InstructionSet| match set {
+        InstructionSet::Avx2 => processor.has("avx2"),
+        InstructionSet::Avx512 => processor.has("avx512vnni"),
+    };
+    InstructionSet::available().find(is_shown).filter(|&set| {
         let quicker: &[_] = match (set, is_int8) {
             (InstructionSet::Avx2, false) => &["avx512f"],
             (InstructionSet::Avx2, true) => &["avx512f", "avxvnni"],
             (InstructionSet::Avx512, false) => &[],
             (InstructionSet::Avx512, true) => &["amx"],
         };
-        !instruction_sets().iter().any(|it| quicker.contains(it))
+        !quicker.iter().any(|it| processor.has(it))
     })
 }
 

@@ -1,4 +1,4 @@
-//! What a server does when others of its class contradict it: it leaves service, loads the model
+//! What a server does when other servers contradict it: it leaves service, loads the model
 //! afresh, and runs that input again. If it still differs, it stays out until an operator lifts that.
 
 use anyhow::{Result, bail};

@@ -1,6 +1,7 @@
 //! `tailcut load-model`: a loader, and the workers that it forks.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,6 +14,7 @@ use rustix::process::{
 };
 use tailcut_bundle::Bundle;
 use tailcut_core::{Code, Role, SizeId};
+use tailcut_runtime::recorder::record_here;
 use tailcut_runtime::{CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance};
 
 use super::channel::{Buffer, Channel};
@@ -41,13 +43,23 @@ pub fn run_loader(keep_freed_memory: fn(bool)) -> Result<()> {
     rustix::thread::set_name(c"tailcut-loader")?;
 
     let server = Channel(io::stdin().as_fd().try_clone_to_owned()?);
-    let (order, files) = server.receive::<Load>()?;
-    if order.device.numeric_class().is_ok_and(|it| it.id() != order.class) {
-        return Ok(server.send(&Progress::OtherClass, &[])?);
+    let (order, mut files) = server.receive::<Load>()?;
+    if let Err(error) = tailcut_runtime::imitate(&order.processor) {
+        return Ok(server.send(&Progress::CannotImitate(describe(&error)), &[])?);
+    }
+    if tailcut_runtime::libraries().is_ok_and(|it| it != order.libraries) {
+        return Ok(server.send(&Progress::OtherLibraries, &[])?);
     }
     // If memory runs out, the kernel should end this load and nothing that serves.
     let usual_score = fs::read(OOM_SCORE).inspect(|_| _ = fs::write(OOM_SCORE, "1000"));
     keep_freed_memory(false);
+    if let Some(limit) = order.record_within {
+        let out = File::from(files.pop().context("it got no file to record in")?);
+        let recorded =
+            at_priority(order.in_idle_time, || record(&order, files, out, limit, &server))?;
+        server.send(&Progress::Ended(recorded.map_err(|it| describe(&it))), &[])?;
+        exit(0)
+    }
     let loaded = load(&order, files, &server);
     keep_freed_memory(true);
     _ = usual_score.and_then(|score| fs::write(OOM_SCORE, score));
@@ -115,19 +127,38 @@ fn reap(options: WaitOptions) {
     while let Ok(Some(_)) = wait(options) {}
 }
 
-fn open(order: &Load, files: Vec<OwnedFd>) -> Result<(Runtime, Bundle)> {
+fn open(order: &Load, files: Vec<OwnedFd>) -> Result<Bundle> {
     let held = order.files.iter().cloned().zip(files.into_iter().map(|it| File::from(it).into()));
     let bundle = Bundle::open_held(order.dir.clone().into(), held.collect())?;
     ensure!(bundle.digest_hex() == order.digest, "its manifest has been replaced");
     if !order.has_exact_answers {
         tailcut_runtime::check_arithmetic()?;
     }
-    let device = Device { avoids_saturation: order.avoids_saturation, ..order.device };
-    Ok((Runtime::open_for_serving(&bundle, device)?, bundle))
+    Ok(bundle)
+}
+
+fn record(
+    order: &Load,
+    files: Vec<OwnedFd>,
+    mut out: File,
+    limit: Duration,
+    server: &Channel,
+) -> Result<()> {
+    let bundle = open(order, files)?;
+    let announce = |role: Option<Role>| {
+        let may_hang = role.is_some_and(|it| bundle.graph(it).may_hang);
+        _ = server.send(&Progress::Running { may_hang }, &[]);
+    };
+    let (answers, _) = record_here(&bundle, order.device, limit, &announce)?;
+    Ok(out.write_all(&answers.to_bytes())?)
 }
 
 fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<(Loaded, CodeSeal)> {
-    let (runtime, bundle) = at_priority(order.in_idle_time, || open(order, files))??;
+    let open = || {
+        let bundle = open(order, files)?;
+        anyhow::Ok((Runtime::open_for_serving(&bundle, order.device)?, bundle))
+    };
+    let (runtime, bundle) = at_priority(order.in_idle_time, open)??;
     let mut code = runtime.seal_code().into_reader();
     let mut runtime = runtime.warm(|runtime, role, input| {
         server.send(&Progress::Running { may_hang: bundle.graph(role).may_hang }, &[])?;

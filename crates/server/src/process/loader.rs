@@ -1,7 +1,9 @@
 //! The server's end of a loader.
 
-use std::io::{BufRead, BufReader, Write};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Seek, Write};
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::{Mutex, mpsc};
@@ -9,10 +11,12 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal, kill_process};
-use tailcut_bundle::Bundle;
+use tailcut_bundle::answers::KnownAnswers;
+use tailcut_bundle::{Bundle, Processor};
 use tailcut_observe::log::BackgroundStderr;
-use tailcut_runtime::{Device, Library};
+use tailcut_runtime::{Device, Library, libraries, processor};
 
 use super::channel::Channel;
 use super::failure::Failure;
@@ -57,6 +61,36 @@ impl Drop for Loader {
 )]
 struct Killed(ExitStatus);
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct CannotImitate(String);
+
+/// What a loader is started for.
+#[derive(Clone, Copy)]
+struct Job<'a> {
+    bundle: &'a Bundle,
+    device: Device,
+    processor: &'a Processor,
+    /// If it is only to record known answers.
+    record_in: Option<&'a File>,
+}
+
+/// What this machine answers to the bundle's probes, computing as that processor.
+pub fn record_answers(
+    bundle: &Bundle,
+    (device, processor): (Device, &Processor),
+    settings: &Settings,
+    mut priority: Priority,
+) -> Result<KnownAnswers> {
+    let file = File::from(memfd_create("answers", MemfdFlags::CLOEXEC)?);
+    let job = Job { bundle, device, processor, record_in: Some(&file) };
+    // Its memory must be free before the next load.
+    Loader::start(job, settings, &mut priority)?.thread.take().map(JoinHandle::join);
+    let mut bytes = vec![0; file.metadata()?.len().try_into()?];
+    file.read_exact_at(&mut bytes, 0)?;
+    KnownAnswers::from_bytes(bundle, &bytes)
+}
+
 impl Loader {
     pub fn load(
         bundle: &Bundle,
@@ -64,37 +98,34 @@ impl Loader {
         settings: &Settings,
         priority: &mut Priority,
     ) -> Result<Self> {
-        match Self::try_once(bundle, device, settings, priority) {
-            Err(error) if error.is::<Killed>() => {
-                Self::try_once(bundle, device, settings, priority)
-            }
+        let processor = &bundle.own_answers().map_or_else(processor, KnownAnswers::processor);
+        Self::start(Job { bundle, device, processor, record_in: None }, settings, priority)
+    }
+
+    fn start(job: Job, settings: &Settings, priority: &mut Priority) -> Result<Self> {
+        match Self::try_once(job, settings, priority) {
+            Err(error) if error.is::<Killed>() => Self::try_once(job, settings, priority),
             result => result,
         }
     }
 
-    fn try_once(
-        bundle: &Bundle,
-        device: Device,
-        settings: &Settings,
-        priority: &mut Priority,
-    ) -> Result<Self> {
-        let (channel, theirs) = Channel::pair()?;
-        let class = device.numeric_class()?;
+    fn try_once(job: Job, settings: &Settings, priority: &mut Priority) -> Result<Self> {
+        let ((channel, theirs), Job { bundle, device, .. }) = (Channel::pair()?, job);
+        job.record_in.map(|mut it| it.set_len(0).and_then(|()| it.rewind())).transpose()?;
         let order = Load {
             dir: bundle.dir().into(),
             files: bundle.held().keys().cloned().collect(),
             digest: bundle.digest_hex().into(),
             device,
-            class: class.id(),
-            has_exact_answers: (bundle.answers())
-                .is_some_and(|it| it.are_exact_for(&class) && it.cover_the_model()),
-            // A reference must compute as the backend beside it does.
-            avoids_saturation: class.saturates
-                && settings.backend.backend.is_none()
-                && bundle.answers().is_some_and(|it| it.avoids_saturation),
+            libraries: libraries()?,
+            processor: job.processor.clone(),
+            has_exact_answers: bundle.own_answers() == bundle.answers()
+                && bundle.answers().is_some_and(KnownAnswers::cover_the_model),
+            record_within: job.record_in.map(|_| settings.loading_limit()),
             in_idle_time: priority.is_low(),
         };
-        channel.send(&order, &Vec::from_iter(bundle.held().values().map(|it| it.as_fd())))?;
+        let files = bundle.held().values().map(|it| &**it).chain(job.record_in);
+        channel.send(&order, &Vec::from_iter(files.map(File::as_fd)))?;
         let (pid, ended) = spawn(settings.loader_arguments, theirs)?;
 
         let mut runs = BUILD_IN_RUNS;
@@ -103,7 +134,7 @@ impl Loader {
             if let Err(failure) = timer.wait_for(&channel, priority) {
                 _ = kill_process(pid, Signal::KILL);
                 return match failure {
-                    Failure::Starved => Self::load(bundle, device, settings, priority),
+                    Failure::Starved => Self::start(job, settings, priority),
                     failure => Err(failure.into_error()),
                 };
             }
@@ -114,9 +145,10 @@ impl Loader {
                 Ok(Progress::Ended(Ok(()))) => {
                     return Ok(Self { channel, pid, device, thread: Some(ended) });
                 }
-                Ok(Progress::OtherClass) => {
+                Ok(Progress::OtherLibraries) => {
                     exit_to_restart("ONNX Runtime or the C library has been replaced")
                 }
+                Ok(Progress::CannotImitate(why)) => bail!(CannotImitate(why)),
                 // It may need other files of its own release.
                 Ok(Progress::DeviceFails) if Library::get().is_some_and(Library::is_replaced) => {
                     exit_to_restart(

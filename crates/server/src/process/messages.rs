@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tailcut_bundle::floats;
+use tailcut_bundle::{Processor, floats};
 use tailcut_core::Output;
 use tailcut_runtime::allowance::Refusal;
 use tailcut_runtime::{Alignment, Device};
@@ -17,12 +17,15 @@ pub struct Load {
     pub files: Vec<String>,
     pub digest: String,
     pub device: Device,
-    /// The id of the numeric class that the server has declared for that device.
-    pub class: u64,
-    /// Whether known answers will hold the model to the very bits.
+    /// Those that the server started with.
+    pub libraries: String,
+    /// The one to compute as.
+    pub processor: Processor,
+    /// Whether answers that were recorded on a sound machine will hold the model to the very bits.
     pub has_exact_answers: bool,
-    /// This processor would saturate on the model, and the one that deployed it did not.
-    pub avoids_saturation: bool,
+    /// If set, it only records known answers, in the last of the files that come with this, and ends.
+    /// A model that may loop has this long for each of its first runs.
+    pub record_within: Option<Duration>,
     pub in_idle_time: bool,
 }
 
@@ -33,7 +36,8 @@ pub enum Progress {
         may_hang: bool,
     },
     /// Its libraries are not those that the server started with.
-    OtherClass,
+    OtherLibraries,
+    CannotImitate(String),
     /// The runtime does not start, or an execution provider fails on a model that the CPU has loaded.
     DeviceFails,
     Ended(Result<(), String>),

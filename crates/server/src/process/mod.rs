@@ -20,7 +20,7 @@ mod worker;
 pub use child::run_loader;
 pub use failure::{Damaged, Failure, LoaderEnded, is_the_machines};
 pub use footprint::Footprint;
-pub use loader::is_unloading;
+pub use loader::{CannotImitate, is_unloading, record_answers};
 pub use messages::Reply;
 pub use pool::{Lease, Pool, Prober, Wake};
 pub use runner::Runner;

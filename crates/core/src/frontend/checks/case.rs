@@ -6,10 +6,10 @@ use crate::frontend::api::{Action, Finding, Tenant};
 use crate::frontend::context::Context;
 use crate::frontend::servers::Witness;
 use crate::point::ServerId;
-use crate::protocol::{Class, JobId, LinkId, Priority};
+use crate::protocol::{JobId, LinkId, Priority};
 use crate::{Code, Role, Time};
 
-/// No more servers than this run one input, however large the class.
+/// No more servers than this run one input, however large the fleet.
 const MOST_ASKED: usize = 9;
 /// The input may have turned harmful, so a case ends once it has been on this many lost servers.
 const MOST_LOST: usize = 2;
@@ -23,42 +23,38 @@ pub struct Case<C: Code> {
     /// With those that gave no output.
     pub asked: Vec<ServerId>,
     pub lost: usize,
-    /// Of the servers that may be asked, or `None` for any.
-    pub class: Option<Class>,
 }
 
 impl<C: Code> Case<C> {
     pub fn new(code: Arc<C>, role: Role, input: C::Input, first: (Witness, C::Output)) -> Self {
-        let (class, asked, answers) = (first.0.numerics.class, vec![first.0.server], vec![first]);
-        Self { role, asked, answers, ..Self::vote(code, input, class) }
+        let (asked, answers) = (vec![first.0.server], vec![first]);
+        Self { role, asked, answers, ..Self::vote(code, input) }
     }
 
     /// One in which no earlier output counts, as its server may have come back at another address.
-    pub fn vote(code: Arc<C>, input: C::Input, class: Option<Class>) -> Self {
+    pub fn vote(code: Arc<C>, input: C::Input) -> Self {
         let (asked, answers) = Default::default();
-        Self { code, role: Role::Model, input, asked, answers, lost: 0, class }
+        Self { code, role: Role::Model, input, asked, answers, lost: 0 }
     }
 
     pub fn first(&self) -> Witness {
         self.answers[0].0
     }
 
-    /// Rounding cannot explain that, as it may a difference between classes.
-    pub fn differs_from_its_class(&self, (server, own): &(Witness, C::Output)) -> bool {
-        let mut class = self.answers.iter().filter(|it| it.0.numerics.is_of(server.numerics.class));
-        class.any(|it| !self.code.is_same(self.role, &it.1, own))
+    /// Whether two sound servers could have given these.
+    pub fn agree(&self, a: &(Witness, C::Output), b: &(Witness, C::Output)) -> bool {
+        self.code.is_same(self.role, &a.1, &b.1)
+            || self.code.distance(&a.1, &b.1) <= self.slack(a.0).max(self.slack(b.0))
     }
 
-    /// Whether the server is in the case only for differing from one of another class, which its own
-    /// class has now shown to be wrong. No nudge has shown that it is too far from the `agreed` output.
-    pub fn excuses(&self, server: ServerId, agreed: &C::Output) -> bool {
-        let [first, second, ..] = &self.answers[..] else { return false };
-        [(first, second), (second, first)].into_iter().any(|(own, other)| {
-            own.0.server == server
-                && !self.differs_from_its_class(own)
-                && self.differs_from_its_class(other)
-                && [&own.1, agreed].iter().all(|it| !self.code.is_same(self.role, &other.1, it))
-        })
+    /// How far from this output another server may be, if the closest of those that gave it is right.
+    pub fn slack_of(&self, output: &C::Output) -> f32 {
+        let same = self.answers.iter().filter(|it| self.code.is_same(self.role, &it.1, output));
+        same.map(|it| self.slack(it.0)).fold(f32::INFINITY, f32::min)
+    }
+
+    fn slack(&self, server: Witness) -> f32 {
+        server.numerics.slack(&*self.code, self.role)
     }
 
     pub fn may_be_harmful(&self) -> bool {

@@ -43,7 +43,7 @@ impl<C: Code> Checks<C> {
         now: Time,
     ) {
         self.reconstructions.job_ended(cx, flight, Some(output), now);
-        if let Some(case) = self.spot.compare(cx, (link, flight), output, now) {
+        if let Some(case) = self.spot.compare(cx, (link, flight), output) {
             self.rechecks.begin(cx, case, now);
         }
         self.rechecks.count_vote(cx, (link, flight.job), output, now);

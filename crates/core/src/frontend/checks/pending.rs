@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::case::Case;
 use crate::frontend::servers::{Culprit, FailedRecheck, ServerInfo, Verdict, Witness};
 use crate::numerics::Numerics;
-use crate::protocol::{Class, JobId, LinkId, RecheckId};
-use crate::{Code, Fingerprint, Time};
+use crate::protocol::{JobId, LinkId, RecheckId};
+use crate::{Code, Fingerprint, Role, Time};
 
 /// It runs the input this many times, since it may be wrong only now and then.
 const RUNS: u32 = 100;
@@ -28,11 +28,11 @@ pub struct Pending<C: Code> {
     pub fingerprint: Fingerprint,
     /// The output that was disputed, if we saw it.
     pub own: Option<C::Output>,
-    /// What most of its class give, once a vote has shown that.
+    /// What most servers give, once a vote has shown that.
     pub agreed: Option<C::Output>,
+    /// See [`Case::slack_of`].
+    pub slack: f32,
     pub numerics: Numerics,
-    /// The class whose votes count for it, or `None` for any.
-    pub voters: Option<Class>,
     /// A new link may lead to a new process, so the stage holds for this one only.
     link: LinkId,
     stage: Stage,
@@ -57,7 +57,7 @@ enum Stage {
         right: u32,
         wrong: u32,
     },
-    /// Its class does not repeat itself to the bit, and only some of its runs were wrong. That is the
+    /// It does not repeat itself to the bit, and only some of its runs were wrong. That is the
     /// input's doing if a witness wavers on it too, and otherwise a fault.
     Control {
         right: u32,
@@ -93,7 +93,7 @@ impl<C: Code> Pending<C> {
             own,
             agreed: None,
             numerics: witness.numerics,
-            voters: witness.numerics.class,
+            slack: 0.0,
             link: witness.link,
             job: None,
             // So an upkeep follows, which dials the server if we have no link to it.
@@ -113,11 +113,18 @@ impl<C: Code> Pending<C> {
         self.record.culprit()
     }
 
+    /// Whether a sound server with these `numerics` could give this output, where most give the agreed one.
+    pub fn allows(&self, code: &C, numerics: Numerics, output: &C::Output) -> bool {
+        let slack = self.slack.max(numerics.slack(code, Role::Model));
+        self.agreed.as_ref().is_some_and(|agreed| {
+            code.is_same(Role::Model, output, agreed) || code.distance(output, agreed) <= slack
+        })
+    }
+
     /// Whether this vote would show what its output should be.
     pub fn awaits(&self, case: &Case<C>) -> bool {
         self.agreed.is_none()
             && self.record.bundle == case.code.digest()
-            && self.voters == case.class
             && self.input == case.input
     }
 
@@ -131,15 +138,11 @@ impl<C: Code> Pending<C> {
         if std::mem::replace(&mut self.link, server.link) != server.link {
             (self.stage, self.job) = (Stage::Unproven { right: 0 }, None);
         }
-        // An upgrade changes its class, and mends no machine.
-        if !server.numerics.is_of(std::mem::replace(&mut self.numerics, server.numerics).class) {
-            (self.own, self.agreed, self.voters) = (None, None, server.numerics.class);
-        }
+        self.numerics = server.numerics;
         // One fresh load serves all of its rechecks. A second would count as another fault.
         if is_rechecking && self.agreed.is_none() {
             self.has_reloaded();
         }
-        let is_bit_exact = server.numerics.class.is_none_or(|class| class.is_bit_exact);
         match self.stage {
             _ if self.lost >= MOST_LOST => Step::Failed,
             _ if self.agreed.is_none() && offers && !self.waits_to_retry(now) => Step::Vote,
@@ -162,7 +165,7 @@ impl<C: Code> Pending<C> {
             Stage::Reloaded { wrong: RUNS.., .. } | Stage::Control { right: CONTROL_RUNS.. } => {
                 Step::Failed
             }
-            Stage::Reloaded { wrong: 1.., .. } if is_bit_exact => Step::Failed,
+            Stage::Reloaded { wrong: 1.., .. } if !server.numerics.may_waver => Step::Failed,
             Stage::Reloaded { right: 1.., wrong: 1.. } => {
                 self.stage = Stage::Control { right: 0 };
                 Step::RunOnAWitness

@@ -1,12 +1,7 @@
-//! Runs an input on a second server of the same numeric class now and then.
+//! Runs an input on a second server now and then.
 //!
 //! Known answers cannot show that a server is wrong only on other inputs. If the two outputs differ,
 //! both servers are [rechecked](super::rechecks).
-//!
-//! A server that is alone in its class, or runs a [continuous](Code::is_continuous) model, is compared
-//! with any. Classes round differently, and a model
-//! can magnify that, as in a near tie. It then magnifies a small change in the input too, so the
-//! second server first runs some [nudged](Code::nudge) copies.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -17,7 +12,7 @@ use rand_pcg::Pcg32;
 use rustc_hash::FxHashMap;
 
 use super::case::Case;
-use crate::frontend::api::{Finding, Tenant};
+use crate::frontend::api::Finding;
 use crate::frontend::context::Context;
 use crate::frontend::servers::{Flight, Witness};
 use crate::frontend::status::Checks;
@@ -33,13 +28,10 @@ const MOST_REPEATS: usize = 200;
 const MOST_DROPPED: usize = 4;
 /// To stop a shorter job would cost a query more than to wait for it.
 const WORTH_STOPPING: Duration = Duration::from_millis(5);
-const NUDGES: u64 = 16;
 
 pub struct SpotChecks<C: Code> {
     /// By the job that will give the second output.
     pending: FxHashMap<JobId, Case<C>>,
-    /// Those whose classes differ, by the job that runs the next nudge, and with its number.
-    nudged: FxHashMap<JobId, (Case<C>, u64)>,
     turns: FxHashMap<Digest, Turn<C>>,
     rng: Pcg32,
     pub checks: Checks,
@@ -72,8 +64,8 @@ fn priority<C: Code, T>(
 
 impl<C: Code> SpotChecks<C> {
     pub fn new(seed: u64) -> Self {
-        let (pending, nudged, turns, checks) = Default::default();
-        Self { pending, nudged, turns, rng: Pcg32::seed_from_u64(!seed), checks }
+        let (pending, turns, checks) = Default::default();
+        Self { pending, turns, rng: Pcg32::seed_from_u64(!seed), checks }
     }
 
     /// Counts a job that `first` has answered, and now and then has another server run it again.
@@ -101,8 +93,7 @@ impl<C: Code> SpotChecks<C> {
             return;
         };
         let first = if is_repeat { case.first() } else { first };
-        let class = cx.servers.class_to_compare(first, code);
-        let (_, peer) = cx.servers.peers(bundle, class, &[first.server], &mut self.rng);
+        let (_, peer) = cx.servers.peers(bundle, &[first.server], &mut self.rng);
         if let Some(link) = peer
             && (!is_repeat || cx.servers.witness(first.link).is_some())
             && !code.is_random(case.role)
@@ -113,7 +104,7 @@ impl<C: Code> SpotChecks<C> {
         self.turns.retain(|&it, _| it == bundle || cx.versions.get(it).is_some());
     }
 
-    /// Any server runs the input, as a probe, though its output may not be one to compare.
+    /// Has that server run the input. A random model's output is not compared.
     pub fn ask<T>(
         &mut self,
         cx: &mut Context<C, T>,
@@ -122,11 +113,7 @@ impl<C: Code> SpotChecks<C> {
         now: Time,
     ) {
         let job = case.ask(cx, (link, priority), now);
-        if case.role == Role::Model {
-            case.class = cx.servers.class_to_compare(case.first(), &*case.code);
-        }
-        let is_peer = cx.servers.witness(link).is_some_and(|it| it.numerics.is_of(case.class));
-        if is_peer && !case.code.is_random(case.role) {
+        if !case.code.is_random(case.role) {
             self.pending.insert(job, case);
         }
     }
@@ -146,40 +133,23 @@ impl<C: Code> SpotChecks<C> {
         cx: &mut Context<C, T>,
         (link, &Flight { job, .. }): (LinkId, &Flight),
         output: &C::Output,
-        now: Time,
     ) -> Option<Case<C>> {
-        let (case, nudges) = match self.nudged.remove(&job) {
-            Some((case, nudge)) => (case, nudge + 1),
-            None => {
-                let mut case = self.pending.remove(&job)?;
-                case.answers.push((cx.servers.witness(link)?, output.clone()));
-                (case, 0)
-            }
-        };
+        let mut case = self.pending.remove(&job)?;
+        case.answers.push((cx.servers.witness(link)?, output.clone()));
         let (code, bundle) = (&case.code, case.code.digest());
-        let ((first, theirs), (second, own)) = (&case.answers[0], &case.answers[1]);
-        let by = code.distance(theirs, own);
-        let tolerate = [first, second].map(|it| by <= it.numerics.tolerance);
-        let is_one_class = first.numerics.is_of(second.numerics.class);
-        let is_rounding =
-            tolerate.contains(&true) || by <= code.rounding(code.distance(own, output));
-        if code.is_same(case.role, theirs, own) || !is_one_class && is_rounding {
+        let (first, second) = (&case.answers[0], &case.answers[1]);
+        if case.agree(first, second) {
             self.checks.agreed += 1;
             return None;
         }
-        if !is_one_class && nudges < NUDGES {
-            let input = (code.nudge(&case.input, nudges), Tenant::default());
-            let job = cx.launch_check((link, Priority::LIVE), (bundle, Role::Model), input, now);
-            self.nudged.insert(job, (case, nudges));
-            return None;
-        }
         self.checks.differed += 1;
-        case.report(cx, Finding::Differed, &[first.server, second.server]);
+        case.report(cx, Finding::Differed, &[first.0.server, second.0.server]);
         // A reconstruction is approximate anyway, so no server leaves over its parity model.
-        if !case.role.is_parity() && tolerate.contains(&false) {
+        if !case.role.is_parity() {
             return Some(case);
         }
-        for link in [first.link, link] {
+        let by = code.distance(&first.1, &second.1);
+        for link in [first.0.link, link] {
             cx.send(link, ToServer::Disputed(Dispute { bundle, by }));
         }
         None
@@ -187,9 +157,7 @@ impl<C: Code> SpotChecks<C> {
 
     /// The same for a job that gave no output. If it `is_lost`, its input may be to blame.
     pub(super) fn skip(&mut self, job: JobId, is_lost: bool) {
-        let nudged = self.nudged.remove(&job).map(|it| it.0);
-        let Some(mut case) = nudged.or_else(|| self.pending.remove(&job)) else { return };
-        case.answers.truncate(1);
+        let Some(mut case) = self.pending.remove(&job) else { return };
         let Some(turn) = self.turns.get_mut(&case.code.digest()) else { return };
         if !is_lost && turn.dropped.len() < MOST_DROPPED && case.asked.len() < MOST_REPEATS {
             case.input = case.code.detach(&case.input);

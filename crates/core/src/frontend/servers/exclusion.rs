@@ -1,4 +1,4 @@
-//! Servers' numeric classes, and keeping queries from those that their class has contradicted.
+//! Which servers can check each other, and keeping queries from those that others have contradicted.
 
 use rand::Rng;
 use rustc_hash::FxHashSet;
@@ -8,8 +8,8 @@ use super::link::{Link, State};
 use super::{ServerInfo, Servers};
 use crate::numerics::Numerics;
 use crate::point::ServerId;
-use crate::protocol::{Class, LinkId, RecheckId, ToServer};
-use crate::{Code, Digest, Time};
+use crate::protocol::{LinkId, RecheckId, ToServer};
+use crate::{Digest, Time};
 
 /// A server that has given an output.
 #[derive(Clone, Copy)]
@@ -67,7 +67,7 @@ impl Servers {
     }
 
     fn is_barred(&self, culprit: Culprit) -> bool {
-        self.fences().against(culprit).is_some() || self.ring.is_unlike(culprit)
+        self.fences().against(culprit).is_some()
     }
 
     pub fn is_link_excluded(&self, id: LinkId, bundle: Digest) -> bool {
@@ -137,37 +137,26 @@ impl Servers {
         links.map(|it| it.id).collect()
     }
 
-    /// The servers of the class that serve the bundle, or would if they were not disputed.
-    fn voters(&self, bundle: Digest, class: Option<Class>) -> impl Iterator<Item = &Link> {
+    /// The servers that serve the bundle, or would if they were not disputed.
+    fn voters(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
         let is_avoided = move |it: &Link| {
             it.notices.disputed.contains(&bundle)
                 && it.offered.contains(&bundle)
                 && !self.excluded.contains(&it.culprit(bundle))
         };
-        let of_class = self.links.iter().filter(move |it| it.is_up() && it.numerics.is_of(class));
-        of_class.filter(move |it| it.serves(bundle) || is_avoided(it))
+        self.links.iter().filter(move |it| it.is_up() && (it.serves(bundle) || is_avoided(it)))
     }
 
-    /// A server is compared with its own class, or with any if it is alone in that, or all should agree.
-    pub fn class_to_compare(&self, own: Witness, code: &impl Code) -> Option<Class> {
-        let bundle = code.digest();
-        let should_agree = code.is_continuous()
-            && self.voters(bundle, None).all(|it| it.numerics.tolerance == 0.0);
-        let class = own.numerics.class.filter(|_| !should_agree);
-        class.filter(|_| self.voters(bundle, class).any(|it| it.server_id != own.server))
-    }
-
-    /// How many more servers of the class serve the bundle, and one of them that is not silent. It is
+    /// How many more servers serve the bundle, and one of them that is not silent. It is
     /// drawn from our zone if it can be, whatever its load. But it stops no job if another need not, and
     /// otherwise the youngest, so that long background jobs can end.
     pub fn peers(
         &self,
         bundle: Digest,
-        class: Option<Class>,
         but: &[ServerId],
         rng: &mut impl Rng,
     ) -> (usize, Option<LinkId>) {
-        let peers = || self.voters(bundle, class).filter(|it| !but.contains(&it.server_id));
+        let peers = || self.voters(bundle).filter(|it| !but.contains(&it.server_id));
         let healthy = || peers().filter(|it| !it.is_suspect());
         let one = healthy()
             .min_by_key(|it| (it.remote.is_some(), it.would_stop(), rng.random::<u32>()))

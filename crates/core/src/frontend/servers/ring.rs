@@ -12,7 +12,7 @@ use std::sync::Arc;
 use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use super::fences::{Culprit, Fences};
+use super::fences::Fences;
 use crate::Digest;
 use crate::point::{ServerId, ServerInfo, stable_hash};
 
@@ -56,8 +56,6 @@ pub struct Ring {
     /// The bundles that are placed on some servers only, each with those servers' names.
     pub(super) homes: Vec<(Digest, BTreeSet<Arc<str>>)>,
     pub(super) fences: Fences,
-    unlike: BTreeMap<Digest, Vec<ServerId>>,
-    unlike_otherwise: Vec<ServerId>,
     machines: Vec<(ServerId, String)>,
 }
 
@@ -103,20 +101,6 @@ impl Ring {
     /// They come with the members, so that a new server on a fenced machine never gets a query.
     pub fn with_fences(self, fences: Fences) -> Self {
         Self { fences, ..self }
-    }
-
-    /// Names the sound servers that give other outputs for a bundle than those chosen to serve it.
-    /// `otherwise` holds for a bundle that is newer than this ring.
-    pub fn with_unlike(
-        self,
-        unlike: BTreeMap<Digest, Vec<ServerId>>,
-        otherwise: Vec<ServerId>,
-    ) -> Self {
-        Self { unlike, unlike_otherwise: otherwise, ..self }
-    }
-
-    pub(super) fn is_unlike(&self, Culprit { server, bundle }: Culprit) -> bool {
-        self.unlike.get(&bundle).unwrap_or(&self.unlike_otherwise).contains(&server)
     }
 
     pub fn with_machines(self, machines: Vec<(ServerId, String)>) -> Self {

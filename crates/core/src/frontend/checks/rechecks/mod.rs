@@ -1,4 +1,4 @@
-//! Servers that differ from others of their class, until they are cleared or have failed.
+//! Servers that differ from others, until they are cleared or have failed.
 //!
 //! Two that differ are both disputed, and a [vote](votes) shows which is wrong. None of that one's
 //! outputs for the bundle is used meanwhile. It withdraws the bundle, loads it afresh and runs the input
@@ -84,10 +84,10 @@ impl<C: Code> Rechecks<C> {
     ) -> bool {
         let Some(pending) = self.take(job) else { return false };
         if let Some(version) = cx.versions.get(pending.record.bundle)
-            && let Some((server, agreed)) = cx.servers.witness(link).zip(pending.agreed.as_ref())
+            && let Some(server) = cx.servers.witness(link).filter(|_| pending.agreed.is_some())
         {
-            let is_right = |it| server.numerics.allows(&*version.code, it, agreed);
-            pending.ran(output.is_some_and(is_right));
+            pending
+                .ran(output.is_some_and(|it| pending.allows(&version.code, server.numerics, it)));
         }
         self.review(cx, now);
         true
@@ -211,7 +211,7 @@ impl<C: Code> Rechecks<C> {
                 self.pending.push(pending);
                 continue;
             };
-            let (link, class) = (state.0.link, cx.servers.class_to_compare(state.0, &*code));
+            let link = state.0.link;
             let run = |cx: &mut Context<C, T>, link, input: &C::Input| {
                 cx.launch_check(
                     (link, Priority::LIVE),
@@ -223,16 +223,13 @@ impl<C: Code> Rechecks<C> {
             match pending.step(state, is_stored, now) {
                 Step::Wait => {}
                 Step::Vote if self.votes.values().chain(&votes).any(|it| pending.awaits(it)) => {}
-                Step::Vote => {
-                    pending.voters = class;
-                    votes.push(Case::vote(code, pending.input.clone(), class));
-                }
+                Step::Vote => votes.push(Case::vote(code, pending.input.clone())),
                 Step::Tell => cx.send(link, order_to_reload(&*code, &pending)),
                 Step::Run => pending.job = Some(run(cx, link, &pending.input)),
                 Step::RunOnAWitness => {
                     let state = |&server| cx.servers.state_of(Culprit { server, bundle });
                     let mut witnesses = pending.record.witnesses.iter().filter_map(state);
-                    match witnesses.find(|it| it.1 && it.0.numerics.is_of(class)) {
+                    match witnesses.find(|it| it.1) {
                         Some((it, ..)) => pending.job = Some(run(cx, it.link, &pending.input)),
                         None => pending.vote_later(false, now),
                     }

@@ -1,7 +1,6 @@
 //! Which of two servers that differ is right.
 //!
-//! More servers of the class run the input, or of any class if the first is alone in its own. They do
-//! so one at a time, until one output has a lead that the rest could not close.
+//! More servers run the input, one at a time, until one output has a lead that the rest could not close.
 //! If none has, all that answered stay disputed, and the vote is taken again later.
 
 use rand::Rng;
@@ -48,7 +47,7 @@ impl<C: Code> Rechecks<C> {
     /// Ends a vote, or else asks one more server.
     pub(super) fn pursue<T>(&mut self, cx: &mut Context<C, T>, mut case: Case<C>, now: Time) {
         let bundle = case.code.digest();
-        let (unasked, next) = cx.servers.peers(bundle, case.class, &case.asked, &mut cx.rng);
+        let (unasked, next) = cx.servers.peers(bundle, &case.asked, &mut cx.rng);
         // One that is left alone in a dispute is no majority.
         let is_credible = |output: &&C::Output| {
             let is_disputed = |server| self.sides.is_disputed(Culprit { server, bundle });
@@ -62,7 +61,8 @@ impl<C: Code> Rechecks<C> {
             return;
         }
         let differ = case.answers.iter().any(|it| case.giving(&it.1).count() < case.answers.len());
-        for answer in case.answers.iter().filter(|it| case.differs_from_its_class(it)) {
+        for answer in case.answers.iter().filter(|a| case.answers.iter().any(|b| !case.agree(a, b)))
+        {
             self.dispute(cx, &case, answer, now);
         }
         self.unsettled += 1;
@@ -78,17 +78,15 @@ impl<C: Code> Rechecks<C> {
     }
 
     fn settle<T>(&mut self, cx: &mut Context<C, T>, case: &Case<C>, agreed: &C::Output, now: Time) {
-        for answer @ (witness, output) in &case.answers {
-            if !witness.numerics.allows(&*case.code, output, agreed)
-                && case.differs_from_its_class(answer)
-            {
-                self.dispute(cx, case, answer, now);
-            }
+        let majority =
+            || case.answers.iter().filter(|it| case.code.is_same(case.role, &it.1, agreed));
+        for answer in case.answers.iter().filter(|own| majority().any(|it| !case.agree(own, it))) {
+            self.dispute(cx, case, answer, now);
         }
         for mut pending in Vec::from_iter(self.pending.extract_if(.., |it| it.awaits(case))) {
-            let is_excused = case.excuses(pending.culprit().server, agreed);
-            let is_sound = |own| is_excused || pending.numerics.allows(&*case.code, own, agreed);
-            match pending.own.as_ref().map(is_sound) {
+            (pending.agreed, pending.slack) = (Some(agreed.clone()), case.slack_of(agreed));
+            match pending.own.as_ref().map(|own| pending.allows(&case.code, pending.numerics, own))
+            {
                 Some(true) => {
                     self.clear(pending);
                     continue;
@@ -100,7 +98,6 @@ impl<C: Code> Rechecks<C> {
                 None => {}
             }
             pending.record.witnesses = case.giving(agreed).collect();
-            pending.agreed = Some(agreed.clone());
             self.pending.push(pending);
         }
     }
@@ -138,8 +135,7 @@ impl<C: Code> Rechecks<C> {
         drop(alike);
         cx.versions.get_or_add(code);
         let (input, own) = ((&**code, code.detach(input)), Some(own.clone()));
-        let mut pending = Pending::new((id, verdict), (info, *witness), input, own, now);
-        pending.voters = case.class;
+        let pending = Pending::new((id, verdict), (info, *witness), input, own, now);
         push_bounded(&mut self.pending, pending);
     }
 }
