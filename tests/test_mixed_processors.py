@@ -15,7 +15,6 @@ from test_upgrade import PREVIOUS, RELEASE_0_4, built
 from variants import bare_ending_in, constant, ending_in, node
 from wrong_servers import checks, fences, runs, start, status, stop, wait_for_links
 
-
 WEIGHTS = np.random.default_rng(0).integers(-127, 128, (784, 10), dtype=np.int8)
 
 
