@@ -347,9 +347,9 @@ def test_a_numbered_folder_is_not_taken_for_something_else(nodes, tmp_path):
     assert "a bundle is a whole folder" in refusal(half_copied)
 
 
-def follow_up(folder, *flags) -> tuple[str, dict]:
+def follow_up(folder, *flags, program=TAILCUT) -> tuple[str, dict]:
     """What `tailcut up` says before its `curl` command, and the answer to that."""
-    up = [TAILCUT, "up", *flags]
+    up = [program, "up", *flags]
     with subprocess.Popen(up, cwd=folder, stderr=subprocess.PIPE, text=True) as fleet:
         try:
             said = ""
@@ -386,8 +386,7 @@ def test_a_deploy_of_release_0_4_can_be_repeated(nodes, tmp_path, flags):
 
 def test_up_starts_with_the_same_command_after_an_upgrade(tmp_path):
     mine = ["--bundle", shutil.copy(DEMO_BUNDLE / "model.onnx", tmp_path)]
-    # These are what release 0.4 assumed.
-    _, before = follow_up(tmp_path, *mine, "--form=logits", "--reduce-to=256")
+    _, before = follow_up(tmp_path, *mine, program=RELEASE_0_4)
     said, after = follow_up(tmp_path, *mine)
     assert after == before and "reduces large JPEGs" in said
 

@@ -20,12 +20,12 @@ import debian
 from clients import request
 from containers import compose_command, run
 from fleets import DEMO_BUNDLE, ROOT, TAILCUT, wait_until
-from open_bugs import final_check, open_bug
 from tailcut.train.executable import read_photos
 from test_pixels import exif, picture, saved
 
 SIDE = 48
 PHOTO = ROOT / "demo/photo.jpg"
+for_new_and_stored_bundles = pytest.mark.parametrize("colours", ["planes", "libheif"])
 
 
 @pytest.fixture(autouse=True)
@@ -47,14 +47,14 @@ def heic(heif_enc, tmp_path):
     return heic
 
 
-def prepared(tmp_path, files: list[bytes]) -> list:
+def prepared(tmp_path, files: list[bytes], colours="planes") -> list:
+    """`colours` is "planes" in a new bundle, and "libheif" in one that release 0.5 made."""
     paths = [tmp_path / str(number) for number in range(len(files))]
     for path, file in zip(paths, files, strict=True):
         path.write_bytes(file)
-    return list(read_photos(paths, (3, SIDE, SIDE), {"resize": "squeeze"}))
+    return list(read_photos(paths, (3, SIDE, SIDE), {"resize": "squeeze", "heif_colours": colours}))
 
 
-@open_bug("libheif enlarges them in another way")
 def test_an_avifs_colours_are_enlarged_as_pillow_does_it(tmp_path):
     patches = np.random.default_rng(0).integers(256, size=(SIDE // 4, SIDE // 4, 3), dtype=np.uint8)
     photo = Image.fromarray(patches).resize((SIDE, SIDE), Image.Resampling.NEAREST)
@@ -64,7 +64,7 @@ def test_an_avifs_colours_are_enlarged_as_pillow_does_it(tmp_path):
         for row, file in zip(prepared(tmp_path, files), files, strict=True)
     )
     assert whole < 1
-    final_check(halved < 1, halved)
+    assert halved < 1, halved
 
 
 def children(pid: int) -> list[int]:
@@ -74,7 +74,8 @@ def children(pid: int) -> list[int]:
     ]
 
 
-def test_a_photo_gets_its_own_pixels_and_is_turned_upright(heic, tmp_path):
+@for_new_and_stored_bundles
+def test_a_photo_gets_its_own_pixels_and_is_turned_upright(heic, tmp_path, colours):
     photo = picture((4, 3)).resize((333, 251))
     cases = [
         (heic(photo), photo),
@@ -88,7 +89,7 @@ def test_a_photo_gets_its_own_pixels_and_is_turned_upright(heic, tmp_path):
         ),
         (saved("AVIF", photo, quality=95, exif=exif(6)), photo.rotate(-90, expand=True)),
     ]
-    rows = prepared(tmp_path, [file for file, _ in cases])
+    rows = prepared(tmp_path, [file for file, _ in cases], colours)
     for number, (row, (_, image)) in enumerate(zip(rows, cases, strict=True)):
         expected = np.array(
             image.convert("RGB").resize((SIDE, SIDE), Image.Resampling.BILINEAR), int
@@ -96,7 +97,10 @@ def test_a_photo_gets_its_own_pixels_and_is_turned_upright(heic, tmp_path):
         assert np.abs(row.transpose(1, 2, 0) - expected).mean() < 2, number
 
 
-def test_a_file_that_is_cut_off_is_refused_and_no_mangled_one_ends_the_caller(heic, tmp_path):
+@for_new_and_stored_bundles
+def test_a_file_that_is_cut_off_is_refused_and_no_mangled_one_ends_the_caller(
+    heic, tmp_path, colours
+):
     draw, photo = np.random.default_rng(0), picture((90, 70))
     for whole in (heic(photo), saved("AVIF", photo)):
         cut = [whole[:length] for length in (20, 200, len(whole) // 2, len(whole) - 40)]
@@ -105,19 +109,20 @@ def test_a_file_that_is_cut_off_is_refused_and_no_mangled_one_ends_the_caller(he
         mangled = [bytearray(whole) for _ in range(30)]
         for file in mangled:
             file[draw.integers(500)] = draw.integers(256)
-        rows = prepared(tmp_path, [*cut, *mangled, whole])
+        rows = prepared(tmp_path, [*cut, *mangled, whole], colours)
         assert [row is None for row in rows[: len(cut)]] == [True] * len(cut) and rows[
             -1
         ] is not None
 
 
-def test_one_whose_data_does_not_end_with_its_picture_is_refused(heic, tmp_path):
+@for_new_and_stored_bundles
+def test_one_whose_data_does_not_end_with_its_picture_is_refused(heic, tmp_path, colours):
     pixels = np.random.default_rng(0).integers(0, 256, (192, 256, 3), np.uint8)
     Image.fromarray(pixels).save(avif := io.BytesIO(), "AVIF", speed=10)
     for whole in (heic(Image.fromarray(pixels)), avif.getvalue()):
         half = len(whole) // 2
         text = whole[:half] + (b"<html>Bad gateway</html>\n" * half)[: len(whole) - half]
-        sound, damaged = prepared(tmp_path, [whole, text])
+        sound, damaged = prepared(tmp_path, [whole, text], colours)
         assert sound is not None and damaged is None
 
 
@@ -194,7 +199,7 @@ def test_the_container_image_decodes_them_unless_told_not_to(heic, tmp_path, mon
     monkeypatch.setenv("WITHOUT", without)
     image = f"tailcut-test-{secrets.token_hex(4)}"
     spec = json.loads((DEMO_BUNDLE / "manifest.json").read_text())["input"]
-    spec |= {"shape": [3, SIDE, SIDE]}
+    spec |= {"shape": [3, SIDE, SIDE], "heif_colours": "planes"}
     files = [heic(picture()), saved("AVIF")]
     run(ROOT / "deploy/image/build", image, TAILCUT, sys.executable)
     try:

@@ -13,7 +13,7 @@ from PIL import Image, ImageOps
 from clients import request
 from fleets import DEMO_BUNDLE
 from tailcut.train import Unusable
-from test_heif import SIDE, heic, heif_enc, prepared  # noqa: F401
+from test_heif import SIDE, for_new_and_stored_bundles, heic, heif_enc, prepared  # noqa: F401
 from test_pixels import picture, saved
 
 SCENE = ImageOps.autocontrast(picture((4, 3))).resize((320, 256))
@@ -59,18 +59,19 @@ def container(items: list[tuple], references=()) -> bytes:
     return start + meta(len(start + meta(0)) + 8) + data
 
 
-def distance(tmp_path, file: bytes, image: Image.Image) -> float:
-    [row] = prepared(tmp_path, [file])
+def distance(tmp_path, file: bytes, image: Image.Image, colours: str) -> float:
+    [row] = prepared(tmp_path, [file], colours)
     expected = image.convert("RGB").resize((SIDE, SIDE), Image.Resampling.BILINEAR)
     return np.abs(row.transpose(1, 2, 0) - np.array(expected, int)).mean()
 
 
-def test_a_gain_map_may_be_for_two_images(heic, tmp_path):  # noqa: F811
+@for_new_and_stored_bundles
+def test_a_gain_map_may_be_for_two_images(heic, tmp_path, colours):  # noqa: F811
     kind = box(b"auxC", b"urn:com:apple:photo:2020:aux:hdrgainmap\0")
     photo, gains = coded(heic(SCENE)), coded(heic(SCENE.rotate(90)), kind)
     items = [photo, gains, (b"tmap", photo[1][1:], bytes(62)), (b"Exif", [], bytes(20))]
     links = [(b"auxl", 2, [1, 3]), (b"dimg", 3, [1, 2]), (b"cdsc", 4, [1, 3])]
-    assert distance(tmp_path, container(items, links), SCENE) < 2
+    assert distance(tmp_path, container(items, links), SCENE, colours) < 2
 
 
 def test_a_deep_thumbnail_does_not_make_a_photo_too_large(heic, nodes):  # noqa: F811
@@ -89,54 +90,66 @@ def test_a_deep_thumbnail_does_not_make_a_photo_too_large(heic, nodes):  # noqa:
     assert status == 200, body
 
 
-def test_a_large_avif_with_all_of_its_colour_has_the_memory_that_it_needs(tmp_path):
+@for_new_and_stored_bundles
+def test_a_large_avif_with_all_of_its_colour_has_the_memory_that_it_needs(tmp_path, colours):
     file = saved("AVIF", SCENE.resize((8000, 5500)), speed=10, subsampling="4:4:4")
-    assert distance(tmp_path, file, SCENE) < 2
+    assert distance(tmp_path, file, SCENE, colours) < 2
 
 
 @pytest.mark.parametrize("range", ["limited", "full"])
 @pytest.mark.parametrize("description", [b"colrnclx", b"colrprof"])
-def test_a_grey_avif_is_not_washed_out(tmp_path, range, description):
+@for_new_and_stored_bundles
+def test_a_grey_avif_is_not_washed_out(tmp_path, colours, range, description):
     file = saved("AVIF", grey := SCENE.convert("L"), range=range, subsampling="4:0:0", quality=95)
-    assert distance(tmp_path, file.replace(b"colrnclx", description), grey) < 1
+    assert distance(tmp_path, file.replace(b"colrnclx", description), grey, colours) < 1
 
 
 @pytest.mark.parametrize("mode", ["L", "RGB"])
 @pytest.mark.parametrize("flag", [None, 0, 0x80])
+@for_new_and_stored_bundles
 def test_nor_is_a_heic_whose_stream_says_that_its_range_is_limited(
     heic,  # noqa: F811
     tmp_path,
+    colours,
     mode,
     flag,
 ):
     limited = SCENE.convert(mode).point(lambda value: round(16 + value * 219 / 255))
     file = heic(limited, "-p", "x265:range=limited", "-p", "x265:colormatrix=6")
-    colours = box(b"colr", struct.pack(">4s3HB", b"nclx", 1, 13, 6, flag or 0), False)
-    item = coded(file) if flag is None else coded(file, colours)
-    assert distance(tmp_path, container([item]), SCENE.convert(mode)) < 1
+    description = box(b"colr", struct.pack(">4s3HB", b"nclx", 1, 13, 6, flag or 0), False)
+    item = coded(file) if flag is None else coded(file, description)
+    assert distance(tmp_path, container([item]), SCENE.convert(mode), colours) < 1
 
 
-def test_a_heic_whose_picture_ends_before_its_data_is_refused(heic, tmp_path):  # noqa: F811
+@for_new_and_stored_bundles
+def test_a_heic_whose_picture_ends_before_its_data_is_refused(heic, tmp_path, colours):  # noqa: F811
     kind, properties, data = coded(heic(SCENE))
     assert int.from_bytes(data[:4]) == len(data) - 4
     longer = data[4:] + b"what the picture lacks" * 9
     files = [container([(kind, properties, len(it).to_bytes(4) + it)]) for it in (data[4:], longer)]
-    assert [row is None for row in prepared(tmp_path, files)] == [False, True]
+    assert [row is None for row in prepared(tmp_path, files, colours)] == [False, True]
 
 
-def test_colours_that_were_multiplied_by_alpha_are_not_darkened(tmp_path):
+@for_new_and_stored_bundles
+def test_colours_that_were_multiplied_by_alpha_are_not_darkened(tmp_path, colours):
     clear = SCENE.copy()
     clear.putalpha(128)
-    assert distance(tmp_path, saved("AVIF", clear, quality=95, alpha_premultiplied=True), SCENE) < 2
+    assert (
+        distance(
+            tmp_path, saved("AVIF", clear, quality=95, alpha_premultiplied=True), SCENE, colours
+        )
+        < 2
+    )
 
 
-def test_tiles_that_repeat_their_grids_turn_are_turned_once(heic, tmp_path):  # noqa: F811
+@for_new_and_stored_bundles
+def test_tiles_that_repeat_their_grids_turn_are_turned_once(heic, tmp_path, colours):  # noqa: F811
     turn, (width, height) = box(b"irot", b"\2", False), SCENE.size
     size = box(b"ispe", struct.pack(">II", width, height))
     grid = b"grid", [size, turn], struct.pack(">2x2B2H", 0, 1, width, height)
     halves = (SCENE.crop((left, 0, left + width // 2, height)) for left in (0, width // 2))
     file = container([grid, *(coded(heic(it), turn) for it in halves)], [(b"dimg", 1, [2, 3])])
-    assert distance(tmp_path, file, SCENE.rotate(180)) < 2
+    assert distance(tmp_path, file, SCENE.rotate(180), colours) < 2
 
 
 @pytest.mark.parametrize(("matrix", "range"), [(8, 0x80), (14, 0x80), (0, 0)])
@@ -162,11 +175,15 @@ def test_no_avif_is_left_to_a_decoder_that_overlooks_damage(heif_enc, tmp_path, 
     monkeypatch.setenv("LIBHEIF_PLUGIN_PATH", str(tmp_path / "none"))
     monkeypatch.setenv("LD_LIBRARY_PATH", str(tmp_path), prepend=":")
     with pytest.raises(Unusable, match="libaom"):
-        prepared(tmp_path, [saved("AVIF", SCENE)])
+        prepared(tmp_path, [saved("AVIF", SCENE)], "libheif")
+    (tmp_path / "libaom.so.3").touch()
+    with pytest.raises(Unusable, match="aomdec"):
+        prepared(tmp_path, [saved("AVIF", SCENE)], "planes")
 
 
 @pytest.mark.parametrize("kind", ["HEIC", "AVIF"])
-def test_a_grid_is_refused_wherever_it_is_cut(heic, tmp_path, kind):  # noqa: F811
+@for_new_and_stored_bundles
+def test_a_grid_is_refused_wherever_it_is_cut(heic, tmp_path, colours, kind):  # noqa: F811
     noise = np.random.default_rng(0).integers(0, 256, (4, 128, 128, 3), np.uint8)
     tiles = [
         coded(heic(it) if kind == "HEIC" else saved(kind, it)) for it in map(Image.fromarray, noise)
@@ -179,21 +196,22 @@ def test_a_grid_is_refused_wherever_it_is_cut(heic, tmp_path, kind):  # noqa: F8
     file = container([grid, *tiles], [(b"dimg", 1, range(2, 6))])
     places = [len(file) * share // 100 for share in range(21, 100, 8)]
     cut = [file[:at] + fill * (len(file) - at) for at in places for fill in (b"", b"\xaa")]
-    whole, *others = prepared(tmp_path, [file, *cut])
+    whole, *others = prepared(tmp_path, [file, *cut], colours)
     assert whole is not None and [row is None for row in others] == [True] * len(cut)
 
 
-def test_greys_in_a_limited_range_are_stretched_before_alpha_is_divided_out(tmp_path):
+@for_new_and_stored_bundles
+def test_greys_in_a_limited_range_are_stretched_before_alpha_is_divided_out(tmp_path, colours):
     clear = SCENE.copy()
     clear.putalpha(128)
     file = saved(
         "AVIF", clear, quality=95, subsampling="4:0:0", range="limited", alpha_premultiplied=True
     )
-    assert distance(tmp_path, file, SCENE.convert("L")) < 3
+    assert distance(tmp_path, file, SCENE.convert("L"), colours) < 3
 
 
-def deep(heif_enc, tmp_path, image: Image.Image) -> bytes:  # noqa: F811
-    """A HEIC of 10 bits, from a PNG of 16, which Pillow cannot write."""
+def deep(heif_enc, tmp_path, image: Image.Image, *flags: str) -> bytes:  # noqa: F811
+    """By default a HEIC of 10 bits, from a PNG of 16, which Pillow cannot write."""
 
     def chunk(content: bytes) -> bytes:
         return (len(content) - 4).to_bytes(4) + content + zlib.crc32(content).to_bytes(4)
@@ -202,12 +220,18 @@ def deep(heif_enc, tmp_path, image: Image.Image) -> bytes:  # noqa: F811
     parts = b"IHDR" + struct.pack(">2I2B3x", *image.size, 16, 2), b"IDAT" + zlib.compress(rows)
     png, file = tmp_path / "deep.png", tmp_path / "deep.heic"
     png.write_bytes(b"\x89PNG\r\n\x1a\n" + b"".join(map(chunk, [*parts, b"IEND"])))
-    subprocess.run([heif_enc, png, "-o", file, "-q", "90"], check=True, capture_output=True)
+    subprocess.run([heif_enc, png, "-o", file, "-q", "90", *flags], check=True, capture_output=True)
     return file.read_bytes()
 
 
 @pytest.mark.parametrize("kind", ["AVIF", "a HEIC of 10 bits"])
-def test_a_photo_is_cropped_turned_and_mirrored_in_its_files_order(heif_enc, tmp_path, kind):  # noqa: F811
+@for_new_and_stored_bundles
+def test_a_photo_is_cropped_turned_and_mirrored_in_its_files_order(
+    heif_enc,  # noqa: F811
+    tmp_path,
+    colours,
+    kind,
+):
     def crop(image):
         middle = 2 * 21 + 100 - image.width, 2, 2 * 10 + 75 - image.height, 2
         return b"clap", struct.pack(">8i", 100, 1, 75, 1, *middle), image.crop((21, 10, 121, 85))
@@ -227,7 +251,9 @@ def test_a_photo_is_cropped_turned_and_mirrored_in_its_files_order(heif_enc, tmp
         for step in steps:
             name, content, image = step(image)
             properties.append(box(name, content, False))
-        assert distance(tmp_path, container([coded(file, *properties)]), image) < 1.5, steps
+        assert distance(tmp_path, container([coded(file, *properties)]), image, colours) < 1.5, (
+            steps
+        )
 
 
 def test_a_heic_whose_last_bytes_hold_only_colour_is_whole(heif_enc, tmp_path):  # noqa: F811
@@ -241,18 +267,20 @@ def test_a_heic_whose_last_bytes_hold_only_colour_is_whole(heif_enc, tmp_path): 
     assert prepared(tmp_path, [file.read_bytes()])[0] is not None
 
 
-def test_a_crop_that_starts_between_pixels_moves_left_and_down(tmp_path):
+@for_new_and_stored_bundles
+def test_a_crop_that_starts_between_pixels_moves_left_and_down(tmp_path, colours):
     file = saved("AVIF", SCENE, quality=95)
     crops = (struct.pack(">8i", 99, 1, 75, 1, x, 2, y, 2) for x, y in [(0, 0), (-1, 1)])
     files = [container([coded(file, box(b"clap", it, False))]) for it in crops]
-    between, moved = prepared(tmp_path, files)
+    between, moved = prepared(tmp_path, files, colours)
     assert between is not None and np.array_equal(between, moved)
 
 
-def test_a_heic_with_text_in_its_stream_is_refused_whatever_was_in_memory(heic, tmp_path):  # noqa: F811
+@for_new_and_stored_bundles
+def test_a_heic_with_text_in_its_stream_is_refused_whatever_was_in_memory(heic, tmp_path, colours):  # noqa: F811
     grain = np.random.default_rng(0).normal(0, 6, (400, 600, 3))
     photo = Image.fromarray((SCENE.resize((600, 400)) + grain).clip(0, 255).astype(np.uint8))
     file = heic(photo, "-q", "55", "-p", "preset=slow")
     places = range(1000, len(file) // 2, len(file) // 300)
     files = [file[:at] + b"no picture here " * 32 + file[at + 512 :] for at in places]
-    assert sum(row is not None for row in prepared(tmp_path, [file, *files])) == 1
+    assert sum(row is not None for row in prepared(tmp_path, [file, *files], colours)) == 1

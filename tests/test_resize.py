@@ -18,7 +18,7 @@ from tailcut.train.executable import read_photos
 from test_photos import SHAPE, mirror
 from test_pixels import PAD, exif, saved
 from test_recipes import saved_model, timm
-from test_upgrade import earlier  # noqa: F401
+from test_upgrade import earlier, previous  # noqa: F401
 
 COLOUR = (124, 116, 10)
 
@@ -212,3 +212,11 @@ def test_stored_bundles_keep_their_answers_and_digests(nodes, earlier, tmp_path)
         return found
 
     assert answers(earlier) == answers(TAILCUT)
+
+
+def test_release_0_5_refuses_a_filter_that_it_lacks(nodes, previous, tmp_path):  # noqa: F811
+    model = saved_model(tmp_path / "model", {}, (3, 8, 8))
+    nodes.run("deploy", model, "--mean=0", "--std=1", "--interpolation=bilinear-opencv")
+    [manifest] = nodes.folder.glob("store/bundles/*/manifest.json")
+    refusal = nodes.run("deploy", manifest.parent, program=previous, check=False)
+    assert refusal.returncode and "has format 5" in refusal.stderr

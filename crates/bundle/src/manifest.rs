@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::others::{ANY_SIZE, Element, TensorSpec};
-pub use crate::recipe::{Interpolation, Recipe, Resize, Rounding};
+pub use crate::recipe::{HeifColours, Interpolation, Recipe, Resize, Rounding};
 
 pub const MANIFEST_FILE: &str = "manifest.json";
 pub const MODEL_FILE: &str = "model.onnx";
@@ -65,6 +65,8 @@ pub struct InputSpec {
     /// leaves each side this many pixels. Without it, only a recipe reduces any, and only the largest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reduce_to: Option<u32>,
+    #[serde(default, skip_serializing_if = "HeifColours::is_unstated")]
+    pub heif_colours: HeifColours,
     /// Nobody said how the model scales pixels, so a photo cannot be turned into a row.
     #[serde(default)]
     pub tensors_only: bool,

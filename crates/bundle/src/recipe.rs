@@ -50,6 +50,24 @@ impl fmt::Display for Interpolation {
     }
 }
 
+/// How the planes of a HEIC or an AVIF become red, green and blue. Release 0.5 overlooks this and
+/// asks libheif, so that a fleet can go back with all of its models (journal 3121).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum HeifColours {
+    /// As Pillow and pillow-heif make them, by the same arithmetic on every machine. New bundles say this.
+    Planes,
+    /// As the machine's libheif makes them.
+    #[default]
+    Libheif,
+}
+
+impl HeifColours {
+    pub(crate) fn is_unstated(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// Where a crop starts when an odd number of pixels is cut away.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -87,7 +105,7 @@ impl Recipe {
 }
 
 impl InputSpec {
-    /// The format to write it in: the oldest whose readers follow all of it.
+    /// The format to write it in: the oldest whose readers follow its recipe.
     pub fn format(&self) -> u32 {
         match self.recipe {
             Some(recipe) if !recipe.interpolation.antialiases() => 5,

@@ -138,7 +138,8 @@ pub fn run_decoder(args: DecoderArgs) -> anyhow::Result<()> {
     let photos = photos.collect::<Result<Vec<_>, _>>()?;
     let photo = photos.iter().max_by_key(|it| it.decoding_memory()).context("there is no model")?;
     // No file can be opened once the limits are set.
-    let heif = photo.is_heif().then(|| heif::Decoder::load(&file).unwrap_or_else(|it| fail(it)));
+    let heif = photo.is_heif().then(|| heif::Decoder::load(&file, photo.spec.heif_colours));
+    let heif = heif.transpose().unwrap_or_else(|it| fail(it));
     // Our allocator has reserved much more than it uses.
     let status = fs::read_to_string("/proc/self/status")?;
     let kib = status.split_once("VmData:").and_then(|it| it.1.split_whitespace().next());

@@ -255,7 +255,10 @@ impl<'a> Photo<'a> {
 
     /// Whether one decoding serves both of these views of a file.
     pub fn decodes_like(&self, other: &Self) -> bool {
-        (self.reduction(), self.is_sharp()) == (other.reduction(), other.is_sharp())
+        let way = |it: &Self| {
+            (it.reduction(), it.is_sharp(), it.is_heif().then_some(it.spec.heif_colours))
+        };
+        way(self) == way(other)
     }
 
     fn is_sharp(&self) -> bool {

@@ -5,6 +5,7 @@ use std::iter;
 
 use bytes::Buf;
 
+use super::planes::{Colours, ODD_COLOURS};
 use crate::file::{Encoding, Header, MOST_PARTS, bytes_at};
 use crate::{CUT_OFF, PhotoError, damaged};
 
@@ -48,14 +49,11 @@ pub fn header(file: &[u8]) -> Result<Header, PhotoError> {
     let sizes = of(b"ispe").map(|content| (side(content, 4), side(content, 8)));
     let (width, height) =
         sizes.max_by_key(|it| u64::from(it.0) * u64::from(it.1)).unwrap_or_default();
-    let has_alpha = of(b"auxC").any(|it| it.ends_with(b":alpha\0") || it.ends_with(b"auxid:1\0"));
+    let has_alpha = of(b"auxC").any(is_alpha);
     let encoding = if of(b"av1C").next().is_some() { Encoding::Avif } else { Encoding::Heic };
     let main = MainImage::of(file).unwrap_or_default();
     if main.has_odd_colours {
-        return Err(PhotoError::Unsupported(
-            "programs disagree on this photo's colours, which are neither plain YCbCr nor RGB in \
-             the full range; save it again with the usual settings",
-        ));
+        return Err(PhotoError::Unsupported(ODD_COLOURS));
     }
     // The most that libheif 1.15 or 1.23 was seen to hold (journal 2134).
     let planes = match (main.is_deep, main.has_quartered_colour) {
@@ -72,7 +70,7 @@ pub fn header(file: &[u8]) -> Result<Header, PhotoError> {
 /// How the photo itself is coded, or its first tile.
 #[derive(Default)]
 pub struct MainImage<'a> {
-    id: u64,
+    pub id: u64,
     pub coded_id: u64,
     pub is_grey: bool,
     /// Its colours have been multiplied by its alpha.
@@ -81,6 +79,8 @@ pub struct MainImage<'a> {
     has_odd_colours: bool,
     /// The bytes whose first bit says that it uses the full range of values: its own, then its tile's.
     pub range_flags: Vec<&'a u8>,
+    /// They count for more than its stream's.
+    pub colours: Option<Colours>,
     is_deep: bool,
     has_quartered_colour: bool,
     has_tiles: bool,
@@ -104,7 +104,13 @@ impl<'a> MainImage<'a> {
         let range_flags = colours.clone().filter_map(|it| it.1.get(10)).collect();
         // The matrices are numbered in ITU-T H.273.
         let is_odd = |it: [u8; 3]| matches!(it, [0, 0, ..0x80] | [0, 8 | 10 | 11 | 13..=17, _]);
-        let has_odd_colours = !is_grey && colours.filter_map(|it| bytes_at(it.1, 8)).any(is_odd);
+        let has_odd_colours =
+            !is_grey && colours.clone().filter_map(|it| bytes_at(it.1, 8)).any(is_odd);
+        let colours = colours.into_iter().find_map(|(_, content)| {
+            let number = |at| bytes_at(content, at).map(u16::from_be_bytes);
+            let has_full_range = *content.get(10)? >= 0x80;
+            Some(Colours { primaries: number(4)?, matrix: number(8)?, has_full_range })
+        });
         Some(Self {
             id,
             coded_id,
@@ -112,15 +118,18 @@ impl<'a> MainImage<'a> {
             is_premultiplied: references(file).any(|it| it.name == b"prem" && it.from == id),
             has_odd_colours,
             range_flags,
+            colours,
             is_deep,
             has_quartered_colour,
             has_tiles: tile.is_some(),
         })
     }
 
-    pub fn tiles(&self, file: &[u8]) -> Vec<u64> {
-        let grid = references(file).find(|it| it.name == b"dimg" && it.from == self.id);
-        grid.into_iter().flat_map(Reference::targets).collect()
+    /// The id of its map of alpha.
+    pub fn alpha(&self, file: &[u8]) -> Option<u64> {
+        let maps = references(file).filter(|it| it.name == b"auxl" && it.to == self.id);
+        let mut maps = maps.filter_map(|it| Some((it.from, properties_of(file, it.from)?)));
+        Some(maps.find(|map| map.1.iter().any(|it| it.0 == b"auxC" && is_alpha(it.1)))?.0)
     }
 
     /// Its crops, turns and mirrorings, in their order.
@@ -154,7 +163,16 @@ impl<'a> MainImage<'a> {
     }
 }
 
-fn is_transformation(property: &Property) -> bool {
+pub fn tiles_of(file: &[u8], grid: u64) -> Vec<u64> {
+    let tiles = references(file).find(|it| it.name == b"dimg" && it.from == grid);
+    tiles.into_iter().flat_map(Reference::targets).collect()
+}
+
+fn is_alpha(kind: &[u8]) -> bool {
+    kind.ends_with(b":alpha\0") || kind.ends_with(b"auxid:1\0")
+}
+
+pub fn is_transformation(property: &Property) -> bool {
     matches!(property.0, b"irot" | b"imir" | b"clap")
 }
 
@@ -188,7 +206,7 @@ pub fn references(file: &[u8]) -> impl Iterator<Item = Reference<'_>> {
 /// Its name and content.
 pub type Property<'a> = (&'a [u8], &'a [u8]);
 
-fn properties_of(file: &[u8], item: u64) -> Option<Vec<Property<'_>>> {
+pub fn properties_of(file: &[u8], item: u64) -> Option<Vec<Property<'_>>> {
     Some(associations(file, |id| id == item, 1)?.into_iter().map(|it| it.1).collect())
 }
 
@@ -273,7 +291,8 @@ pub fn grey_av1_has_full_range(file: &[u8], id: u64) -> Option<bool> {
     }
 }
 
-fn units<'a>(mut configuration: &'a [u8], mut stream: &'a [u8]) -> Option<Vec<&'a [u8]>> {
+/// An HEVC image's parameter sets, and then its own units.
+pub fn units<'a>(mut configuration: &'a [u8], mut stream: &'a [u8]) -> Option<Vec<&'a [u8]>> {
     let counted = |rest: &mut &'a [u8], bytes| {
         let length = number(rest, bytes)? as usize;
         rest.split_off(..length)
@@ -293,37 +312,96 @@ fn number(rest: &mut &[u8], bytes: u8) -> Option<u64> {
     rest.try_get_uint(usize::from(bytes).min(8)).ok()
 }
 
-/// Each coded image's id, and the byte of flags that may hide it.
-pub fn coded_images(file: &[u8]) -> Option<HashMap<u64, &u8>> {
+/// Each item's id, its kind, and the byte of flags that may hide it.
+fn items(file: &[u8]) -> Option<impl Iterator<Item = (u64, &[u8], &u8)>> {
     let list = content_of(meta(file)?, b"iinf")?;
     let entries = boxes(list.get(if *list.first()? == 0 { 6 } else { 8 }..)?);
-    let coded = entries.filter_map(|(_, entry)| {
+    Some(entries.filter_map(|(_, entry)| {
         let ([version, _, _, flags], mut rest) = entry?.split_first_chunk()?;
         let id = number(&mut rest, if *version < 3 { 2 } else { 4 })?;
-        matches!(rest.get(2..6)?, b"hvc1" | b"av01").then_some((id, flags))
-    });
-    Some(coded.collect())
+        Some((id, rest.get(2..6)?, flags))
+    }))
+}
+
+/// Each coded image's id, and the byte of flags that may hide it.
+pub fn coded_images(file: &[u8]) -> Option<HashMap<u64, &u8>> {
+    let coded = items(file)?.filter(|it| matches!(it.1, b"hvc1" | b"av01"));
+    Some(coded.map(|(id, _, flags)| (id, flags)).collect())
+}
+
+/// A piece of an item's data. A length of 0 means all that is left.
+struct Extent {
+    item: u64,
+    /// What `start` counts from: [`IN_FILE`], [`IN_META`] or another item.
+    origin: u64,
+    start: usize,
+    length: usize,
+}
+
+const IN_FILE: u64 = 0;
+const IN_META: u64 = 1;
+
+/// Gives each to `take`, until that fails.
+fn each_extent(file: &[u8], mut take: impl FnMut(Extent) -> Option<()>) -> Option<()> {
+    let mut places = content_of(meta(file)?, b"iloc")?;
+    let [version, _, _, _, first, second] = *places.split_off(..6)?.first_chunk()?;
+    let [offset, length, base] = [first >> 4, first & 15, second >> 4];
+    let (id, index) = (if version < 2 { 2 } else { 4 }, if version == 0 { 0 } else { second & 15 });
+    let rest = &mut places;
+    for _ in 0..number(rest, id)? {
+        let item = number(rest, id)?;
+        let origin = if version == 0 { IN_FILE } else { number(rest, 2)? & 15 };
+        let (_other_file, base) = (number(rest, 2)?, number(rest, base)?);
+        for _ in 0..number(rest, 2)? {
+            let (_, start) = (number(rest, index)?, base.checked_add(number(rest, offset)?)?);
+            let (start, length) = (start as usize, number(rest, length)? as usize);
+            take(Extent { item, origin, start, length })?;
+        }
+    }
+    Some(())
 }
 
 /// The pieces of each coded image, with its id.
 fn streams(file: &[u8]) -> Option<Vec<(u64, &[u8])>> {
-    let (ids, mut places) = (coded_images(file)?, content_of(meta(file)?, b"iloc")?);
-    let [version, _, _, _, first, second] = *places.split_off(..6)?.first_chunk()?;
-    let [offset, length, base] = [first >> 4, first & 15, second >> 4];
-    let (id, index) = (if version < 2 { 2 } else { 4 }, if version == 0 { 0 } else { second & 15 });
-    let (rest, mut streams) = (&mut places, Vec::new());
-    for _ in 0..number(rest, id)? {
-        let item = number(rest, id)?;
-        let is_coded = ids.contains_key(&item);
-        let is_in_file = version == 0 || number(rest, 2)? & 15 == 0;
-        let (_other_file, base) = (number(rest, 2)?, number(rest, base)?);
-        for _ in 0..number(rest, 2)? {
-            let (_, start) = (number(rest, index)?, base.checked_add(number(rest, offset)?)?);
-            let length = number(rest, length)? as usize;
-            if is_coded && is_in_file && length > 0 {
-                streams.push((item, file.get(start as usize..)?.get(..length)?));
-            }
+    let (ids, mut streams) = (coded_images(file)?, Vec::new());
+    each_extent(file, |Extent { item, origin, start, length }| {
+        if ids.contains_key(&item) && origin == IN_FILE && length > 0 {
+            streams.push((item, file.get(start..)?.get(..length)?));
         }
-    }
+        Some(())
+    })?;
     Some(streams)
+}
+
+/// Each item's kind, and the pieces of its data if they can all be found.
+pub struct Items<'a>(HashMap<u64, (&'a [u8], Option<Pieces<'a>>)>);
+
+pub type Pieces<'a> = Vec<&'a [u8]>;
+
+impl<'a> Items<'a> {
+    pub fn of(file: &'a [u8]) -> Option<Self> {
+        let mut all = HashMap::from_iter(items(file)?.map(|it| (it.0, (it.1, Some(Vec::new())))));
+        let in_meta = content_of(meta(file)?, b"idat");
+        each_extent(file, |Extent { item, origin, start, length }| {
+            let within = [(IN_FILE, Some(file)), (IN_META, in_meta)];
+            let rest =
+                within.into_iter().find(|it| it.0 == origin).and_then(|it| it.1?.get(start..));
+            let piece = rest.and_then(|it| if length == 0 { Some(it) } else { it.get(..length) });
+            match (all.get_mut(&item), piece) {
+                (Some((_, Some(pieces))), Some(piece)) => pieces.push(piece),
+                (Some((_, pieces)), _) => *pieces = None,
+                (None, _) => {}
+            }
+            Some(())
+        })?;
+        Some(Self(all))
+    }
+
+    pub fn kind(&self, id: u64) -> Option<&'a [u8]> {
+        Some(self.0.get(&id)?.0)
+    }
+
+    pub fn data(&self, id: u64) -> Option<Pieces<'a>> {
+        self.0.get(&id)?.1.clone()
+    }
 }

@@ -1,4 +1,4 @@
-//! Checks that each HEVC stream ends where its last block does.
+//! Decodes HEVC images with libde265, and checks that each stream ends where its last block does.
 //!
 //! libde265 paints over a stream that does not, with a warning that libheif throws away. So we have it
 //! read each stream once more, for the warning, and again with another end, which must show.
@@ -6,22 +6,23 @@
 
 use std::collections::HashMap;
 use std::ffi::{c_int, c_void};
-use std::hash::{DefaultHasher, Hasher};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ptr::null_mut;
 use std::thread;
+
+use super::THREADS;
+use super::planes::{Colours, Plane, Planes, Sampling};
+use crate::{PhotoError, damaged};
 
 const CTB_OUTSIDE_IMAGE_AREA: c_int = 1004;
 const EOSS_BIT_NOT_SET: c_int = 1017;
 const DISABLE_DEBLOCKING: c_int = 7;
 const DISABLE_SAO: c_int = 8;
-/// As many as libheif gives to a grid's tiles.
-const THREADS: usize = 4;
 /// More bytes than an encoder writes to close a stream.
 const END_BYTES: usize = 32;
-const MONOCHROME: c_int = 0;
-const UNSPECIFIED: c_int = 2;
+const UNSPECIFIED: u16 = 2;
 
-type Decoder = *mut c_void;
+type Context = *mut c_void;
 type Picture = *const c_void;
 
 /// What libde265 makes of one image.
@@ -35,25 +36,25 @@ pub struct Reading {
     hash: u64,
 }
 
-pub struct Checker {
-    new: unsafe extern "C" fn() -> Decoder,
-    set: unsafe extern "C" fn(Decoder, c_int, c_int),
-    push: unsafe extern "C" fn(Decoder, *const u8, c_int, i64, *mut c_void) -> c_int,
-    flush: unsafe extern "C" fn(Decoder) -> c_int,
-    decode: unsafe extern "C" fn(Decoder, *mut c_int) -> c_int,
-    release: unsafe extern "C" fn(Decoder),
-    peek: unsafe extern "C" fn(Decoder) -> Picture,
+pub struct Decoder {
+    new: unsafe extern "C" fn() -> Context,
+    set: unsafe extern "C" fn(Context, c_int, c_int),
+    push: unsafe extern "C" fn(Context, *const u8, c_int, i64, *mut c_void) -> c_int,
+    flush: unsafe extern "C" fn(Context) -> c_int,
+    decode: unsafe extern "C" fn(Context, *mut c_int) -> c_int,
+    release: unsafe extern "C" fn(Context),
+    peek: unsafe extern "C" fn(Context) -> Picture,
     plane: unsafe extern "C" fn(Picture, c_int, *mut c_int) -> *const u8,
     chroma: unsafe extern "C" fn(Picture) -> c_int,
     /// A plane's width, height and bits in a sample.
     sizes: [unsafe extern "C" fn(Picture, c_int) -> c_int; 3],
-    /// The flag for the full range, and the matrix. Old releases have neither.
-    colours: [Option<unsafe extern "C" fn(Picture) -> c_int>; 2],
-    warning: unsafe extern "C" fn(Decoder) -> c_int,
-    free: unsafe extern "C" fn(Decoder) -> c_int,
+    /// The flag for the full range, the primaries and the matrix. Old releases have none.
+    colours: [Option<unsafe extern "C" fn(Picture) -> c_int>; 3],
+    warning: unsafe extern "C" fn(Context) -> c_int,
+    free: unsafe extern "C" fn(Context) -> c_int,
 }
 
-impl Checker {
+impl Decoder {
     pub fn load() -> Result<Self, libloading::Error> {
         // SAFETY: these are the signatures in `de265.h`, and the library is never unloaded.
         unsafe {
@@ -75,8 +76,8 @@ impl Checker {
                     *library.get("de265_get_image_height")?,
                     *library.get("de265_get_bits_per_pixel")?,
                 ],
-                colours: ["de265_get_image_full_range_flag", "de265_get_image_matrix_coefficients"]
-                    .map(|name| library.get(name).ok().map(|it| *it)),
+                colours: ["full_range_flag", "colour_primaries", "matrix_coefficients"]
+                    .map(|name| library.get(format!("de265_get_image_{name}")).ok().map(|it| *it)),
                 warning: *library.get("de265_get_warning")?,
                 free: *library.get("de265_free_decoder")?,
             })
@@ -114,47 +115,84 @@ impl Checker {
     }
 
     fn read(&self, units: &[&[u8]]) -> Reading {
-        // SAFETY: the decoder is this thread's alone, and copies each unit. A picture lasts until it is
-        // released, and its rows are `stride` bytes apart, with a byte or two for a pixel.
+        let (is_damaged, picture) = self.run(units, &[DISABLE_DEBLOCKING, DISABLE_SAO]);
+        let Some(Planes { colours, planes, .. }) = picture else {
+            return Reading { is_damaged, ..Reading::default() };
+        };
+        // A stream's last bytes may hold nothing but colour.
+        let mut hasher = DefaultHasher::new();
+        planes.hash(&mut hasher);
+        Reading {
+            is_damaged,
+            has_limited_range: !colours.has_full_range,
+            describes_colours: colours.matrix != UNSPECIFIED,
+            hash: hasher.finish(),
+        }
+    }
+
+    pub fn planes(&self, units: &[&[u8]]) -> Result<Planes, PhotoError> {
+        match self.run(units, &[]) {
+            (false, Some(planes)) => Ok(planes),
+            _ => Err(damaged("its data does not make a picture")),
+        }
+    }
+
+    /// Whether it found damage, and its last picture before any error.
+    fn run(&self, units: &[&[u8]], switches: &[c_int]) -> (bool, Option<Planes>) {
+        let (mut has_more, mut is_damaged, mut last) = (1, false, None);
+        // SAFETY: the context is this thread's alone, and copies each unit. A picture lasts until it is
+        // released.
         unsafe {
-            let (decoder, mut has_more, mut reading) = ((self.new)(), 1, Reading::default());
-            assert!(!decoder.is_null(), "there is no memory for a decoder");
-            for filter in [DISABLE_DEBLOCKING, DISABLE_SAO] {
-                (self.set)(decoder, filter, 1);
+            let context = (self.new)();
+            assert!(!context.is_null(), "there is no memory for a decoder");
+            for &switch in switches {
+                (self.set)(context, switch, 1);
             }
             for unit in units {
-                (self.push)(decoder, unit.as_ptr(), unit.len() as c_int, 0, null_mut());
+                (self.push)(context, unit.as_ptr(), unit.len() as c_int, 0, null_mut());
             }
-            (self.flush)(decoder);
-            // Any error is libheif's to find.
-            while has_more != 0 && (self.decode)(decoder, &mut has_more) == 0 {
-                let picture = (self.peek)(decoder);
+            (self.flush)(context);
+            while has_more != 0 && (self.decode)(context, &mut has_more) == 0 {
+                let picture = (self.peek)(context);
                 if !picture.is_null() {
-                    let [is_full, matrix] = self.colours.map(|get| get.map(|get| get(picture)));
-                    reading.has_limited_range = is_full == Some(0);
-                    reading.describes_colours = matrix.is_some_and(|it| it != UNSPECIFIED);
-                    let (mut hasher, mut stride) = (DefaultHasher::new(), 0);
-                    // A stream's last bytes may hold nothing but colour.
-                    let channels = if (self.chroma)(picture) == MONOCHROME { 1 } else { 3 };
-                    for channel in 0..channels {
-                        let [width, height, bits] =
-                            self.sizes.map(|size| size(picture, channel) as usize);
-                        let plane = (self.plane)(picture, channel, &mut stride);
-                        for row in 0..height {
-                            let row = plane.add(row * stride as usize);
-                            hasher.write(std::slice::from_raw_parts(row, width * bits.div_ceil(8)));
-                        }
-                    }
-                    reading.hash = hasher.finish();
-                    (self.release)(decoder);
+                    last = Some(self.copy(picture));
+                    (self.release)(context);
                 }
-                while let warning @ 1.. = (self.warning)(decoder) {
-                    reading.is_damaged |=
-                        matches!(warning, CTB_OUTSIDE_IMAGE_AREA | EOSS_BIT_NOT_SET);
+                while let warning @ 1.. = (self.warning)(context) {
+                    is_damaged |= matches!(warning, CTB_OUTSIDE_IMAGE_AREA | EOSS_BIT_NOT_SET);
                 }
             }
-            (self.free)(decoder);
-            reading
+            (self.free)(context);
+        }
+        (is_damaged, last)
+    }
+
+    /// # Safety
+    /// The picture must not have been released.
+    unsafe fn copy(&self, picture: Picture) -> Planes {
+        // SAFETY: a plane's rows are `stride` bytes apart, with a byte or two for a sample.
+        unsafe {
+            let halvings = match (self.chroma)(picture) {
+                0 => None,
+                format => Some([format < 3, format < 2].map(u32::from)),
+            };
+            let planes = (0..if halvings.is_some() { 3 } else { 1 }).map(|channel| {
+                let [width, height, bits] = self.sizes.map(|it| it(picture, channel) as usize);
+                let mut stride = 0;
+                let (plane, bytes) =
+                    ((self.plane)(picture, channel, &mut stride), bits.div_ceil(8));
+                Plane::read([width, height], bits as u32, |row| {
+                    std::slice::from_raw_parts(plane.add(row * stride as usize), width * bytes)
+                })
+            });
+            let [range, primaries, matrix] = self.colours.map(|get| get.map(|get| get(picture)));
+            let [primaries, matrix] =
+                [primaries, matrix].map(|it| it.map_or(UNSPECIFIED, |it| it as u16));
+            Planes {
+                sampling: Sampling { bits: self.sizes[2](picture, 0) as u32, halvings },
+                colours: Colours { primaries, matrix, has_full_range: range != Some(0) },
+                planes: planes.collect(),
+            }
         }
     }
 }

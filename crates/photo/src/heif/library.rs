@@ -147,6 +147,18 @@ impl Library {
         Ok(())
     }
 
+    /// The handle of the file's main image, unless its boxes make no sense. `file` must outlive its use.
+    pub fn open(&self, file: &[u8]) -> Result<Object, PhotoError> {
+        let mut handle = null_mut();
+        // SAFETY: each object comes from a call that succeeded.
+        unsafe {
+            let context = (self.new_context)();
+            (self.read)(context, file.as_ptr(), file.len(), null()).check()?;
+            (self.primary)(context, &mut handle).check()?;
+        }
+        Ok(handle)
+    }
+
     /// The file's main image, upright and in 8 bits.
     pub fn decode(
         &self,
@@ -158,13 +170,10 @@ impl Library {
         let options = self.options(is_avif)?;
         let (form, depth) =
             if is_premultiplied { (INTERLEAVED_WITH_ALPHA, 4) } else { (INTERLEAVED, 3) };
-        let (mut handle, mut image, mut stride) = (null_mut(), null_mut(), 0);
+        let (handle, mut image, mut stride) = (self.open(file)?, null_mut(), 0);
         // SAFETY: each object comes from a call that succeeded, and `file` outlives their use. The
         // plane has `height` rows, `stride` bytes apart, each with `depth` bytes for a pixel.
         unsafe {
-            let context = (self.new_context)();
-            (self.read)(context, file.as_ptr(), file.len(), null()).check()?;
-            (self.primary)(context, &mut handle).check()?;
             let mut status = (self.decode)(handle, &mut image, RGB, form, options);
             if UNKNOWN_COLOURS.contains(&status.subcode) {
                 (*options).is_strict = 0;
@@ -202,7 +211,7 @@ fn in_full_range(row: &[u8], depth: usize) -> Vec<u8> {
         .collect()
 }
 
-fn divided_by_alpha(&[red, green, blue, alpha]: &[u8; 4]) -> [u8; 3] {
+pub fn divided_by_alpha(&[red, green, blue, alpha]: &[u8; 4]) -> [u8; 3] {
     let alpha = u16::from(alpha);
     let divided = |value| (255 * u16::from(value) + alpha / 2).checked_div(alpha).unwrap_or(0);
     [red, green, blue].map(|value| divided(value).min(255) as u8)

@@ -1,55 +1,72 @@
-//! HEIC and AVIF photos, which the system's libheif decodes.
+//! HEIC and AVIF photos, which the system's libheif and its codecs decode.
 //!
-//! Its licence keeps it out of our executable. It is also C++ that reads strangers' bytes, so it runs
-//! only in a [child process](crate::apart).
+//! Their licences keep them out of our executable. They are also C and C++ that read strangers' bytes,
+//! so they run only in a [child process](crate::apart).
 
+mod av1;
 mod boxes;
 mod hevc;
+mod layer;
 mod library;
+mod planes;
 mod transform;
 
 use bytes::Bytes;
-use image::DynamicImage;
 use image::metadata::Orientation;
-use tailcut_bundle::manifest::InputSpec;
+use image::{DynamicImage, RgbImage};
+use tailcut_bundle::manifest::{HeifColours, InputSpec};
 
-use self::boxes::MainImage;
+use self::boxes::{MainImage, Property};
 pub use self::boxes::{coded_length, header};
-use self::library::Library;
+use self::layer::{Layer, Tile};
+use self::library::{Library, divided_by_alpha};
+use self::planes::{Colours, Manner, Planes};
 use super::file::Encoding;
 use super::{CUT_OFF, Fit, PhotoError, damaged};
 
 const FULL_RANGE: u8 = 0x80;
+/// As many as libheif gives to a grid's tiles.
+const THREADS: usize = 4;
 
 pub struct Decoder<'a> {
     file: &'a [u8],
+    main: MainImage<'a>,
+    is_avif: bool,
     library: Library,
-    hevc: Vec<(u64, Vec<&'a [u8]>)>,
-    checker: Option<hevc::Checker>,
+    hevc_images: Vec<(u64, Vec<&'a [u8]>)>,
+    hevc: Option<hevc::Decoder>,
+    av1: Option<av1::Decoder>,
+    colours: HeifColours,
 }
 
 impl<'a> Decoder<'a> {
-    /// Loads the libraries that this file needs.
-    pub fn load(file: &'a [u8]) -> Result<Self, PhotoError> {
+    /// Loads the libraries that this file needs. The process has no limits yet, so it reads little.
+    pub fn load(file: &'a [u8], colours: HeifColours) -> Result<Self, PhotoError> {
+        let main = MainImage::of(file).unwrap_or_default();
+        let is_avif = header(file)?.encoding == Encoding::Avif;
+        let needs_planes = colours == HeifColours::Planes;
         let missing = |error: libloading::Error| PhotoError::NeedsLibheif(error.to_string());
-        let (library, hevc) = (Library::load().map_err(missing)?, boxes::hevc_images(file));
-        let checker = (!hevc.is_empty()).then(hevc::Checker::load).transpose().map_err(missing)?;
-        Ok(Self { file, library, hevc, checker })
+        let (library, hevc_images) = (Library::load().map_err(missing)?, boxes::hevc_images(file));
+        let needs_hevc = !hevc_images.is_empty() || needs_planes && !is_avif;
+        let hevc = needs_hevc.then(hevc::Decoder::load).transpose().map_err(missing)?;
+        let av1 = (needs_planes && is_avif).then(av1::Decoder::load);
+        let av1 = av1.transpose().map_err(missing)?;
+        Ok(Self { file, main, is_avif, library, hevc_images, hevc, av1, colours })
     }
 
     pub fn rows(self, specs: &[InputSpec]) -> Result<Vec<Bytes>, PhotoError> {
-        let Self { file, library, hevc, checker } = self;
+        let Self { file, ref main, .. } = self;
         if boxes::is_cut_off(file) {
             return Err(damaged(CUT_OFF));
         }
         if boxes::has_hole(file) {
             return Err(damaged("zeros stand in for a part of it"));
         }
-        let readings = checker.map(|it| it.check_all(&hevc)).unwrap_or_default();
+        let readings = self.hevc.as_ref().map(|it| it.check_all(&self.hevc_images));
+        let readings = readings.unwrap_or_default();
         if readings.values().any(|it| it.is_damaged) {
             return Err(damaged("its data does not end where its picture does"));
         }
-        let main = MainImage::of(file).unwrap_or_default();
         let boxed = main.range_flags.first().map(|&flags| flags & FULL_RANGE != 0);
         let has_full_range = match readings.get(&main.coded_id) {
             // Sony's cameras say so in the stream, and wrongly the opposite in the box.
@@ -60,23 +77,90 @@ impl<'a> Decoder<'a> {
             }
             None => boxed != Some(false),
         };
-        let is_avif = header(file)?.encoding == Encoding::Avif;
-        if is_avif && !library.chooses_tiles_decoder {
-            check_tiles(&library, file, &main)?;
-        }
-        // libheif leaves greys in a limited range as they are, so we stretch those.
-        let mended = mended(file, &main, has_full_range || main.is_grey);
-        let must_stretch = main.is_grey && !has_full_range;
-        let image = library.decode(&mended, is_avif, main.is_premultiplied, must_stretch)?;
-        let (mut image, steps) = (DynamicImage::from(image), main.transformations(file));
-        if transform::is_beyond_libheif(&steps) {
-            let upright = steps.into_iter().try_fold(image, transform::apply);
-            image = upright.ok_or_else(|| damaged("its crop leaves no pixels"))?;
-        }
+        let image = match &self.layers() {
+            Some((colour, alpha)) => self.convert(colour, alpha.as_ref(), has_full_range)?,
+            None => self.ask_libheif(has_full_range)?,
+        };
         let size = [image.width(), image.height()];
         let fits = specs.iter().map(|spec| Fit::new(size, 1, Orientation::NoTransforms, spec));
         Ok(Fit::apply_all(fits.collect(), image))
     }
+
+    /// The photo's colours, and any alpha that they were multiplied by, if we are to convert them.
+    fn layers(&self) -> Option<(Layer<'a>, Option<Layer<'a>>)> {
+        let Self { file, ref main, colours: HeifColours::Planes, .. } = *self else { return None };
+        match main.alpha(file).filter(|_| main.is_premultiplied) {
+            Some(alpha) => Some((Layer::of(file, main.id)?, Some(Layer::of(file, alpha)?))),
+            None => Some((Layer::of(file, main.id)?, None)),
+        }
+    }
+
+    /// The upright photo, from its codec's planes.
+    fn convert(
+        &self,
+        colour: &Layer,
+        alpha: Option<&Layer>,
+        hevc_has_full_range: bool,
+    ) -> Result<DynamicImage, PhotoError> {
+        let Self { file, ref main, is_avif, .. } = *self;
+        self.library.open(&mended(file, main, true))?;
+        let to_rgb = |layer: &Layer, boxed: Option<Colours>, has_full_range| {
+            let planes = layer.planes(|tile| self.planes(tile)?.checked())?;
+            let colours = boxed.unwrap_or(planes.colours);
+            match is_avif {
+                true => planes.into_rgb(colours, Manner::Libavif),
+                false => planes.into_rgb(Colours { has_full_range, ..colours }, Manner::Libheif),
+            }
+        };
+        let mut image: RgbImage = to_rgb(colour, main.colours, hevc_has_full_range)?;
+        if let Some(alpha) = alpha {
+            let alpha = to_rgb(alpha, None, true)?;
+            if alpha.dimensions() != image.dimensions() {
+                return Err(damaged("its alpha is not of its size"));
+            }
+            for (pixel, alpha) in image.pixels_mut().zip(alpha.pixels()) {
+                pixel.0 = divided_by_alpha(&[pixel[0], pixel[1], pixel[2], alpha[0]]);
+            }
+        }
+        upright(image.into(), main.transformations(file))
+    }
+
+    fn planes(&self, Tile { configuration, data }: &Tile) -> Result<Planes, PhotoError> {
+        let (data, is_malformed) =
+            (data.concat(), || damaged("its codec's settings make no sense"));
+        match (configuration, &self.av1, &self.hevc) {
+            // After four bytes, it may hold the start of the stream.
+            ((b"av1C", settings), Some(av1), _) => {
+                av1.planes(&[settings.get(4..).ok_or_else(is_malformed)?, &data].concat())
+            }
+            ((b"hvcC", settings), _, Some(hevc)) => {
+                hevc.planes(&boxes::units(settings, &data).ok_or_else(is_malformed)?)
+            }
+            _ => Err(is_malformed()),
+        }
+    }
+
+    /// The upright photo, in the colours that this release of libheif gives it.
+    fn ask_libheif(&self, has_full_range: bool) -> Result<DynamicImage, PhotoError> {
+        let Self { file, ref main, ref library, is_avif, .. } = *self;
+        if is_avif && !library.chooses_tiles_decoder {
+            check_tiles(library, file, main)?;
+        }
+        // libheif leaves greys in a limited range as they are, so we stretch those.
+        let mended = mended(file, main, has_full_range || main.is_grey);
+        let must_stretch = main.is_grey && !has_full_range;
+        let image = library.decode(&mended, is_avif, main.is_premultiplied, must_stretch)?;
+        let steps = main.transformations(file);
+        match transform::is_beyond_libheif(&steps) {
+            true => upright(image.into(), steps),
+            false => Ok(image.into()),
+        }
+    }
+}
+
+fn upright(image: DynamicImage, steps: Vec<Property>) -> Result<DynamicImage, PhotoError> {
+    let upright = steps.into_iter().try_fold(image, transform::apply);
+    upright.ok_or_else(|| damaged("its crop leaves no pixels"))
 }
 
 /// Decodes each as a photo of its own.
@@ -88,7 +172,7 @@ fn check_tiles<'a>(
     let (mut coded, mut shown) =
         (boxes::coded_images(file).unwrap_or_default(), mended(file, main, true));
     let show = |id: &u64| coded.remove(id).map(|flags| shown[place_in(file, flags)] = 0).is_some();
-    let tiles = Vec::from_iter(main.tiles(file).into_iter().filter(show));
+    let tiles = Vec::from_iter(boxes::tiles_of(file, main.id).into_iter().filter(show));
     if tiles.is_empty() { Ok(()) } else { library.check_each(&shown, &tiles) }
 }
 

@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use ort::session::Session;
 use ort::value::TensorElementType;
 use serde::Deserialize;
-use tailcut_bundle::manifest::{Channels, Datatype, InputSpec, Layout};
+use tailcut_bundle::manifest::{Channels, Datatype, HeifColours, InputSpec, Layout};
 
 use super::config::{Config, Scale, stated};
 use super::recipe;
@@ -131,6 +131,7 @@ pub fn describe(
         resize: Default::default(),
         recipe: None,
         reduce_to: None,
+        heif_colours: if tensors_only { Default::default() } else { HeifColours::Planes },
         tensors_only,
     };
     flags.recipe.apply(&mut input, config, notes)?;

@@ -232,24 +232,27 @@ fn describe(
     manifest.output.may_be_tags &= !needs_form;
     if let Some(digest) = digest {
         let is_stored = |it: &Manifest| sha256(&to_json(it)).to_string() == digest;
-        let mut earlier = manifest.clone();
-        earlier.input.reduce_to = args.input.recipe.reduction_in_0_4(&manifest.input);
-        let mut unnamed = manifest.clone();
-        unnamed.output.labels = None;
         if is_stored(&manifest) {
             return Ok(manifest);
-        } else if config.has_only_metadata && args.labels.is_none() && is_stored(&unnamed) {
+        }
+        // As earlier releases made it from the same flags.
+        let mut in_0_5 = manifest.clone();
+        in_0_5.input.heif_colours = Default::default();
+        let mut in_0_4 = in_0_5.clone();
+        in_0_4.input.reduce_to = args.input.recipe.reduction_in_0_4(&manifest.input);
+        let mut unnamed = in_0_5.clone();
+        if config.has_only_metadata && args.labels.is_none() {
+            unnamed.output.labels = None;
+        }
+        let earlier = [
+            (in_0_5, "and keeps libheif's colours for AVIFs; for Pillow's"),
+            (unnamed, "with no labels; for the names in the file's metadata"),
+            (in_0_4, "and reduces large JPEGs; to decode them whole"),
+        ];
+        if let Some((earlier, difference)) = earlier.into_iter().find(|it| is_stored(&it.0)) {
+            let version = &earlier.version;
             notes.push(format!(
-                "version {} is stored already, with no labels; for the names in the file's \
-                 metadata, pass a new `--version`",
-                unnamed.version
-            ));
-            return Ok(unnamed);
-        } else if is_stored(&earlier) {
-            notes.push(format!(
-                "version {} is stored already, and reduces large JPEGs; to decode them whole, pass \
-                 a new `--version`",
-                earlier.version
+                "version {version} is stored already, {difference}, pass a new `--version`"
             ));
             return Ok(earlier);
         }

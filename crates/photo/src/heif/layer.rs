@@ -1,0 +1,91 @@
+//! A photo's colours or its alpha: one coded image, or a grid of them (ISO/IEC 23008-12).
+
+use std::sync::Mutex;
+use std::thread;
+
+use super::THREADS;
+use super::boxes::{self, Items};
+use super::planes::Planes;
+use crate::file::bytes_at;
+use crate::{PhotoError, damaged};
+
+/// A coded image: its configuration, which is named for its codec, and its data.
+pub struct Tile<'a> {
+    pub configuration: boxes::Property<'a>,
+    pub data: boxes::Pieces<'a>,
+}
+
+pub struct Layer<'a> {
+    tiles: Vec<Tile<'a>>,
+    /// Its columns, and its width and height.
+    grid: Option<(usize, [usize; 2])>,
+}
+
+impl<'a> Layer<'a> {
+    /// `None` for any other layout, such as an overlay or tiles that each have a crop of their own.
+    pub fn of(file: &'a [u8], id: u64) -> Option<Self> {
+        let (items, own) = (Items::of(file)?, boxes::properties_of(file, id)?);
+        let tile = |id| {
+            let name = match items.kind(id)? {
+                b"av01" => b"av1C",
+                b"hvc1" => b"hvcC",
+                _ => return None,
+            };
+            let properties = boxes::properties_of(file, id)?;
+            let mut steps = properties.iter().filter(|it| boxes::is_transformation(it));
+            let configuration = *properties.iter().find(|it| it.0 == name)?;
+            steps
+                .all(|it| own.contains(it))
+                .then_some(Tile { configuration, data: items.data(id)? })
+        };
+        if items.kind(id)? != b"grid" {
+            return Some(Self { tiles: vec![tile(id)?], grid: None });
+        }
+        let description = items.data(id)?.concat();
+        let [_version, flags, rows, columns] = bytes_at(&description, 0)?.map(usize::from);
+        let side = |axis: usize| match flags & 1 {
+            0 => bytes_at(&description, 4 + 2 * axis).map(|it| u16::from_be_bytes(it).into()),
+            _ => bytes_at(&description, 4 + 4 * axis).map(u32::from_be_bytes),
+        };
+        let size = [side(0)?, side(1)?];
+        // Memory was set aside for the size that its properties give.
+        let stated = own.iter().find(|it| it.0 == b"ispe")?.1.get(4..12)?;
+        let tiles = boxes::tiles_of(file, id).into_iter().map(tile).collect::<Option<Vec<_>>>()?;
+        (stated == size.map(u32::to_be_bytes).as_flattened()
+            && tiles.len() == (rows + 1) * (columns + 1))
+            .then(|| Self { tiles, grid: Some((columns + 1, size.map(|it| it as usize))) })
+    }
+
+    /// The tiles are joined before their colours are enlarged, so that no seam shows.
+    pub fn planes(
+        &self,
+        decode: impl Fn(&Tile) -> Result<Planes, PhotoError> + Sync,
+    ) -> Result<Planes, PhotoError> {
+        let Some((columns, size)) = self.grid else { return decode(&self.tiles[0]) };
+        let first = decode(&self.tiles[0])?;
+        let (counts, pitch) = ([columns, self.tiles.len() / columns], first.size());
+        let halvings = first.sampling.halvings.unwrap_or_default();
+        let fits = |axis: usize| {
+            counts[axis] * pitch[axis] >= size[axis]
+                && (counts[axis] == 1 || pitch[axis] % (1 << halvings[axis]) == 0)
+        };
+        let (sampling, whole) = (first.sampling, Mutex::new(first.blank(size)));
+        let paste = |index: usize, tile: Planes| {
+            if !(fits(0) && fits(1)) || (tile.size(), tile.sampling) != (pitch, sampling) {
+                return Err(damaged("its tiles do not fit together"));
+            }
+            whole.lock().unwrap().paste(&tile, [index % columns, index / columns]);
+            Ok(())
+        };
+        paste(0, first)?;
+        let share = |start| {
+            let mut tiles = self.tiles.iter().enumerate().skip(start).step_by(THREADS);
+            tiles.try_for_each(|(index, tile)| paste(index, decode(tile)?))
+        };
+        thread::scope(|scope| {
+            let shares = Vec::from_iter((1..=THREADS).map(|it| scope.spawn(move || share(it))));
+            shares.into_iter().try_for_each(|share| share.join().expect("it had memory"))
+        })?;
+        Ok(whole.into_inner().unwrap())
+    }
+}
