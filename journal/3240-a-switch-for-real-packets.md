@@ -73,6 +73,12 @@ The reference is loopback with packets of 1,500 bytes and no offload, where nfta
 thread is already running by then. Root never takes that path, so every test passed. It now starts itself again under
 `unshare`, and a test runs it without root's capabilities.
 
+A frontend that was killed while it was cut off then seemed to break promise 1, five seconds after the cut had ended. The
+checker excuses two. The first guess was idle connections whose resets had been lost, so the checker counted from each connection's
+last response. The violations stayed, on connections that had answered 5 ms before. Those answers were the dead process's: its
+kernel was still sending them again, 13 s after the first try. So on a network the checker counts from when the connection's
+previous query was sent. A connection that has carried a whole query since the fault still has no excuse.
+
 ## What stays
 
 The relay still makes a `cut` in a workload that has no network. Those workloads run in containers with no privilege, and

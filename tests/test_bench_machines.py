@@ -33,6 +33,14 @@ def measured(tmp_path, faults, *keys):
     return json.loads((tmp_path / "out").read_text()) | json.loads(result.stdout)["network"]
 
 
+def recorded_nodes(tmp_path):
+    """A program for `--nodes`, and the file in which it writes each node's command line."""
+    nodes, launches = tmp_path / "nodes", tmp_path / "launches"
+    nodes.write_text(f'#!/bin/sh\necho "$@" >> {launches}\nexec {TAILCUT} "$@"')
+    nodes.chmod(0o755)
+    return nodes, launches
+
+
 def test_a_link_delays_and_caps_and_a_neighbour_slows_a_real_model(tmp_path):
     faults = """
         { kind = "link", target = "server", at_s = 0, mbit = 20 },
@@ -86,9 +94,13 @@ def test_a_user_namespace_stands_in_for_root(tmp_path):
 def test_black_holes_and_loss_break_no_promise_behind_proxies_with_tls(tmp_path):
     keys = ["fleet.tls=true", "network.round_trip_ms=2", "network.loss=0.01"]
     file, out = workload(tmp_path, EVERY_FAULT), tmp_path / "out"
-    flags = [f"--set={key}" for key in keys]
+    nodes, launches = recorded_nodes(tmp_path)
+    flags = [f"--nodes={nodes}", *[f"--set={key}" for key in keys]]
     summary = checked("bench", file, "--client=tailcut", "--out", out, *flags)
     assert summary["broken"] == 0 < summary["exact"]
+    lines = [line for line in launches.read_text().splitlines() if line != "proxy"]
+    assert all("--cluster-tls" in line for line in lines)
+    assert {line.split()[0] for line in lines if " --tls " in line} == {"frontend"}
     # The frontends' metrics are read though their HTTP ports take only TLS.
     assert summary["bytes_per_query"] > 784 / 2
     assert checked("check", out / "record.bin") == summary
@@ -97,9 +109,7 @@ def test_black_holes_and_loss_break_no_promise_behind_proxies_with_tls(tmp_path)
 def test_servers_that_vanish_answer_nothing_until_new_ones_with_new_names_come(tmp_path):
     faults = '{ kind = "vanish", target = "server", count = "all", at_s = 0.9, for_s = 1.2 }'
     file = workload(tmp_path, faults, duration_s=4, deadline_ms=5000, median_ms=1)
-    nodes, launches = tmp_path / "nodes", tmp_path / "launches"
-    nodes.write_text(f'#!/bin/sh\necho "$@" >> {launches}\nexec {TAILCUT} "$@"')
-    nodes.chmod(0o755)
+    nodes, launches = recorded_nodes(tmp_path)
     keys = ["fleet.servers=2", "fleet.spare=0", "fleet.racks=2", "traffic.qps=[[0, 50]]"]
     summary = checked("bench", file, "--nodes", nodes, *[f"--set={key}" for key in keys])
     assert summary["missed"] > 0 or summary["p99_ms"] > 1000

@@ -314,9 +314,42 @@ fn only_a_kill_or_a_cut_of_its_frontend_excuses_a_broken_connection() {
                 |&(at_s, node, change)| FaultEvent { at: Duration::from_secs(at_s), node, change };
             run.faults = faults.iter().map(event).collect();
             run.replies.remove(5);
-            run.more.push(Entry::Broken { query: id(5), at: DUE + Duration::from_millis(10) });
+            let at = DUE + Duration::from_millis(10);
+            run.more.push(Entry::Broken { query: id(5), at, last_used: Duration::ZERO });
         });
     }
+}
+
+#[test]
+fn on_a_network_a_connection_that_has_been_idle_since_a_kill_may_break_later() {
+    for (violations, last_used_s) in [(&[][..], 4), (&[Disconnected], 12)] {
+        let mut run = Run::sound();
+        let node = Node::Frontend(0);
+        let event = |(at_s, change)| FaultEvent { at: Duration::from_secs(at_s), node, change };
+        run.faults = [(5, Change::Kill), (9, Change::Restart { wipe: false })].map(event).into();
+        run.replies.remove(5);
+        let last_used = Duration::from_secs(last_used_s);
+        run.more.push(Entry::Broken { query: id(5), at: DUE, last_used });
+        let workload = format!("{WORKLOAD}network = {{ loss = 0.01 }}");
+        let verdict = check(&[Record { workload, ..run.record() }], &BUNDLES).unwrap();
+        assert_eq!(verdict.violations.kinds(), violations);
+    }
+}
+
+#[test]
+fn every_attempt_of_a_retried_query_is_checked_and_only_the_last_is_counted() {
+    let retry = |run: &mut Run| {
+        let (due, frontend) = (DUE + Duration::from_millis(50), Some(0));
+        run.more.push(Entry::Retry { query: id(9), of: id(8) });
+        run.more.push(Entry::Sent { query: id(9), due, at: due, image: 8, stream: 0, frontend });
+    };
+    let summary = expect(&[Dropped], retry).tally.summary(Default::default(), 5);
+    let counts = summary.counts;
+    assert_eq!((counts.offered, counts.refused, counts.late, summary.retries), (9, 0, 1, 1));
+    expect(&[Dropped, UnexplainedRefusal], |run| {
+        retry(run);
+        run.replies[8].marks.reason = None;
+    });
 }
 
 #[test]

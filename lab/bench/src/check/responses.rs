@@ -1,5 +1,6 @@
 //! Promises 1 and 2: one response for each query, and that response marked and right.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -58,9 +59,14 @@ impl<'a> Checker<'a> {
                     self.count(query, at, ending, cause);
                 }
             }
-            Entry::Broken { query: id, at } => {
+            Entry::Broken { query: id, at, last_used } => {
                 if let Some(query) = self.end(id)? {
-                    if self.queries_move || !self.was_out_of_reach(query, at) {
+                    // A network can lose or hold up the news that a connection has ended.
+                    let since = match self.workload.needs_network() {
+                        true => last_used.min(query.due),
+                        false => query.due,
+                    };
+                    if self.queries_move || !self.was_out_of_reach(query, since..at) {
                         self.flag(Violation::Disconnected, format_args!("query {id}, at {at:?}"));
                     }
                     self.count(query, at, Ending::Broken, Cause::OwnPause);
@@ -189,15 +195,15 @@ impl<'a> Checker<'a> {
         Ending::Exact { good }
     }
 
-    /// Whether the query's frontend was dead or cut off at any time while the query waited. One
+    /// Whether the query's frontend was dead or cut off at any moment of this time. One
     /// that is only frozen or slow keeps its connections.
-    fn was_out_of_reach(&self, query: Query, until: Duration) -> bool {
+    fn was_out_of_reach(&self, query: Query, time: Range<Duration>) -> bool {
         let frontend = query.frontend.map(|index| Node::Frontend(index as usize));
         let (mut dead, mut cut) = (false, false);
         for event in self
             .frontend_faults
             .iter()
-            .filter(|event| Some(event.node) == frontend && event.at <= until)
+            .filter(|event| Some(event.node) == frontend && event.at <= time.end)
         {
             match event.change {
                 Change::Kill => dead = true,
@@ -212,7 +218,7 @@ impl<'a> Checker<'a> {
                 | Change::StallModel
                 | Change::ResumeModel => continue,
             }
-            if event.at + RECOVERY >= query.due {
+            if event.at + RECOVERY >= time.start {
                 return true;
             }
         }

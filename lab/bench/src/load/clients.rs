@@ -57,16 +57,16 @@ impl<'a> Clients<'a> {
 
     pub fn open_pool(&mut self, frontend: usize, size: usize) -> io::Result<()> {
         for _ in 0..size {
-            let key = self.open(frontend)?;
+            let key = self.open(frontend, Duration::ZERO)?;
             self.idle[frontend].push(key);
         }
         Ok(())
     }
 
-    fn open(&mut self, frontend: usize) -> io::Result<usize> {
+    fn open(&mut self, frontend: usize, now: Duration) -> io::Result<usize> {
         let token = Token(self.connections.vacant_key());
         let connection =
-            Connection::open(frontend, self.load.frontends[frontend], &self.registry, token)?;
+            Connection::open(frontend, self.load.frontends[frontend], &self.registry, token, now)?;
         Ok(self.connections.insert(connection))
     }
 
@@ -109,7 +109,7 @@ impl<'a> Clients<'a> {
         task: Task,
         now: Duration,
     ) -> io::Result<()> {
-        match free.map_or_else(|| self.open(frontend), Ok) {
+        match free.map_or_else(|| self.open(frontend, now), Ok) {
             Ok(key) => {
                 self.connections[key].begin(task);
                 if self.write(key).is_err() {
@@ -117,7 +117,7 @@ impl<'a> Clients<'a> {
                 }
             }
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
-                self.fail(frontend, task, now)
+                self.fail(frontend, task, now, now)
             }
             // Out of files or ports: our failure, which must not be put down to the fleet.
             Err(error) => return Err(error),
@@ -155,7 +155,7 @@ impl<'a> Clients<'a> {
     /// Logs each whole response in the inbox. Returns whether the connection is still of use.
     fn take_responses(&mut self, key: usize, now: Duration) -> bool {
         loop {
-            let Connection { frontend, task, ref inbox, .. } = self.connections[key];
+            let Connection { frontend, task, last_used, ref inbox, .. } = self.connections[key];
             let (query, response, length, closes) = match (http::parse(inbox), task) {
                 (Parsed::Partial, Task::Query { .. } | Task::Probe) => return true,
                 (Parsed::Partial, Task::Idle { .. }) if inbox.is_empty() => return true,
@@ -172,7 +172,7 @@ impl<'a> Clients<'a> {
                     let bytes = &inbox[..inbox.len().min(STRAY_BYTES_KEPT)];
                     let in_fleet = (self.load.first_frontend + frontend) as u32;
                     self.log.push(Entry::Stray { frontend: in_fleet, bytes });
-                    self.fail(frontend, task, now);
+                    self.fail(frontend, task, last_used, now);
                     return false;
                 }
             };
@@ -187,6 +187,9 @@ impl<'a> Clients<'a> {
                 self.idle[frontend].push(key);
             }
             let connection = &mut self.connections[key];
+            if let Task::Query { attempt, .. } = task {
+                connection.last_used = attempt.due;
+            }
             connection.task = Task::Idle { last: Some(query) };
             connection.inbox.drain(..length);
             if closes {
@@ -198,8 +201,8 @@ impl<'a> Clients<'a> {
     }
 
     fn lose(&mut self, key: usize, now: Duration) {
-        let Connection { frontend, task, .. } = self.close(key);
-        self.fail(frontend, task, now);
+        let Connection { frontend, task, last_used, .. } = self.close(key);
+        self.fail(frontend, task, last_used, now);
     }
 
     fn close(&mut self, key: usize) -> Connection {
@@ -208,13 +211,13 @@ impl<'a> Clients<'a> {
         connection
     }
 
-    fn fail(&mut self, frontend: usize, task: Task, now: Duration) {
+    fn fail(&mut self, frontend: usize, task: Task, last_used: Duration, now: Duration) {
         self.balancer.lost_connection(frontend);
         match task {
             Task::Idle { .. } => {}
             Task::Probe => self.balancer.probed(frontend, Health::Dead, now),
             Task::Query { query, attempt } => {
-                self.log.push(Entry::Broken { query, at: now });
+                self.log.push(Entry::Broken { query, at: now, last_used });
                 self.retry_or_give_up(query, attempt, now);
                 self.balancer.ended(frontend, now);
             }

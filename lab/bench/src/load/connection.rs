@@ -48,6 +48,8 @@ pub struct Connection {
     pub task: Task,
     /// What has come and is not yet a whole response.
     pub inbox: Vec<u8>,
+    /// When the last query that it answered was due, or else when it was opened.
+    pub last_used: Duration,
     stream: TcpStream,
     written: usize,
 }
@@ -78,6 +80,7 @@ impl Connection {
         address: SocketAddr,
         registry: &Registry,
         token: Token,
+        now: Duration,
     ) -> io::Result<Self> {
         let mut stream = connect(address)?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
@@ -85,6 +88,7 @@ impl Connection {
             frontend,
             task: Task::Idle { last: None },
             inbox: Vec::with_capacity(512),
+            last_used: now,
             stream,
             written: 0,
         })

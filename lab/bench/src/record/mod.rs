@@ -207,8 +207,9 @@ pub enum Entry<'a> {
         #[serde(borrow)]
         response: Response<'a>,
     },
-    /// The connection failed while `query` waited on it.
-    Broken { query: QueryId, at: Duration },
+    /// The connection failed while `query` waited on it. Its query before that was due at
+    /// `last_used`, or else it was opened then.
+    Broken { query: QueryId, at: Duration, last_used: Duration },
     /// The start of some bytes that were no response, or that nobody had asked for.
     Stray { frontend: u32, bytes: &'a [u8] },
 }

@@ -221,7 +221,7 @@ mod tests {
             let response = Response { status: 200, id, scores: &scores, ..Response::default() };
             log.push(Entry::Received { query, at, response });
             if number % 13 == 0 {
-                log.push(Entry::Broken { query, at });
+                log.push(Entry::Broken { query, at, last_used: due });
                 log.push(Entry::Retry { query, of: query });
                 log.push(Entry::Stray { frontend: 0, bytes: b"junk" });
             }
