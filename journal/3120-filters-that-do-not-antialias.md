@@ -17,7 +17,7 @@ One name could not serve both. `nearest` is Pillow's, like the other plain names
 | Option | Why not |
 |---|---|
 | Bilinear in floats | It is within a level of OpenCV, but the exact arithmetic is only three lines more. |
-| Our resizing library's own plain filters | Not measured. Its weights are not OpenCV's, and it cannot take a JPEG strip by strip. |
+| Our resizing library's own plain filters | Not measured. It does not promise OpenCV's rounding, and it cannot take a JPEG strip by strip. |
 | **Keep only the pixels that are read, and do each library's arithmetic on them** | Chosen. At most four of the photo's pixels are held for each of the model's. |
 
 OpenCV's result depends on four details: the place is rounded to 32 bits, weights are in 2048ths, the second pass drops 4 and then 16 bits, and the edge is treated differently across than down. So a photo that is stored sideways must be resized in its upright frame, and we turn the few pixels that we kept before any arithmetic. Pillow adds up its steps and does not multiply, which moves a place that falls between two pixels. We add them up too, but from at most 65,536 steps before a crop, or a photo of 1 by 60,000 pixels would take eight million.
