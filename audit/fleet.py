@@ -252,6 +252,7 @@ class Fleet:
             data_dir=member.disk,
             initial_cluster=self._cluster,
             initial_advertise_peer_urls=self._peer_urls[member.name],
+            initial_cluster_token="restored",
         )
         succeeded, said = self.etcdctl("snapshot", "restore", snapshot, *flags)
         assert succeeded, said

@@ -7,11 +7,12 @@ import random
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 from .fleet import Fleet
 from .models import DEFAULT_MIN_CONFIDENCE, DEMO
 from .processes import CONTEXT, wait_for
-from .record import Absence, Allowance, Sighting
+from .record import Absence, Sighting
 
 
 class Operator:
@@ -139,13 +140,7 @@ class Operator:
             if model == "bare":
                 self.deploy_bare()
                 continue
-            words = ("deploy", self.bundles / model, "--bundle-store", self.bundle_store)
-            succeeded, said = self.fleet.run(*words)
-            # A move may have left it a placement, which a wipe has lost.
-            if "has lost the settings" in said:
-                self.insist("configure", model, "--before-deploy", "--place-on", "all")
-            if not succeeded:
-                self.insist(*words)
+            self.insist("deploy", self.bundles / model, "--bundle-store", self.bundle_store)
 
     def deploy_bare(self):
         self.insist("deploy", *bare_model(1), "--bundle-store", self.bundle_store)
@@ -160,29 +155,28 @@ class Operator:
     def digest(self, bundle: str) -> str:
         return sha256(self.bundles / bundle / "manifest.json")
 
-    def reuse_name(self, version: str, was_wiped=False):
-        """Gives a name that the store has lost to other weights."""
-        folder = f"{version}-again"
+    def reuse_name(self, version: str):
+        """Gives a name that a restore has undone to other weights."""
+        self.insist("deploy", self._other_weights(version), "--bundle-store", self.bundle_store)
+
+    def try_to_reuse_name(self, version: str):
+        """Just after a wipe, which must not have freed it."""
+        words = ("deploy", self._other_weights(version), "--bundle-store", self.bundle_store)
+
+        def has_ended():
+            succeeded, said = self.fleet.run(*words)
+            if succeeded:
+                self.breach("names are final", f"a wipe let other weights have version {version}")
+            return succeeded or "never reused" in said
+
+        wait_for(has_ended, f"a verdict on other weights as version {version}")
+
+    def _other_weights(self, version: str) -> Path:
         mine = self.bundles / version / "model.onnx"
         demos = (DEMO / "bundles" / each for each in "12")
         other = next(each for each in demos if sha256(each / "model.onnx") != sha256(mine))
-        _copy_as(other, self.bundles / folder, version)
-        undeployed_at = []
-
-        def is_deployed():
-            words = ("deploy", self.bundles / folder, "--bundle-store", self.bundle_store)
-            succeeded, said = self.fleet.run(*words)
-            # Some node has registered again after a wipe, so we do as the hint says.
-            if was_wiped and "the store has lost" in said:
-                undeployed_at.append(time.monotonic())
-                self.fleet.run("undeploy", "fashion", "--force")
-            return succeeded
-
-        wait_for(is_deployed, f"tailcut deploy {folder}")
-        if undeployed_at:
-            span = undeployed_at[0], time.monotonic()
-            reasons = "unknown_model", "unavailable"
-            self.history.allowances.append(Allowance(reasons, *span, "fashion"))
+        _copy_as(other, folder := self.bundles / f"{version}-again", version)
+        return folder
 
     def learn_bare_manifest(self):
         """`deploy` writes a bare model's manifest, so it is asked for one in a store of its own."""

@@ -48,7 +48,7 @@ class Scenes:
             with self.faults.stalls():
                 self.lose_the_store(last)
                 self.restore_the_store()
-                self.reuse_a_name_after_a_wipe()
+                self.keep_a_name_through_a_wipe()
 
     def go_back_a_release_and_upgrade(self):
         """A rack or a frontend at a time, in any order."""
@@ -200,9 +200,19 @@ class Scenes:
         for door, model in itertools.product(self.doors, ["fashion", *self.venue.models]):
             if not (exchange := self.ask(door, model)).marks:
                 self.breach("serves on", f"etcd lost its data, and {door.name}: {exchange.error}")
-        self.operator.deploy(serving)
-        self.operator.deploy_others(self.venue.models)
+        self._wait_for_orders(["fashion", *self.venue.models])
+        self.operator.check_nothing_was_lost(serving)
         self.wait_until_well()
+
+    def _wait_for_orders(self, models: list[str]):
+        """The frontends have the admin token, so they put them back by themselves."""
+
+        def are_back():
+            status = self.operator.status()
+            is_whole = not any("has lost orders" in each for each in status["warnings"])
+            return is_whole and set(models) <= {each["name"] for each in status["models"]}
+
+        wait_for(are_back, "etcd to have its orders back")
 
     def restore_the_store(self):
         """To before a version, whose name then goes to other weights."""
@@ -219,14 +229,15 @@ class Scenes:
             self.operator.reuse_name(lost)
             self.operator.order(lost, "start", "--hold-s", 0)
 
-    def reuse_a_name_after_a_wipe(self):
-        lost = self.operator.deploy_next()
-        self.operator.order(lost, "start", "--hold-s", 0)
+    def keep_a_name_through_a_wipe(self):
+        before, last = self.operator.model()["current"], self.operator.deploy_next()
+        self.operator.order(last, "start", "--hold-s", 0)
         self.wait_until_well()
-        with self._unaware(lost):
+        with self._unaware(last):
             self.faults.lose_etcd_data()
-            self.operator.reuse_name(lost, was_wiped=True)
-            self.operator.deploy_others(self.venue.models)
+            self.operator.try_to_reuse_name(last)
+            self._wait_for_orders(["fashion"])
+            self.operator.order(before, "start", "--hold-s", 0)
             # Past the revision that the nodes last saw, so that they cannot tell by that.
             for _ in range(100):
                 self.fleet.etcdctl("put", "/filler", "-")

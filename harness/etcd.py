@@ -57,12 +57,12 @@ class Etcd:
     def back_up(self):
         self.control("snapshot", "save", self.backup)
 
-    def lose_data(self):
+    def lose_data(self, *restore_flags: str):
         """Starts again from the backup, or with nothing if there is none."""
         self.__exit__()
         shutil.rmtree(self.data)
         if self.backup.exists():
-            self.control("snapshot", "restore", self.backup, *self.member)
+            self.control("snapshot", "restore", self.backup, *self.member, *restore_flags)
         self.start()
 
     def pass_revisions(self, count: int):

@@ -24,6 +24,7 @@ def test_a_fleet_that_lost_everything_serves_as_it_did_at_its_backup(nodes, imag
             "ETCDCTL_ENDPOINTS": etcd.clients,
             "BUNDLES": str(bundles),
             "NAME": "default",
+            "RESTORE_ID": "first",
             "PEER_URL": peer,
             "MEMBERS": f"default={peer}",
             "DATA": str(etcd.data),

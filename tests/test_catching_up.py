@@ -21,6 +21,12 @@ def etcd(nodes, tmp_path):
         yield etcd
 
 
+def forget_orders(nodes):
+    """As an operator does who wants to start afresh."""
+    for file in nodes.folder.glob("bundles/orders.*"):
+        file.unlink()
+
+
 def wait_for_answers_of(bundle, fleet, images):
     expected = Oracle(bundle).scores(images[:4])
 
@@ -44,6 +50,7 @@ def test_a_frontend_that_missed_a_wipe_takes_up_the_new_weights_once_ordered(
         # Once a node has registered again, `deploy` refuses other weights.
         with frozen(server.process.pid):
             etcd.lose_data()
+            forget_orders(nodes)
             nodes.run("deploy", other_weights)
         nodes.run("rollout", "start", "2", "--hold-s=0", "--detach")
         etcd.pass_revisions(60)

@@ -17,6 +17,9 @@ from secured import Secured
 from test_trials import failing_on_trousers
 from test_upgrade import previous  # noqa: F401
 
+OPERATOR = ["--cluster-tls=operator"]
+SERVER = ["server", "--listen=127.0.0.1:0", "--cluster-tls=server"]
+
 
 def test_a_rollout_ends_though_its_command_is_killed_or_detaches(tmp_path):
     def state():
@@ -108,11 +111,16 @@ def put_the_backup_back(fleet):
     fleet.start_etcd()
 
 
-def replace_the_token(fleet):
+def set_the_token(fleet):
     fleet.shell(
-        "openssl rand -hex 24 | tee admin-token | etcdctl --cacert=ca.crt --cert=root/tls.crt "
-        "--key=root/tls.key user passwd tailcut-admin --interactive=false"
+        "etcdctl --cacert=ca.crt --cert=root/tls.crt --key=root/tls.key user passwd tailcut-admin "
+        "--interactive=false < admin-token"
     )
+
+
+def replace_the_token(fleet):
+    fleet.shell("openssl rand -hex 24 > admin-token")
+    set_the_token(fleet)
 
 
 def test_a_rollout_whose_token_is_replaced_says_so_and_can_be_carried_on(tmp_path):
@@ -151,56 +159,80 @@ def test_a_rollout_ends_though_its_token_is_replaced(tmp_path):
         final_check(not rollout_of(fleet), rollout_of(fleet))
 
 
-def test_a_nodes_key_makes_no_version_serve_by_replaying_an_order(tmp_path, images):
-    """An old disk with no old node left is what a restore looks like, once etcd's log has grown."""
+def keep_a_backup(fleet):
+    with frozen(fleet.etcd.pid):
+        fleet.shell("cp -R default.etcd backup")
+
+
+def start_a_server_that_doubts_the_orders(fleet):
+    with (log := fleet.folder / "new.log").open("w") as errors:
+        fleet.spawn(TAILCUT, *SERVER, stderr=errors)
+    wait_until(lambda: "signed with another admin token" in log.read_text(), "its warning")
+
+
+def test_whoever_writes_to_the_bundle_store_makes_no_version_serve(tmp_path, images):
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
-        with frozen(fleet.etcd.pid):
-            fleet.shell("cp -R default.etcd backup")
         fleet.admin("deploy", SECOND)
-        fleet.admin("rollout", "start", "2", "--hold-s=0")
-        read = ["get", "--print-value-only", "/tailcut/lasting/order-fashion"]
-        report = {"signed": json.loads(fleet.etcdctl("server", *read).stdout), "serving": "2"}
-        for process in (it["process"] for it in [*fleet.servers, fleet.frontend]):
-            process.kill()
-            process.wait()
-        put_the_backup_back(fleet)
-        fleet.start_server()
-        fleet.frontend = fleet.start_frontend()
-        fleet.etcdctl("server", "put", "/tailcut/reports/server-[lost]fashion", json.dumps(report))
-
-        def heeding():
-            return [it for it in fleet.status()["nodes"] if "foreign" in it]
-
-        wait_until(lambda: len(heeding()) == 2, "the nodes to read it")
-        for _ in range(30):
-            assert version_of_answer(fleet, images[:1]) is None
-            time.sleep(0.1)
-        fleet.admin("rollout", "start", "1", "--hold-s=0")
-        wait_until(lambda: version_of_answer(fleet, images[:1]) == "1", "the store's version")
+        [ledger] = tmp_path.glob("bundles/orders.tailcut." + "?" * 32)
+        [signed] = json.loads(ledger.read_text())["orders"]
+        order = json.loads(signed["json"])
+        order["model"]["current"] = "2"
+        order["history"]["ids"].append(order["history"]["ids"][-1] + 1)
+        forged = signed | {"json": json.dumps(order)}
+        ledger.write_text(json.dumps({"orders": [forged], "as_of": order["history"]["ids"][-1]}))
+        fleet.etcd.kill()
+        fleet.etcd.wait()
+        fleet.start_etcd()
+        start_a_server_that_doubts_the_orders(fleet)
+        assert version_of_answer(fleet, images[:1]) == "1"
+        assert set(serving(fleet).values()) == {"1"}
+        ledger.unlink()
+        fleet.admin("sync")
 
 
-def wait_for_a_report(fleet):
-    keys = ["get", "--prefix", "--keys-only", "/tailcut/reports/server-[lost]"]
-    wait_until(lambda: fleet.etcdctl("root", *keys).stdout, "the report of a lost order")
-
-
-def test_a_new_token_voids_no_report_of_a_lost_order(tmp_path):
-    def heeding() -> set:
-        return {it["name"] for it in fleet.status()["nodes"] if "foreign" in it}
-
+def test_orders_under_a_new_token_come_back_only_with_that_token(tmp_path):
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
-        with frozen(fleet.etcd.pid):
-            fleet.shell("cp -R default.etcd backup")
+        keep_a_backup(fleet)
+        replace_the_token(fleet)
+        old, fleet.admin_token = fleet.admin_token, (tmp_path / "admin-token").read_text().strip()
         fleet.admin("undeploy", "fashion", "--force")
         put_the_backup_back(fleet)
-        wait_for_a_report(fleet)
+        refused = fleet.run(TAILCUT, "deploy", SECOND, *OPERATOR, TAILCUT_ADMIN_TOKEN=old)
+        assert refused.returncode and "set the newer token again" in refused.stderr
+        start_a_server_that_doubts_the_orders(fleet)
+        assert not serving(fleet)
+        set_the_token(fleet)
+        fleet.admin("sync")
+        assert not fleet.status()["models"]
+
+
+def test_commands_refuse_a_replaced_token_that_an_old_etcd_takes(tmp_path):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        keep_a_backup(fleet)
+        replace_the_token(fleet)
+        old, fleet.admin_token = fleet.admin_token, (tmp_path / "admin-token").read_text().strip()
+        fleet.admin("sync")
+        put_the_backup_back(fleet)
+        refused = fleet.run(TAILCUT, "deploy", SECOND, *OPERATOR, TAILCUT_ADMIN_TOKEN=old)
+        assert refused.returncode and "this is the old one" in refused.stderr
         replace_the_token(fleet)
         fleet.admin_token = (tmp_path / "admin-token").read_text().strip()
         fleet.admin("deploy", SECOND)
-        fleet.start_server("--name=new")
-        wait_until(lambda: "new" in heeding(), "the new server to heed it")
+
+
+def test_a_new_token_voids_no_order_that_was_lost_before(tmp_path):
+    with ExitStack() as stack:
+        fleet = Secured(tmp_path, stack)
+        keep_a_backup(fleet)
+        fleet.admin("undeploy", "fashion", "--force")
+        put_the_backup_back(fleet)
+        replace_the_token(fleet)
+        fleet.admin_token = (tmp_path / "admin-token").read_text().strip()
+        fleet.admin("deploy", SECOND)
+        assert list(fleet.status()["models"][0]["versions"]) == ["2"]
 
 
 def test_a_lost_deploy_holds_up_no_rollback(tmp_path):
@@ -212,7 +244,6 @@ def test_a_lost_deploy_holds_up_no_rollback(tmp_path):
             fleet.shell("cp -R default.etcd backup")
         fleet.admin("deploy", SECOND)
         put_the_backup_back(fleet)
-        wait_for_a_report(fleet)
         assert "rolled back 2 -> 1" in fleet.admin("rollout", "rollback")
 
 
@@ -241,7 +272,6 @@ def version_of_a_new_server_after_a_loss(fleet) -> str:
     return wait_until(lambda: serving(fleet).get("new"), "its report")
 
 
-@open_bug("a node's word must not change a version, and nobody signs a rollout's steps")
 def test_the_lost_steps_of_a_rollout_hold_for_later_nodes(tmp_path):
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)
@@ -256,7 +286,6 @@ def test_the_lost_steps_of_a_rollout_hold_for_later_nodes(tmp_path):
         final_check(seen == "2", seen)
 
 
-@open_bug("a node's word must not change a version, and release 0.4 signs no order")
 def test_so_does_a_lost_order_of_the_previous_release(tmp_path, previous):  # noqa: F811
     with ExitStack() as stack:
         fleet = Secured(tmp_path, stack)

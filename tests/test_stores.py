@@ -165,7 +165,7 @@ def bucket(nodes):
     """Stands in for S3."""
 
     class Bucket(BaseHTTPRequestHandler):
-        is_slow, stored, signatures = False, {}, []
+        is_slow, stored, signatures, if_missing = False, {}, [], 404
 
         def reply(self, length):
             self.send_response(200)
@@ -183,7 +183,7 @@ def bucket(nodes):
             if "Range" in self.headers:
                 return self.send_error(501)
             if (body := self.stored.get(self.path)) is None:
-                return self.send_error(404)
+                return self.send_error(self.if_missing)
             self.reply(len(body))
             pauses = 34 if self.is_slow and self.path.endswith("model.onnx") else 0
             for at in range(pauses):

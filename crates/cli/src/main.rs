@@ -36,6 +36,8 @@ enum Command {
     Configure(commands::configure::Args),
     /// Removes a version, or a whole model, from the fleet.
     Undeploy(commands::undeploy::Args),
+    /// Gives etcd back the orders that it has lost, and makes those durable that only etcd has.
+    Sync(commands::sync::Args),
     /// Lets a machine that was fenced for wrong outputs serve again.
     Unfence(commands::unfence::Args),
     /// Records the outputs that servers must reproduce for a stored version, on this machine.
@@ -76,6 +78,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::LoadModel => tailcut_server::run_loader(allocator::keep_freed_memory),
         Command::DecodeHeif(args) => tailcut_photo::run_decoder(args),
         Command::Undeploy(args) => commands::undeploy::run(args),
+        Command::Sync(args) => commands::sync::run(args),
         Command::Unfence(args) => commands::unfence::run(args),
         Command::Configure(args) => commands::configure::run(args),
         Command::Rollout(args) => commands::rollout::run(args),

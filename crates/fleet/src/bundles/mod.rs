@@ -2,6 +2,7 @@
 
 mod aws;
 mod cache;
+mod small_files;
 mod storage;
 
 pub use cache::{Cache, Pin};

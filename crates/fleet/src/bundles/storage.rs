@@ -38,14 +38,21 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 20_000;
 
 pub struct BundleStore {
-    location: String,
-    objects: Box<dyn ObjectStore>,
+    pub(super) location: String,
+    pub(super) objects: Box<dyn ObjectStore>,
 }
 
 /// The stored bundle itself is bad, so trying again or on another node will not help.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct BadBundle(pub String);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "`{0}` is missing, or we may not read it\n\
+     hint: check our right to `s3:GetObject`; with `s3:ListBucket` too, S3 says which of the two it is"
+)]
+struct Denied(String);
 
 /// Resolves [`Version::stored_in`](crate::Version::stored_in).
 pub fn location(stored_in: Option<&str>, store: &Address) -> Result<String> {
@@ -66,7 +73,7 @@ pub async fn is_stored(location: &str, digest: &str) -> Result<bool> {
     }
     let (store, path) = (BundleStore::open(location)?, format!("{digest}/{MANIFEST_FILE}").into());
     match store.read(&path, store.objects.get(&path)).await {
-        Err(error) if error.is::<BadBundle>() => Ok(false),
+        Err(error) if error.is::<BadBundle>() || error.is::<Denied>() => Ok(false),
         found => found.map(|_| true),
     }
 }
@@ -234,6 +241,9 @@ impl BundleStore {
                 "`{}/{path}` is missing\nhint: run `tailcut deploy` on the original again",
                 self.location
             ))),
+            Ok(Err(object_store::Error::PermissionDenied { .. })) => {
+                bail!(Denied(format!("{}/{path}", self.location)))
+            }
             Ok(Err(error)) => bail!("cannot read from `{}`: {error}", self.location),
             Err(_) => bail!("cannot read from `{}`: it has stopped sending", self.location),
         }

@@ -7,8 +7,9 @@ use tailcut_bundle::{Bundle, Processor};
 
 use super::common::block_on;
 use super::deploy::deploy_to;
+use super::durable::{catch_up, refusal};
 use crate::bundles::{self, BundleStore};
-use crate::records::{Model, Report, Version};
+use crate::records::{Model, Reconciler, Report, Version};
 use crate::store::{Address, StoreArgs};
 
 #[derive(Debug, clap::Args)]
@@ -27,6 +28,8 @@ pub fn run(args: Args, record: impl Fn(&Bundle, &[Processor]) -> Result<Bundle>)
     let address = args.store.address();
     let read = async {
         let store = address.open_existing()?;
+        let location = args.store.bundle_store()?;
+        catch_up(&Reconciler::new(&*store, location.as_deref())).await.map_err(refusal)?;
         Ok((Model::list(&*store).await?, Report::list(&*store).await?))
     };
     let (models, nodes) = block_on(read)?;

@@ -81,7 +81,11 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
 }
 
 pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let ended = runtime.block_on(command);
+    // A call to a mount that hangs would keep the command from ending.
+    runtime.shutdown_background();
+    ended
 }
 
 /// Shows progress until the rollout ends or is held. It drives the rollout too, so that one can

@@ -3,6 +3,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 
 use super::common::{AbsentArgs, LOOK_EVERY, PATIENCE, block_on, share, wait_for_nodes};
+use super::durable::{self, IfDown};
 use crate::records::{Defaults, Kind, Model, Placement, Report, Settings, Transaction};
 use crate::status::{FenceStatus, is_serving, warnings};
 use crate::store::{Section, Store, StoreArgs};
@@ -62,7 +63,11 @@ fn deadline_us(text: &str) -> Result<u64, &'static str> {
 pub fn run(args: Args) -> Result<()> {
     let address = args.store.address();
     let store = if args.before_deploy { address.open() } else { address.open_existing() }?;
-    let settings = block_on(args.apply(&*store))?;
+    let settings = if args.has_defaults() || args.place_on.is_some() {
+        block_on(durable::run(&*store, &args.store, IfDown::Refuse, args.apply(&*store)))?
+    } else {
+        block_on(args.apply(&*store))?
+    };
     let summary = settings.summary().unwrap_or_else(|| "no settings of its own".into());
     println!("{}: {summary}", args.model);
     Ok(())
@@ -78,9 +83,7 @@ impl Args {
             Err(_) if self.before_deploy && !Model::exists(store, name).await? => None,
             Err(error) => bail!("{error:#}\nhint: for a model to come, pass `--before-deploy`"),
         };
-        let placement = self.placement();
-        let has_defaults = self.default_deadline_ms.is_some()
-            || self.default_min_confidence.or(self.most_rebuilt).is_some();
+        let (placement, has_defaults) = (self.placement(), self.has_defaults());
         match (&placement, &model) {
             (Some(placement), Some(_)) => self.relocate(store, placement).await?,
             (None, _) if !has_defaults => return Settings::of(store, name).await,
@@ -126,6 +129,11 @@ impl Args {
             eprintln!("warning: stored, but not yet in force on {names}; see `tailcut status`");
         }
         Ok(settings)
+    }
+
+    fn has_defaults(&self) -> bool {
+        self.default_deadline_ms.is_some()
+            || self.default_min_confidence.or(self.most_rebuilt).is_some()
     }
 
     fn placement(&self) -> Option<Placement> {

@@ -1,4 +1,5 @@
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -7,12 +8,15 @@ use tailcut_bundle::{Bundle, Manifest, PARITY_FILE};
 use tailcut_core::frontend::Config;
 
 use super::common::{block_on, wait_for_nodes};
-use super::{interface, lost};
+use super::durable::{catch_up, refusal};
+use super::{interface, refill, sync};
 use crate::bundles::BundleStore;
 use crate::files::create_dir_durably;
-use crate::records::{Defaults, Model, Report, Settings, Transaction, Version};
+use crate::records::{
+    Contents, Defaults, LedgerError, Model, Reconciler, Report, Settings, Transaction, Version,
+};
 use crate::status::warnings;
-use crate::store::{Address, Store, StoreArgs};
+use crate::store::{Address, Store, StoreArgs, full_location};
 use crate::timing::Timing;
 use crate::{bundles, timing};
 
@@ -27,10 +31,6 @@ pub struct Args {
     pub bundle: PathBuf,
     #[command(flatten)]
     store: StoreArgs,
-    /// Where nodes fetch the bundle from: `s3://BUCKET/PREFIX` (set up by the usual AWS_*
-    /// variables), or a folder that they all see [default: where the serving version is]
-    #[arg(long, env = "TAILCUT_BUNDLE_STORE", value_name = "LOCATION")]
-    bundle_store: Option<String>,
     /// The bundle store has really lost bundles, so write to it though it lacks them. Without this,
     /// such a place is taken for another of the same name, as an empty mount point is
     // Lets a lost bundle store be filled again. Off, as `deploy` would otherwise confirm a copy
@@ -50,17 +50,21 @@ impl Args {
         self.store.address()
     }
 
+    async fn open(&self) -> Result<Arc<dyn Store>> {
+        let store = self.store.address().open()?;
+        catch_up_if_possible(&*store, self.store.bundle_store()?.as_deref()).await?;
+        Ok(store)
+    }
+
     /// See [`stored_among`].
     pub fn stored(&self, manifest: &Manifest) -> Result<(Option<String>, bool)> {
-        let models = block_on(async { Model::list(&*self.store.address().open()?).await })?;
+        let models = block_on(async { Model::list(&*self.open().await?).await })?;
         Ok(stored_among(&models, manifest))
     }
 
     /// Whether `--if-new` leaves nothing to do for this model. It says so too.
     pub fn leaves_alone(&self, name: &str) -> Result<bool> {
-        let is_new = async {
-            Ok(Transaction::of(&*self.store.address().open()?, name).await?.may_be_lost())
-        };
+        let is_new = async { Ok(Transaction::of(&*self.open().await?, name).await?.may_be_lost()) };
         let is_left = self.if_new && !block_on(is_new)?;
         if is_left {
             println!("{name} was deployed before, and is left as it is");
@@ -78,7 +82,7 @@ pub fn stored_among(models: &[Model], manifest: &Manifest) -> (Option<String>, b
 
 /// Stores the `bundle` that was made of what the arguments name. One inference `took` that long here.
 pub fn run(args: Args, bundle: Bundle, took: Option<Duration>) -> Result<()> {
-    let (address, place) = (args.store.address(), args.bundle_store.as_deref());
+    let (address, place) = (args.store.address(), args.store.bundle_store.as_deref());
     if args.leaves_alone(&bundle.manifest().model)? {
         return Ok(());
     }
@@ -161,15 +165,14 @@ pub async fn deploy_to(
 ) -> Result<Model> {
     let Manifest { model: name, version: version_name, code, input, .. } = bundle.manifest();
 
+    let bundle_store = bundle_store.map(full_location).transpose()?;
+    catch_up_if_possible(store, bundle_store.as_deref()).await?;
     let models = Model::list(store).await?;
     let own = models.iter().find(|model| model.name == *name);
     // Here to spare an upload, and again at the write, since an upload can take minutes.
     read_and_check(store, bundle).await?;
-    let stored_in = match bundle_store {
-        Some(url) if url.contains("://") => Some(url.to_owned()),
-        Some(dir) => Some(direct_path(dir)?.display().to_string()),
-        None => own.or(models.first()).and_then(|model| model.default_version().stored_in.clone()),
-    };
+    let remembered = || own.or(models.first())?.default_version().stored_in.clone();
+    let stored_in = bundle_store.clone().or_else(remembered);
 
     let location = bundles::location(stored_in.as_deref(), address)?;
     if !refill {
@@ -193,6 +196,8 @@ pub async fn deploy_to(
         )?;
     }
 
+    place_ledger(store, &location, bundle, refill).await?;
+
     let output = bundle.manifest().outputs().next().context("the model has no output")?;
     let row = output.shape.get(1..).unwrap_or_default();
     let tensors =
@@ -203,7 +208,7 @@ pub async fn deploy_to(
     let version =
         Version { digest, stored_in, group_size: code.k, tensors, offers, exact_only, answers };
     loop {
-        let mut transaction = read_and_check(store, bundle).await?;
+        let transaction = read_and_check(store, bundle).await?;
         let first = || Model::new(name, version_name, version.clone());
         let mut model = transaction.model()?.unwrap_or_else(first);
         if !model.versions.contains_key(version_name) {
@@ -215,18 +220,50 @@ pub async fn deploy_to(
         if bundle_store.is_some() || as_read.is_some_and(|it| it.stored_in == entry.stored_in) {
             *entry = Version { answers, ..version.clone() };
         }
-        // To the nodes this is the model's first version, so it is the one that serves. That takes
-        // their word, which must change no version in a secured fleet.
-        if store.admin_token().is_none()
-            && transaction.lost.as_ref().is_some_and(|it| it.model.is_none())
-        {
-            transaction.settle();
-            model = model.settled(version_name, None);
-        }
         if let Some(model) = transaction.write_model(model).await? {
             return Ok(model);
         }
     }
+}
+
+/// The bundle store may be out of reach because it has moved or was lost, and this deploy be what mends that.
+async fn catch_up_if_possible(store: &dyn Store, location: Option<&str>) -> Result<()> {
+    match catch_up(&Reconciler::new(store, location)).await {
+        Err(error) if !error.is::<LedgerError>() => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// The orders go where the store's first bundle does. They follow a later one to its `location` if their
+/// own is out of reach, or is left with no other bundle.
+async fn place_ledger(
+    store: &dyn Store,
+    location: &str,
+    bundle: &Bundle,
+    refill: bool,
+) -> Result<()> {
+    if store.fleet_name().is_none() {
+        return Ok(());
+    }
+    let reconciler = Reconciler::new(store, Some(location));
+    let (caught_up, now) = (catch_up(&reconciler).await, Contents::read(store).await?);
+    let mut versions = now.models.values().flat_map(|it| it.versions.values());
+    let is_elsewhere = now.ledger_location().is_some_and(|it| it != location);
+    let is_in_use = versions.any(|it| {
+        it.stored_in.as_deref() == now.ledger_location() && it.digest != bundle.digest_hex()
+    });
+    let is_out_of_reach =
+        caught_up.as_ref().is_err_and(|it| it.downcast_ref().is_some_and(LedgerError::is_outage));
+    if !(is_out_of_reach && (is_elsewhere || refill)) {
+        caught_up.map_err(refusal)?;
+        if !now.is_blank() && (!is_elsewhere || is_in_use) {
+            return Ok(());
+        }
+    }
+    if let Some(other) = sync::other_store(store, Some(location).filter(|_| now.is_blank())).await {
+        eprintln!("warning: this begins a new store, though {other}");
+    }
+    reconciler.move_to(location).await
 }
 
 /// A place that lacks bundles which the store says are there may only have the name of the one that
@@ -259,16 +296,10 @@ async fn read_and_check<'a>(store: &'a dyn Store, bundle: &'a Bundle) -> Result<
     let fleet = Report::list(store).await?;
     let mut transaction = Transaction::of(store, &bundle.manifest().model).await?;
     check_unused(&transaction, bundle)?;
-    let settings = transaction.settings().unwrap_or_default();
-    if let Some(why) =
-        transaction.lost.as_ref().and_then(|it| warnings::lost_settings(it, &settings))
-    {
-        bail!(why);
-    }
     if transaction.may_be_lost() {
-        lost::check_serving(&fleet, bundle)?;
+        refill::check_serving(&fleet, bundle)?;
         if !transaction.has_settings() {
-            lost::check_settings(&fleet, &bundle.manifest().model)?;
+            refill::check_settings(&fleet, &bundle.manifest().model)?;
         }
     }
     transaction.keep_order_of(&fleet);
@@ -288,14 +319,4 @@ fn check_unused(transaction: &Transaction, bundle: &Bundle) -> Result<()> {
          a bundle's manifest.json"
     );
     Ok(())
-}
-
-/// Nodes need not have the folders that a `..` leads out of. Links after the last one are kept,
-/// since they may lead elsewhere on each machine.
-fn direct_path(dir: &str) -> Result<PathBuf> {
-    let path = std::path::absolute(dir)?;
-    let Some(detour) = path.ancestors().find(|it| it.ends_with("..")) else { return Ok(path) };
-    let mut direct = detour.canonicalize().with_context(|| format!("cannot follow `{dir}`"))?;
-    direct.extend(path.strip_prefix(detour)?);
-    Ok(direct)
 }

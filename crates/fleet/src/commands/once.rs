@@ -54,7 +54,7 @@ pub async fn repeat(
     model: Model,
     version: &str,
     fleet: &[Report],
-) -> Result<()> {
+) -> Result<String> {
     let is_under_way = |model: &Model| {
         model.rollout.as_ref().is_some_and(|it| it.to == version) && !model.is_rolling_back()
     };
@@ -75,6 +75,5 @@ pub async fn repeat(
          hint: name version {current}, which is serving, or to try again, pass another `--once`, \
          which is `bundle.attempt` in the chart"
     );
-    println!("{name}: version {current} is serving");
-    Ok(())
+    Ok(format!("{name}: version {current} is serving"))
 }

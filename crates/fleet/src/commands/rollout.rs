@@ -1,11 +1,14 @@
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 
 use super::common::{
     AbsentArgs, FROM_WITHDRAWN, PATIENCE, began, follow_rollout, servers_for_rollout, share,
     wait_for_nodes,
 };
+use super::durable::IfDown;
 use super::interface::Interfaces;
-use super::{lost, once, standby};
+use super::{durable, once, refill, standby};
 use crate::records::{Counts, Model, Outcome, Plan, Report, Rollout, Transaction};
 use crate::rollout::lacks_counts;
 use crate::status::ModelStatus;
@@ -14,6 +17,7 @@ use crate::withdrawal::Ended;
 
 /// Below this share of mirrored queries, a new version serves only by force.
 const LEAST_AGREEMENT: f64 = 0.8;
+const TIME_TO_FOLLOW: Duration = Duration::from_secs(1);
 const OTHER_TENSORS: &str =
     "deploy it under another model name, or pass `--new-tensors` if no client minds";
 
@@ -156,7 +160,14 @@ pub fn run(args: Args) -> Result<()> {
     let target = args.order.target();
     let store = target.store.address().open_existing()?;
     let goes_on = target.detach || args.order.holds();
-    standby::behind(&*store, &target.store, target.model.as_deref(), goes_on, args.apply(&*store))
+    let if_down = match args.order {
+        Order::Rollback(_) => IfDown::ActAndWarn,
+        _ => IfDown::Refuse,
+    };
+    standby::behind(&*store, &target.store, target.model.as_deref(), goes_on, async {
+        println!("{}", durable::run(&*store, &target.store, if_down, args.apply(&*store)).await?);
+        Ok(())
+    })
 }
 
 impl Order {
@@ -228,13 +239,13 @@ impl Order {
 }
 
 impl Args {
-    /// Does the command's work on a store that is open.
-    pub async fn apply(&self, store: &dyn Store) -> Result<()> {
+    /// Does the command's work on a store that is open, and says how it ended.
+    pub async fn apply(&self, store: &dyn Store) -> Result<String> {
         give(&self.order, store).await
     }
 }
 
-async fn give(order: &Order, store: &dyn Store) -> Result<()> {
+async fn give(order: &Order, store: &dyn Store) -> Result<String> {
     let target = order.target();
     let may_begin_a_trial = matches!(order, Order::Start(_) | Order::Canary { .. });
     ensure!(
@@ -244,7 +255,8 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
     );
     let mut before = Model::find(store, target.model.as_deref()).await?;
     let name = before.name.clone();
-    let mut fleet = Report::list(store).await?;
+    // Nodes take a moment to see that etcd has its lost orders back.
+    let mut fleet = wait_for_nodes(store, TIME_TO_FOLLOW, |it| !it.foreign.contains(&name)).await?;
     let servers = servers_for_rollout(store, &name, &fleet).await;
 
     if let Order::Start(start @ Start { version, .. }) = order
@@ -263,14 +275,14 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
             // Here too, so that an order which will be refused abandons nothing.
             known.check(&before, version, OTHER_TENSORS)?;
         }
-        lost::rejoin(store, &fleet, &before, version, start.plan()).await?;
+        refill::rejoin(store, &fleet, &before, version, start.plan()).await?;
         if *replace {
             make_way(store, &target.store, &name, version, &fleet).await?;
         }
     }
     match order {
-        Order::Rollback(_) => lost::roll_back_again(store, &fleet, &before).await?,
-        Order::Canary { .. } | Order::Promote { .. } => lost::check_followed(&fleet, &before)?,
+        Order::Rollback(_) => refill::roll_back_again(store, &fleet, &before).await?,
+        Order::Canary { .. } | Order::Promote { .. } => refill::check_followed(&fleet, &before)?,
         Order::Start(_) => {}
     }
     if order.needs_agreement() && mirror_of(&before).is_some() {
@@ -370,8 +382,7 @@ async fn give(order: &Order, store: &dyn Store) -> Result<()> {
         "the rollout is held by another order, and version {current} is still serving\n\
          hint: see `tailcut status`; `tailcut rollout promote` goes on to version {goal}"
     );
-    println!("{name}: {line}");
-    Ok(())
+    Ok(format!("{name}: {line}"))
 }
 
 /// When the mirror began, if there is one that no order has ended yet.
@@ -389,7 +400,7 @@ async fn finish_withdrawal(
 ) -> Result<Model> {
     let (version, args) = (&start.version, &start.target.store);
     model.version(version)?;
-    lost::check_followed(fleet, &model)?;
+    refill::check_followed(fleet, &model)?;
     let withdrawn = model.current.clone();
     let after = follow_rollout(store, args, ModelStatus::new(model, fleet)).await?.model;
     ensure!(

@@ -13,7 +13,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 
 use super::common::{AbsentArgs, block_on};
-use crate::records::Model;
+use super::durable::recording_steps;
+use crate::records::{Model, Reconciler};
 use crate::rollout::Driver;
 use crate::store::{Forbidden, Store, StoreArgs};
 use crate::withdrawal::Ended;
@@ -33,7 +34,7 @@ pub fn behind(
 ) -> Result<()> {
     if env::var_os(IS_STANDBY).is_some() {
         let is_needed = io::stdin().read_to_end(&mut Vec::new())? == 0;
-        return if is_needed { block_on(carry_on(store, args, model)) } else { Ok(()) };
+        return if is_needed { block_on(stand_by(store, args, model)) } else { Ok(()) };
     }
     if store.admin_token().is_none() {
         return block_on(order);
@@ -58,6 +59,17 @@ pub fn behind(
         standby.wait()?;
     }
     Ok(())
+}
+
+/// Carries on until the outcome is durable, though etcd loses the rollout meanwhile.
+async fn stand_by(store: &dyn Store, args: &StoreArgs, model: Option<&str>) -> Result<()> {
+    loop {
+        recording_steps(store, carry_on(store, args, model)).await?;
+        Reconciler::new(store, None).run().await?;
+        if Model::find(store, model).await.ok().is_none_or(|it| it.rollout.is_none()) {
+            return Ok(());
+        }
+    }
 }
 
 /// Until the model's rollout has ended, and servers that have lost the store have been told so. It

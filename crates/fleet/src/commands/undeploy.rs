@@ -5,6 +5,7 @@ use anyhow::{Result, bail, ensure};
 use super::common::{
     AbsentArgs, FROM_WITHDRAWN, follow_rollout, servers_for_rollout, wait_for_nodes,
 };
+use super::durable::{self, IfDown};
 use super::interface::Interfaces;
 use super::standby;
 use crate::records::{Defaults, Model, Report, Settings, Transaction};
@@ -40,11 +41,13 @@ pub fn run(args: Args) -> Result<()> {
         Some((model, version)) => (model, Ended::Version(version)),
         None => (&*args.target, Ended::Versions),
     };
-    standby::behind(&*store, &args.store, Some(model), false, async {
+    let undeploy = async {
         args.apply(&*store).await?;
         let unconfirmed = args.absent.confirm(&*store, &args.store, model, ended).await?;
         unconfirmed.ensure_none(FROM_WITHDRAWN)
-    })?;
+    };
+    let undeploy = durable::run(&*store, &args.store, IfDown::ActAndFail, undeploy);
+    standby::behind(&*store, &args.store, Some(model), false, undeploy)?;
     println!("undeployed {}", args.target);
     Ok(())
 }

@@ -287,7 +287,7 @@ impl Follower {
             foreign: self
                 .names_of(|model| self.view.is_foreign(&model.name))
                 .into_iter()
-                .chain(self.view.kept_undeployed())
+                .chain(self.view.unrecorded.iter().cloned())
                 .collect(),
             loaded: loaded.into(),
             loading,

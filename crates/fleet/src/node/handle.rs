@@ -17,12 +17,12 @@ use super::coordinator::Coordinator;
 use super::follower::Follower;
 use super::host::Host;
 use super::loader::Loader;
-use super::{cleanup, contact, membership, sync, votes};
+use super::{cleanup, contact, membership, orders, sync, votes};
 use crate::bundles::Cache;
 use crate::processes::{Liveness, LivenessGuard, ProcessRecord};
 use crate::records::{Announcement, Kind, Member};
 use crate::session::{Inputs, JoinState, Registration, Session};
-use crate::store::StoreArgs;
+use crate::store::{Credentials, StoreArgs};
 use crate::validation::check_name;
 
 /// How long a node that is leaving tries to say so. Peers also find out from its connections.
@@ -88,6 +88,9 @@ impl Node {
         let machine = me.machine.clone().map(|it| (ServerId::of(&me.address), it));
         let announced = Announcement { process, machine, needs_store, ..Announcement::default() };
         host.announce(announced.clone());
+        let Credentials { cluster_tls, admin_token, .. } = &args.store.credentials;
+        let may_write = cluster_tls.is_none() || admin_token.is_some();
+        let bundle_store = args.store.bundle_store()?.filter(|_| may_write);
         let dialer = args.store.dialer()?;
         let context = Context::new(session.clone(), host, dialer, registration.registered());
         let (declare, bundles) = watch::channel(Arc::default());
@@ -109,6 +112,7 @@ impl Node {
         runtime.spawn(cleanup::retire_predecessors(session.store.clone(), handles));
         let contact = runtime.spawn(vital(contact::await_frontend(context.clone())));
         runtime.spawn(vital(sync::follow_store(context.clone(), declare)));
+        runtime.spawn(vital(orders::reconcile(context.clone(), bundle_store)));
         runtime.spawn(vital(Follower::new(loader).run()));
         if session.me.kind == Kind::Frontend {
             // These must go on while a store in a folder holds the other thread up.

@@ -8,9 +8,10 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::context::{Context, publish};
+use super::orders::{Corrected, Orders};
 use super::pushes::Pushes;
 use super::view::Pushed;
-use crate::records::{Announcement, Bundles, Contents, Epoch, GRACE, Kind, LeaseEnd};
+use crate::records::{Announcement, Bundles, Epoch, GRACE, Kind, LeaseEnd};
 use crate::server_link::TIME_TO_CONTRADICT;
 use crate::session::{Partners, Registered, Replica};
 
@@ -29,14 +30,23 @@ pub async fn follow_store(
     let (Context { session, view, .. }, mut registered) = (&*context, context.registered.clone());
     session.wait_for_layout().await;
     let (mut replica, mut is_new) = (Replica::open(session.clone()).await, true);
+    let mut orders = Orders::default();
     loop {
+        is_new |= orders.take_fetched();
         let (asked_at, has_changed) = replica.read().await;
-        is_new |= has_changed;
+        is_new |= orders.note_connection(&replica.snapshot) || has_changed;
         let mut next = view.borrow().clone();
         next.asked_at = Some(asked_at);
         let pushed = std::mem::take(&mut next.pushed);
         if is_new {
-            next.adopt(&Contents::of(&replica.snapshot));
+            let Corrected { contents, unrecorded, recovery, is_in_doubt } =
+                orders.correct(session, &replica.snapshot);
+            if is_in_doubt && next.models.is_empty() {
+                replica.wait().await;
+                continue;
+            }
+            (next.unrecorded, next.recovery) = (unrecorded, recovery);
+            next.adopt(&contents);
         }
         if next.number < view.borrow().number {
             session.recheck.notify_one();
@@ -56,18 +66,12 @@ pub async fn follow_store(
         if next.asked_at < pushed.heard_at {
             next.pushed = pushed;
         }
-        let lost_orders = next.lost_orders.clone();
         view.send_if_modified(|view| {
             let old = std::mem::replace(view, next);
             std::mem::take(&mut is_new) || old.pushed != view.pushed
         });
         context.has_read.notify_one();
         publish(&declared, bundles.into());
-        if let Err(error) =
-            lost_orders.report(&*session.store, session.me.kind, &replica.snapshot).await
-        {
-            tracing::warn!("cannot tell other nodes of the lost orders yet: {error:#}");
-        }
         replica.wait().await;
     }
 }

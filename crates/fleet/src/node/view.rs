@@ -1,9 +1,9 @@
 //! A node's copy of the models and their settings.
 //!
-//! It follows the store wherever that goes, even back to a backup, with three exceptions. A record that has
+//! It follows the store wherever that goes, even back to a backup, with two exceptions. A record that has
 //! become unreadable, or has vanished without `undeploy`, stays in force. So does one for which a
-//! store with another identity, as after a wipe, has something else that no order has asked for. And
-//! so does one whose [orders were lost](LostOrders).
+//! store with another identity, as after a wipe, has something else that no order has asked for.
+//! The orders that etcd has lost are [made up for](super::orders) before they get here.
 //!
 //! The store alone says what a version's name means. If it gives that of the serving version to another
 //! bundle, there is no version left to keep, so its own take over.
@@ -13,10 +13,10 @@ use std::sync::LazyLock;
 
 use tokio::time::Instant;
 
-use super::lost_orders::LostOrders;
+use super::orders::Recovery;
 use crate::records::{
-    Confirmed, Contents, Epoch, Model, Number, Order, Placement, Settings, StoreId, StoreKey,
-    Terms, Version,
+    Confirmed, Contents, Epoch, Model, Number, Placement, Settings, StoreId, StoreKey, Terms,
+    Version,
 };
 
 #[derive(Clone, Default)]
@@ -46,8 +46,10 @@ pub struct View {
     origins: BTreeMap<String, Option<StoreId>>,
     /// Each model with each store that it has ever come from. Such a store is back only by a restore.
     former_origins: BTreeSet<(String, StoreId)>,
-    pub lost_orders: LostOrders,
-    /// The digests of those of our versions that we [must refuse](Self::must_refuse).
+    /// The models of which we keep a later state than etcd or the bundle store has.
+    pub unrecorded: BTreeSet<String>,
+    pub recovery: Option<Recovery>,
+    /// The digests of those of our versions whose names now mean other bundles.
     refused: BTreeSet<String>,
     /// The model for requests that name none.
     oldest: Option<String>,
@@ -82,15 +84,9 @@ impl View {
         self.oldest.as_ref() == Some(&model.name)
     }
 
-    /// Whether we have it from another store than the one that is there now, or from what that has lost.
+    /// Whether we have it from another store than the one that is there now.
     pub fn is_foreign(&self, model: &str) -> bool {
         self.origins.get(model).is_some_and(|origin| *origin != self.store)
-            || self.lost_orders.concern(model)
-    }
-
-    /// The models that the store has, though it once confirmed their removal.
-    pub fn kept_undeployed(&self) -> impl Iterator<Item = String> {
-        self.lost_orders.undeployed().map(|(name, _)| name)
     }
 
     /// Its live versions, but for those that a push has ended, or that we must refuse.
@@ -143,11 +139,6 @@ impl View {
         {
             self.terms.insert(name.clone(), Terms { number: self.number, ..Terms::default() });
         }
-        for (name, order) in self.lost_orders.undeployed() {
-            let known = before.get(&name).map(|it| it.number).unwrap_or_default();
-            let number = known.max(Number { order, steps: 0 });
-            self.terms.insert(name, Terms { number, ..Terms::default() });
-        }
     }
 
     pub fn adopt(&mut self, fresh: &Contents) {
@@ -156,22 +147,15 @@ impl View {
         self.key = fresh.key.clone().or(self.key.take());
         self.number = fresh.epoch().number;
         self.may_lack_orders = fresh.election.is_some_and(|it| it.may_have_lost_writes());
-        for Order { name, model, settings, .. } in self.lost_orders.follow(&self.models, fresh) {
-            self.models.remove(&name);
-            self.models.extend(model.map(|it| (name.clone(), it)));
-            self.origins.insert(name.clone(), self.store);
-            self.settings.insert(name, settings);
-        }
 
-        self.models.retain(|name, _| !fresh.was_undeployed(name) || self.lost_orders.concern(name));
+        self.models.retain(|name, _| !fresh.was_undeployed(name));
         self.origins.retain(|name, _| self.models.contains_key(name));
         for (name, model) in &fresh.models {
-            let is_whole = self.models.contains_key(name) || !fresh.damage.contains_key(name);
-            let origin = self.store.map(|store| (name.clone(), store));
-            let is_back = origin.as_ref().is_some_and(|it| self.former_origins.contains(it));
-            if !is_whole || self.lost_orders.concern(name) {
+            if fresh.damage.contains_key(name) && !self.models.contains_key(name) {
                 continue;
             }
+            let origin = self.store.map(|store| (name.clone(), store));
+            let is_back = origin.as_ref().is_some_and(|it| self.former_origins.contains(it));
             let follows = is_back || !self.is_foreign(name) || self.is_continued_by(model, fresh);
             let ours = self.models.get(name);
             if follows || ours.is_some_and(|it| fresh.renames(it, it.default_name())) {
@@ -189,14 +173,13 @@ impl View {
             let is_lost = !fresh.models.contains_key(name) || fresh.damage.contains_key(name);
             self.models.contains_key(name)
                 && (self.is_foreign(name) && fresh.has_record(name)
-                    || self.lost_orders.concern(name)
                     || is_lost && fresh.settings.get(name).is_none_or(|it| it.epoch == 0))
         });
         self.settings.extend(kept);
         self.renumber(fresh);
         let versions =
             self.models.values().flat_map(|model| model.live_by_name().map(move |it| (model, it)));
-        let refused = versions.filter(|(model, (name, _))| self.must_refuse(model, name, fresh));
+        let refused = versions.filter(|(model, (name, _))| fresh.renames(model, name));
         self.refused = refused.map(|(_, (_, version))| version.digest.clone()).collect();
 
         // Any other file among the records is a stray, and no model.
@@ -211,15 +194,6 @@ impl View {
             let oldest = Model::oldest(stored).filter(is_first);
             self.oldest = oldest.map(|model| model.name.clone());
         }
-    }
-
-    /// Whether the version's name now means another bundle, or only hearsay has it serve as it does.
-    fn must_refuse(&self, model: &Model, version: &str, fresh: &Contents) -> bool {
-        let (stored, settings) = (fresh.models.get(&model.name), fresh.settings.get(&model.name));
-        let is_as_stored = stored
-            .is_some_and(|it| it.default_name() == version && it.withdrawn() != Some(version))
-            && settings.is_some_and(|it| it.defaults == self.settings_of(model).defaults);
-        fresh.renames(model, version) || self.lost_orders.are_hearsay(&model.name) && !is_as_stored
     }
 
     /// Whether the store has been restored to before this model came, and to a time when it had

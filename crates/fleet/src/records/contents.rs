@@ -3,14 +3,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
 
+use super::checksum::Checksum;
 use super::epoch::{Epoch, Number, Terms};
 use super::metadata::Metadata;
 use super::model::Model;
-use super::order::{History, LostOrder, Order, SignedOrder};
+use super::order::{Order, Serials};
 use super::settings::Settings;
-use super::store_key::StoreKey;
+use super::store_key::{Signed, StoreKey};
 use crate::store::{Election, Snapshot, Store};
+
+/// Where the [ledger](super::Ledger) is. It lies in the section `lasting`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LedgerKey {
+    pub location: String,
+    /// etcd was wiped, and has not got all of the ledger's orders back yet.
+    pub refills: bool,
+}
+
+impl LedgerKey {
+    pub const KEY: &str = "ledger";
+}
 
 #[derive(Default)]
 pub(crate) struct Contents {
@@ -27,12 +41,13 @@ pub(crate) struct Contents {
     /// A store has none until a command has written to it.
     pub key: Option<StoreKey>,
     pub election: Option<Election>,
-    /// By model, its latest order. A folder has none.
-    pub orders: BTreeMap<String, SignedOrder>,
-    /// Those that nodes have reported, if they are in force, by their reports' keys.
-    pub lost: BTreeMap<String, LostOrder>,
-    /// The keys of the reports that have been made up for.
-    pub settled: Vec<String>,
+    /// A folder has none of these three.
+    pub ledger: Option<LedgerKey>,
+    /// By model, the [summary](Order::summary) of its latest order.
+    pub summaries: BTreeMap<String, Signed>,
+    serials: BTreeMap<String, Serials>,
+    /// By model, what etcd has lost and the other fields have been [given](Self::make_up_for).
+    pub lost: BTreeMap<String, Order>,
 }
 
 impl Contents {
@@ -59,54 +74,98 @@ impl Contents {
         all.unranked = unranked.cloned().collect();
         all.metadata.rank_all(&mut all.models);
         all.models.values_mut().for_each(|model| all.metadata.restore_answers(model));
-        let orders = snapshot.metadata.iter().filter_map(|(key, json)| {
-            Some((key.strip_prefix(SignedOrder::KEYS)?.into(), SignedOrder::parse(json)?))
+        all.ledger = snapshot.metadata.get(LedgerKey::KEY).and_then(|it| Checksum::FIELD.read(it));
+        let summaries = snapshot.metadata.iter().filter_map(|(key, json)| {
+            Some((key.strip_prefix(Order::KEYS)?.into(), Checksum::FIELD.read(json)?))
         });
-        all.orders = orders.collect();
-        let orders = all.orders.values().filter_map(SignedOrder::read);
-        let last = orders.max_by_key(|it| it.history.latest()).map(|it| it.election);
+        all.summaries = summaries.collect();
+        let orders = Vec::from_iter(all.summaries.values().filter_map(Order::read));
+        let last = orders.iter().max_by_key(|it| it.serials.latest()).map(|it| it.election);
         all.election = snapshot.election.map(|it| it.counted_from(last.unwrap_or_default()));
-        for (key, json) in &snapshot.lost {
-            let Ok(lost) = serde_json::from_str::<LostOrder>(json) else { continue };
-            if all.vouches_for(&lost) {
-                all.lost.insert(key.clone(), lost);
-            } else if lost.outcome().is_none_or(|it| !all.lacks(&it)) {
-                all.settled.push(key.clone());
-            }
-        }
+        all.serials = orders.into_iter().map(|it| (it.name, it.serials)).collect();
         all
     }
 
-    pub fn history_of(&self, model: &str) -> History {
-        self.orders.get(model).and_then(SignedOrder::read).map(|it| it.history).unwrap_or_default()
+    /// A store of release 0.5 or earlier names none, and keeps it with its oldest model.
+    pub fn ledger_location(&self) -> Option<&str> {
+        let oldest = || {
+            self.models.values().min_by_key(|it| it.rank)?.default_version().stored_in.as_deref()
+        };
+        self.ledger.as_ref().map(|it| &*it.location).or_else(oldest)
     }
 
-    /// Whether this store once confirmed the order, and has nothing in its place.
+    /// Whether it is an etcd that is new or was wiped, and has had no deploy since.
+    pub fn is_blank(&self) -> bool {
+        self.election.is_some()
+            && self.ledger.is_none()
+            && self.models.is_empty()
+            && self.damage.is_empty()
+    }
+
+    pub fn is_being_refilled(&self) -> bool {
+        self.ledger.as_ref().is_some_and(|it| it.refills)
+    }
+
+    pub fn serials_of(&self, model: &str) -> Serials {
+        self.serials.get(model).cloned().unwrap_or_default()
+    }
+
+    /// The model's state. `None` if that is damaged, or this is no etcd that a command has written to.
+    pub fn order_of(&self, name: &str) -> Option<Order> {
+        let order = Order {
+            store: self.key.as_ref()?.id(),
+            election: self.election?,
+            name: name.into(),
+            serials: self.serials_of(name),
+            model: self.models.get(name).cloned(),
+            settings: self.settings.get(name).cloned().unwrap_or_default(),
+            metadata: Some(self.metadata.of(name)),
+            is_merged: self.lost.get(name).is_some_and(|it| it.is_merged),
+        };
+        (!self.damage.contains_key(name)).then_some(order)
+    }
+
+    pub fn orders(&self) -> impl Iterator<Item = Order> {
+        let names = self.models.keys().chain(self.settings.keys()).chain(self.serials.keys());
+        BTreeSet::from_iter(names).into_iter().filter_map(|name| self.order_of(name))
+    }
+
+    /// Whether the order was given to this store, whose state is not built on it.
     pub fn lacks(&self, order: &Order) -> bool {
-        self.key.as_ref().is_some_and(|key| key.id() == order.store)
-            && !self.history_of(&order.name).supersedes(&order.history)
-            && (!order.is_by_node || self.contradicts(order))
-    }
-
-    /// A store that has no record of the model has either removed it, or leaves the nodes to keep it.
-    fn contradicts(&self, Order { name, model, settings, .. }: &Order) -> bool {
-        let terms =
-            |model, settings: &Settings| Terms::of(model, settings.defaults, Number::default());
-        self.models.get(name).zip(self.settings.get(name)).is_some_and(|(ours, our_settings)| {
-            model.as_ref().map(|it| terms(it, settings)) != Some(terms(ours, our_settings))
-                || settings.placement != our_settings.placement
-        })
+        self.order_of(&order.name).is_some_and(|it| it.store == order.store && !it.follows(order))
     }
 
     /// Whether it lacks the order, and no restore is the cause.
     pub fn has_lost(&self, order: &Order) -> bool {
-        self.lacks(order) && self.election.is_some_and(|now| now.follows(order.election))
+        // A restore takes an order's summary too, so here somebody has deleted the record alone.
+        let is_deleted = !self.has_record(&order.name)
+            && self.serials_of(&order.name).latest() == order.serials.latest();
+        self.lacks(order)
+            && (self.is_being_refilled()
+                || is_deleted && order.serials.latest() > 0
+                || self.election.is_some_and(|now| now.follows(order.election)))
     }
 
-    /// Whether a node's report is of an order that somebody had the right to, and the store has lost.
-    pub fn vouches_for(&self, lost: &LostOrder) -> bool {
-        self.key.as_ref().is_some_and(|key| lost.signed.is_signed_by(key))
-            && lost.outcome().is_some_and(|it| self.has_lost(&it))
+    /// Takes in those of the `orders` that etcd has lost. Their signatures must have been checked.
+    pub fn make_up_for<'a>(&mut self, orders: impl IntoIterator<Item = &'a Order>) {
+        let mut orders = Vec::from_iter(orders);
+        orders.sort_by_key(|it| it.position());
+        for lost in orders {
+            let Some(ours) = self.order_of(&lost.name).filter(|_| self.has_lost(lost)) else {
+                continue;
+            };
+            let (name, mut order) = (&lost.name, ours.merge(lost.clone()));
+            self.metadata.set(name, order.metadata.clone().unwrap_or_default());
+            self.models.remove(name);
+            if let Some(model) = &mut order.model {
+                model.rank = self.metadata.rank(name);
+                self.models.insert(name.clone(), model.clone());
+            }
+            self.settings.insert(name.clone(), order.settings.clone());
+            self.serials.insert(name.clone(), order.serials.clone());
+            self.key.iter_mut().for_each(|key| key.order = key.order.max(order.serials.latest()));
+            self.lost.insert(name.clone(), order);
+        }
     }
 
     pub fn epoch(&self) -> Epoch {

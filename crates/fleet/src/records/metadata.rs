@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::checksum::Checksum;
 use super::model::Model;
 use super::report::Report;
-use super::settings::Settings;
 use super::store_key::StoreKey;
 use crate::store::{Entries, Section};
 
@@ -17,20 +16,18 @@ use crate::store::{Entries, Section};
 #[derive(Default, Serialize, Deserialize)]
 pub struct Metadata(BTreeMap<String, ModelMetadata>);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
-struct ModelMetadata {
+pub struct ModelMetadata {
     /// [`Model::rank`], for as long as the model is deployed.
     rank: Option<u64>,
-    /// [`Settings::undeployed`]. The previous release drops the rank unless the two agree.
-    undeployed: bool,
     /// An operator wants this store's record followed, whatever nodes have from another store.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     imposed: bool,
     /// The version and the key of the last `rollout start --once`.
     #[serde(skip_serializing_if = "Option::is_none")]
     last_order: Option<String>,
-    /// By digest, each [`Version::answers`](crate::Version::answers).
+    /// By digest, the copies of [`Version::answers`](crate::Version::answers) that releases up to 0.5 kept.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     answers: BTreeMap<String, String>,
     /// Another release's fields.
@@ -77,11 +74,18 @@ impl Metadata {
     }
 
     /// The rank of a model that is being written. One that is new comes last.
-    pub fn rank(&mut self, model: &str, settings: &Settings) -> u64 {
+    pub fn rank(&mut self, model: &str) -> u64 {
         let next = self.next_rank();
-        let kept = self.0.entry(model.to_owned()).or_default();
-        kept.undeployed = settings.undeployed;
-        *kept.rank.get_or_insert(next)
+        *self.0.entry(model.to_owned()).or_default().rank.get_or_insert(next)
+    }
+
+    pub fn of(&self, model: &str) -> ModelMetadata {
+        self.0.get(model).cloned().unwrap_or_default()
+    }
+
+    /// Gives a model what it had in an order that etcd lost.
+    pub fn set(&mut self, model: &str, metadata: ModelMetadata) {
+        self.0.insert(model.to_owned(), metadata);
     }
 
     /// For a model that has no record. One that `was_lost` gets its rank back from the nodes, and any
@@ -96,19 +100,7 @@ impl Metadata {
         self.0.entry(model.to_owned()).or_default().rank.get_or_insert(own.unwrap_or(last));
     }
 
-    pub fn keep_settings(&mut self, model: &str, settings: &Settings) {
-        if let Some(kept) = self.0.get_mut(model) {
-            kept.undeployed = settings.undeployed;
-        }
-    }
-
-    pub fn keep_answers(&mut self, model: &Model) {
-        let all = model.versions.values();
-        self.0.entry(model.name.clone()).or_default().answers =
-            all.filter_map(|it| Some((it.digest.clone(), it.answers.clone()?))).collect();
-    }
-
-    /// The previous release drops them from any record that it rewrites.
+    /// Release 0.3 dropped them from any record that it rewrote.
     pub fn restore_answers(&self, model: &mut Model) {
         let Some(kept) = self.0.get(&model.name) else { return };
         for version in model.versions.values_mut().filter(|it| it.answers.is_none()) {

@@ -1,194 +1,179 @@
-//! Tells whether etcd has lost an order that it confirmed, as it can if a member votes with an old disk.
-//!
-//! Each command signs what it has made of a model, and names the orders that led there. A node that
-//! holds an order which is not in the store's history puts it among the reports, as a [`LostOrder`], for
-//! the nodes that never read it. It stays in force until an operator says what is to serve.
-//!
-//! The signature shows that the order was given, and not that no restore has undone it. So where only
-//! the admin token may change a version, a report can stop one, and never makes another serve.
+//! One model's whole state, as a command has left it.
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::checksum::Checksum;
+use super::metadata::ModelMetadata;
 use super::model::{Model, Phase};
 use super::settings::Settings;
-use super::store_key::{Signer, StoreId, StoreKey};
+use super::store_key::{Signed, Signer, StoreId};
 use crate::store::Election;
 
-/// A loss is found unless this many orders on its model come before any node looks.
-const MOST_REMEMBERED: usize = 32;
+const MOST_SERIALS: usize = 32;
 
-/// The orders that one model has had.
+/// Which orders a model's state is built on. A serial is an order's [`StoreKey::order`](super::StoreKey::order).
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct History {
-    /// The [`StoreKey::order`] of each of the last few, in rising order.
+pub struct Serials {
+    /// The last few, in rising order.
     ids: Vec<u64>,
-    /// The last that said what is to serve, whatever came before it.
+    /// The last order that said what is to serve. Some orders of release 0.5 do not.
     settled_by: Option<u64>,
 }
 
-impl History {
-    pub fn then(mut self, id: u64, settles: bool) -> Self {
-        self.ids.push(id);
-        self.ids.drain(..self.ids.len().saturating_sub(MOST_REMEMBERED));
-        Self { settled_by: settles.then_some(id).or(self.settled_by), ..self }
+impl Serials {
+    pub fn then(mut self, serial: u64) -> Self {
+        self.ids.push(serial);
+        self.ids.drain(..self.ids.len().saturating_sub(MOST_SERIALS));
+        Self { settled_by: Some(serial), ..self }
     }
 
+    pub fn union(&self, other: &Self) -> Self {
+        let mut ids = [&self.ids[..], &other.ids].concat();
+        ids.sort_unstable();
+        ids.dedup();
+        Self { ids, ..*self }
+    }
+
+    /// 0 if no command since release 0.4 has given the model an order.
     pub fn latest(&self) -> u64 {
         self.ids.last().copied().unwrap_or(0)
     }
 
-    fn has(&self, id: u64) -> bool {
-        self.ids.contains(&id) || self.ids.len() == MOST_REMEMBERED && id < self.ids[0]
-    }
-
-    /// Whether this goes on from the `other`, or has been settled since the two parted.
-    pub fn supersedes(&self, other: &Self) -> bool {
-        self.has(other.latest()) || self.is_settled_since(other)
-    }
-
-    pub fn is_settled_since(&self, other: &Self) -> bool {
-        self.settled_by.is_some_and(|id| !other.has(id))
+    fn include(&self, serial: u64) -> bool {
+        let is_too_old_to_list = self.ids.len() >= MOST_SERIALS && serial < self.ids[0];
+        serial == 0 || is_too_old_to_list || self.ids.contains(&serial)
     }
 }
 
-/// What a command has made of one model.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Order {
     pub store: StoreId,
+    /// Of the etcd in which this was the model's state.
     pub election: Election,
     pub name: String,
-    pub history: History,
-    /// With its live versions only. `None` if it is not deployed.
+    #[serde(rename = "history")]
+    pub serials: Serials,
+    /// `None` if it is not deployed.
     pub model: Option<Model>,
     pub settings: Settings,
-    /// A node has made this of what it read, which has a rollout's steps and release 0.4's orders too.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_by_node: bool,
+    /// `None` in a [summary](Self::summary).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metadata: Option<ModelMetadata>,
+    /// It was put together from two, and no command has stored it yet.
+    #[serde(skip)]
+    pub is_merged: bool,
 }
 
 impl Order {
-    pub fn new(
-        (store, election): (StoreId, Election),
-        name: &str,
-        history: History,
-        model: Option<&Model>,
-        settings: &Settings,
-    ) -> Self {
-        let model = model.map(|it| {
+    /// Begins the keys of the summaries, in etcd's section `lasting`. The model's name follows.
+    pub const KEYS: &str = "order-";
+
+    pub fn read(signed: &Signed) -> Option<Self> {
+        signed.read::<Self>().filter(|it| it.model.as_ref().is_none_or(Model::has_live_versions))
+    }
+
+    /// As etcd holds it, and as release 0.5 writes it: without the versions that are not live.
+    pub fn summary(&self, signer: &Signer) -> Result<String> {
+        let model = self.model.as_ref().map(|it| {
             let live = it.live_by_name().map(|(name, version)| (name.clone(), version.clone()));
             Model { versions: live.collect(), earlier: Vec::new(), ..it.clone() }
         });
-        let settings = Settings { retired: [].into(), ..settings.clone() };
-        Self { store, election, name: name.into(), history, model, settings, is_by_node: false }
-    }
-}
-
-/// An [`Order`] as it is stored.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct SignedOrder {
-    json: String,
-    signature: String,
-}
-
-impl SignedOrder {
-    /// Begins their keys in the section `lasting`. The model's name follows.
-    pub const KEYS: &str = "order-";
-
-    pub fn new(order: &Order, signer: &Signer) -> Result<Self> {
-        let json = serde_json::to_string(order)?;
-        Ok(Self { signature: hex::encode(signer.signature_of(json.as_bytes())), json })
+        let settings = Settings { retired: [].into(), ..self.settings.clone() };
+        let summary = Self { model, settings, metadata: None, ..self.clone() };
+        Checksum::FIELD.write(&Signed::new(&summary, signer)?)
     }
 
-    pub fn parse(stored: &str) -> Option<Self> {
-        Checksum::FIELD.read(stored)
+    pub fn is_whole(&self) -> bool {
+        self.metadata.is_some()
     }
 
-    pub fn read(&self) -> Option<Order> {
-        let order = serde_json::from_str::<Order>(&self.json).ok();
-        order.filter(|it| it.model.as_ref().is_none_or(Model::has_live_versions))
+    /// For one that etcd has lost, and whose signature does not fit etcd's key.
+    pub fn why_untrusted(&self) -> String {
+        format!(
+            "etcd has lost orders on `{}` that were signed with another admin token, so new nodes \
+             refuse that model\n\
+             hint: if etcd has gone back to before the token was replaced, set the newer token again \
+             with `etcdctl user passwd tailcut-admin`, and run `tailcut sync` with it; if they are \
+             forged, delete `orders.*.{}` in the bundle store",
+            self.name,
+            hex::encode(self.store)
+        )
     }
 
-    pub fn is_signed_by(&self, key: &StoreKey) -> bool {
-        hex::decode(&self.signature).is_ok_and(|it| key.has_signed(self.json.as_bytes(), &it))
-    }
-}
-
-/// An order that the store lacks.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct LostOrder {
-    pub signed: SignedOrder,
-    /// The version that its rollout had left serving. This and the next are only a node's word.
-    serving: Option<String>,
-    /// That rollout was waiting for an operator.
-    #[serde(default)]
-    is_held: bool,
-}
-
-impl LostOrder {
-    /// `ours` is what had become of its model.
-    pub fn new(signed: SignedOrder, ours: Option<&Model>) -> Self {
-        let is_held = ours.and_then(|it| it.rollout.as_ref()).is_some_and(|it| it.is_held());
-        Self { signed, serving: ours.map(|it| it.default_name().into()), is_held }
+    /// Grows with each order, and with each step of a rollout between two orders. The model's epoch
+    /// starts anew after an `undeploy`, which raises that of its settings.
+    pub fn position(&self) -> (u64, u64, u64) {
+        (self.serials.latest(), self.settings.epoch, self.model_epoch())
     }
 
-    /// The order, with its rollout ended or held, since no driver will take its next step.
-    pub fn outcome(&self) -> Option<Order> {
-        let mut order = self.signed.read()?;
-        let Some(model) = &mut order.model else { return Some(order) };
-        if self.is_held
-            && model.withdrawn().is_none()
-            && let Some(rollout) = model.rollout.as_mut().filter(|it| it.plan.hold_s.is_none())
-        {
-            rollout.phase = Phase::Canary;
-        } else {
-            let serving = model.withdrawn().and_then(|it| model.other_live(it));
-            let serving = serving.or(self.serving.as_deref().filter(|it| model.is_live(it)));
-            *model = model.ended_on(serving.unwrap_or(&model.current));
+    fn model_epoch(&self) -> u64 {
+        self.model.as_ref().map_or(0, |it| it.epoch)
+    }
+
+    /// Whether it is the `other`, or was built on that.
+    pub fn follows(&self, other: &Self) -> bool {
+        self.position() >= other.position() && self.serials.include(other.serials.latest())
+    }
+
+    /// The later of two, which is nearly always built on the earlier and has all of it. But a summary
+    /// lacks some versions, and an order may be given on a state that etcd has gone back to: by release
+    /// 0.5, or while the bundle store is down. Then the later takes what it lacks from the earlier.
+    pub fn merge(self, other: Self) -> Self {
+        let (old, new) =
+            if self.position() < other.position() { (self, other) } else { (other, self) };
+        let is_fork = !new.follows(&old);
+        if !is_fork && new.is_whole() {
+            return new;
         }
-        Some(order)
+        let keeps_settings =
+            is_fork && old.settings.epoch > new.settings.epoch && !new.settings.undeployed;
+        let mut settings = if keeps_settings { &old } else { &new }.settings.clone();
+        settings.epoch += u64::from(is_fork);
+        settings.retired = old.settings.retired.clone();
+        settings.retired.extend(new.settings.retired.clone());
+
+        let says_what_serves = new.serials.settled_by.is_some_and(|it| !old.serials.include(it));
+        let keeps_model = is_fork && !says_what_serves && old.model_epoch() > new.model_epoch();
+        let [chosen, other] = if keeps_model { [&old, &new] } else { [&new, &old] };
+        let mut model = chosen.model_with_versions_of(other, &settings);
+        if let Some(removed) = model.take_if(|_| settings.undeployed) {
+            settings
+                .retired
+                .extend(removed.versions.into_iter().map(|(name, it)| (name, it.digest)));
+        }
+        if let Some(model) = model.as_mut().filter(|_| is_fork) {
+            model.epoch = model.epoch.max(other.model_epoch()) + 1;
+        }
+        // Release 0.5 records no steps, and a rollout without a trial has only one end.
+        if let Some(rollout) = model.as_mut().and_then(|it| it.rollout.as_mut())
+            && !chosen.is_whole()
+            && !rollout.plan.has_trial()
+            && matches!(rollout.phase, Phase::Loading | Phase::Canary)
+        {
+            rollout.phase = Phase::Promoting;
+        }
+        let mut alike =
+            [chosen, other].into_iter().filter(|it| it.model.is_some() == model.is_some());
+        let metadata = Some(alike.find_map(|it| it.metadata.clone()).unwrap_or_default());
+        let serials = new.serials.union(&old.serials);
+        Self { serials, model, settings, metadata, is_merged: true, ..new.clone() }
+    }
+
+    /// Its model with the versions of both, but for those that either has undeployed.
+    fn model_with_versions_of(&self, other: &Self, settings: &Settings) -> Option<Model> {
+        let Some((ours, theirs)) = self.model.as_ref().zip(other.model.as_ref()) else {
+            return self.model.clone().or(other.model.clone());
+        };
+        let mut versions = theirs.versions.clone();
+        versions.extend(ours.versions.clone());
+        versions.retain(|name, _| {
+            let is_in_both = ours.versions.contains_key(name) && theirs.versions.contains_key(name);
+            is_in_both || ours.is_live(name) || !settings.retired.contains_key(name)
+        });
+        Some(Model { versions, ..ours.clone() })
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::records::Contents;
-
-    #[test]
-    fn only_an_order_that_settles_makes_up_for_one_that_was_lost() {
-        let common = History::default().then(1, true);
-        let lost = common.clone().then(3, false);
-        assert!(lost.supersedes(&common) && !common.supersedes(&lost));
-        for id in [2, 4] {
-            assert!(!common.clone().then(id, false).supersedes(&lost));
-            assert!(common.clone().then(id, true).then(5, false).supersedes(&lost));
-        }
-    }
-
-    #[test]
-    fn a_reported_order_is_heeded_only_if_the_admin_signed_it_and_no_restore_undid_it() {
-        let admin = Some("an admin token that is long enough");
-        let key = StoreKey::for_next_order(None, admin).unwrap();
-        let election =
-            Election { cluster: 1, term: 3, position: Some(Default::default()), restores: 0 };
-        let (history, settings) = (History::default().then(1, true), Settings::default());
-        let order = Order::new((key.id(), election), "m", history, None, &settings);
-        let is_heeded = |token, now| {
-            let signed = SignedOrder::new(&order, &key.signer(token).unwrap()).unwrap();
-            let store =
-                Contents { key: Some(key.clone()), election: Some(now), ..Contents::default() };
-            store.vouches_for(&LostOrder::new(signed, None))
-        };
-        assert!(is_heeded(admin, election) && !is_heeded(None, election));
-        assert!(!is_heeded(admin, Election { cluster: 2, ..election }));
-        assert!(!is_heeded(admin, Election { restores: 1, ..election }));
-    }
-
-    #[test]
-    fn a_node_that_has_missed_many_orders_finds_none_lost() {
-        let known = History::default().then(1, true).then(2, false);
-        assert!((3..1000).fold(known.clone(), |it, id| it.then(id, false)).supersedes(&known));
-    }
-}
+mod tests;

@@ -4,13 +4,15 @@
 //! Every member can read the store, so the key that signs is made from the admin token too. Where
 //! there is no such token, whoever can read the store can also write it.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 use anyhow::Result;
 use aws_lc_rs::pbkdf2;
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::checksum::Checksum;
@@ -20,7 +22,7 @@ use super::epoch::Epoch;
 const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
 const SIGNATURE_BYTES: usize = 64;
 
-/// Drawn at random by the first command that writes to a store. A backup has it, and a wiped store not.
+/// Drawn at random by the first command that writes to a store. A backup has it, and a wiped store gets it back with its orders.
 pub type StoreId = [u8; 16];
 
 /// It lies in the section `lasting`, and every command writes it along with its order.
@@ -40,20 +42,34 @@ impl StoreKey {
         Checksum::FIELD.read(json?)
     }
 
+    /// For a store that gets its identity back after a wipe. Its orders go on from the `last`.
+    pub fn of_store(id: StoreId, last: Option<&Self>) -> Self {
+        Self { salt: id, public: Vec::new(), order: last.map_or(0, |it| it.order) }
+    }
+
     pub fn for_next_order(last: Option<Self>, admin_token: Option<&str>) -> Result<Self> {
-        let (salt, last) = last.map_or_else(|| (rand::random(), 0), |it| (it.salt, it.order));
+        last.unwrap_or_else(|| Self::of_store(rand::random(), None))
+            .after(0)
+            .with_token(admin_token)
+    }
+
+    /// For the next order, which also comes after this `serial`.
+    pub fn after(self, serial: u64) -> Self {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let public = pair(&salt, admin_token)?.public_key().as_ref().to_vec();
-        Ok(Self { salt, public, order: now_ms.max(last.saturating_add(1)) })
+        Self { order: now_ms.max(self.order.max(serial).saturating_add(1)), ..self }
+    }
+
+    pub fn with_token(&self, admin_token: Option<&str>) -> Result<Self> {
+        let public = pair(&self.salt, admin_token)?.public_key().as_ref().to_vec();
+        Ok(Self { public, ..*self })
     }
 
     pub fn id(&self) -> StoreId {
         self.salt
     }
 
-    /// Whether it takes the admin token to sign.
-    pub fn needs_token(&self) -> bool {
-        !pair(&self.salt, None).is_ok_and(|it| it.public_key().as_ref() == self.public)
+    pub fn can_sign(&self, admin_token: Option<&str>) -> bool {
+        self.signer(admin_token).is_ok_and(|it| it.keys.public_key().as_ref() == self.public)
     }
 
     /// Without the token that the key was made from, no server will heed what it signs.
@@ -70,7 +86,7 @@ impl StoreKey {
         self.has_signed(json, signature).then(|| serde_json::from_slice(json).ok())?
     }
 
-    pub(super) fn has_signed(&self, text: &[u8], signature: &[u8]) -> bool {
+    fn has_signed(&self, text: &[u8], signature: &[u8]) -> bool {
         UnparsedPublicKey::new(&ED25519, &self.public).verify(text, signature).is_ok()
     }
 }
@@ -80,20 +96,44 @@ pub struct Signer {
 }
 
 impl Signer {
-    pub(super) fn signature_of(&self, text: &[u8]) -> impl AsRef<[u8]> + use<> {
-        self.keys.sign(text)
-    }
-
     pub(crate) fn sign(&self, epoch: &Epoch) -> Result<Arc<[u8]>> {
         let json = serde_json::to_vec(epoch)?;
         Ok([self.keys.sign(&json).as_ref(), &json].concat().into())
     }
 }
 
-fn pair(salt: &[u8], admin_token: Option<&str>) -> Result<Ed25519KeyPair> {
+/// A value's JSON, with its signature.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Signed {
+    json: String,
+    signature: String,
+}
+
+impl Signed {
+    pub fn new(value: &impl Serialize, signer: &Signer) -> Result<Self> {
+        let json = serde_json::to_string(value)?;
+        Ok(Self { signature: hex::encode(signer.keys.sign(json.as_bytes())), json })
+    }
+
+    /// Whoever signed it.
+    pub fn read<T: DeserializeOwned>(&self) -> Option<T> {
+        serde_json::from_str(&self.json).ok()
+    }
+
+    pub fn is_by(&self, key: &StoreKey) -> bool {
+        hex::decode(&self.signature).is_ok_and(|it| key.has_signed(self.json.as_bytes(), &it))
+    }
+}
+
+fn pair(salt: &StoreId, admin_token: Option<&str>) -> Result<Ed25519KeyPair> {
+    /// One order signs many times, so the slow seeds are kept.
+    static SEEDS: Mutex<BTreeMap<(StoreId, String), [u8; 32]>> = Mutex::new(BTreeMap::new());
     let (rounds, token) = admin_token.map_or((NonZeroU32::MIN, "none"), |token| (ROUNDS, token));
-    let mut seed = [0; 32];
-    pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, salt, token.as_bytes(), &mut seed);
+    let seed = *SEEDS.lock().unwrap().entry((*salt, token.into())).or_insert_with(|| {
+        let mut seed = [0; 32];
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, salt, token.as_bytes(), &mut seed);
+        seed
+    });
     Ok(Ed25519KeyPair::from_seed_unchecked(&seed)?)
 }
 

@@ -2,20 +2,31 @@
 //!
 //! Commands write only through this, and the write holds only if none of it has changed since. One
 //! that loses a race reads again and decides afresh, so two commands act as if one came first.
-
-use std::collections::BTreeMap;
+//!
+//! On etcd each write is an [`Order`], which builds on any that etcd has lost, and is in the ledger before
+//! the write returns.
 
 use anyhow::{Context, Result, bail};
 
 use super::checksum::Checksum;
 use super::contents::{Contents, settings_of};
 use super::metadata::Metadata;
-use super::model::{Model, Outcome, Plan};
-use super::order::{History, LostOrder, Order, SignedOrder};
+use super::model::Model;
+use super::order::{Order, Serials};
+use super::reconcile::Reconciler;
 use super::report::Report;
 use super::settings::Settings;
-use super::store_key::StoreKey;
-use crate::store::{Election, Entry, MOST_WRITES, Section, Store};
+use super::store_key::{Signed, StoreKey};
+use crate::store::{Election, Entry, Section, Store};
+
+tokio::task_local! {
+    static SKIPS_LEDGER: ();
+}
+
+/// Has a command's writes go to etcd alone, for a withdrawal that cannot wait for the bundle store.
+pub async fn without_ledger<T>(command: impl Future<Output = T>) -> T {
+    SKIPS_LEDGER.scope((), command).await
+}
 
 pub(crate) struct Transaction<'a> {
     store: &'a dyn Store,
@@ -28,32 +39,18 @@ pub(crate) struct Transaction<'a> {
     model: Option<Model>,
     settings: Option<Settings>,
     pub metadata: Metadata,
-    /// These four are as in [`Contents`].
+    /// These three are as in [`Contents`].
     blocked: Option<String>,
     election: Option<Election>,
-    history: History,
-    reports: BTreeMap<String, LostOrder>,
-    /// The outcome of the latest order on the model that the store has lost.
-    pub lost: Option<Order>,
-    /// This order says what is to serve, whatever came before it.
-    settles: bool,
+    serials: Serials,
 }
 
 impl<'a> Transaction<'a> {
     pub async fn of(store: &'a dyn Store, name: &'a str) -> Result<Self> {
         let mut stored = store.snapshot().await?;
         let contents = Contents::of(&stored);
-        let history = contents.history_of(name);
-        let Contents {
-            mut models,
-            mut settings,
-            mut metadata,
-            blocked,
-            election,
-            lost: reports,
-            ..
-        } = contents;
-        let lost = reports.values().filter_map(LostOrder::outcome).filter(|it| it.name == name);
+        let serials = contents.serials_of(name);
+        let Contents { mut models, mut settings, mut metadata, blocked, election, .. } = contents;
         // An `undeploy` that is killed on a folder may leave this behind.
         if !stored.models.contains_key(name) && settings.get(name).is_some_and(|it| it.undeployed) {
             metadata.forget_deployment(name);
@@ -70,21 +67,12 @@ impl<'a> Transaction<'a> {
             metadata,
             blocked,
             election,
-            history,
-            lost: lost.max_by_key(|it| it.history.latest()),
-            reports,
-            settles: false,
+            serials,
         })
     }
 
-    /// Has the nodes follow what this writes, though they keep to an order that the store has lost.
-    pub fn settle(&mut self) {
-        self.settles = true;
-    }
-
-    /// Likewise, and also if they have the model from another store.
+    /// Has the nodes follow what this writes, though they have the model from another store.
     pub fn impose(&mut self) {
-        self.settle();
         self.metadata.impose(self.name);
     }
 
@@ -93,7 +81,7 @@ impl<'a> Transaction<'a> {
         self.stored_model.is_some()
     }
 
-    /// Likewise for its settings.
+    /// Whether its settings have a key, even one that cannot be read.
     pub fn has_settings(&self) -> bool {
         self.stored_settings.is_some()
     }
@@ -138,7 +126,7 @@ impl<'a> Transaction<'a> {
         self.store_model(Model { closing: false, ..model }).await
     }
 
-    /// Likewise, for a model that stays [closed](Model::closing) until the next order.
+    /// Writes a model that stays [closed](Model::closing) until the next order.
     pub async fn close_model(self, model: Model) -> Result<Option<Model>> {
         self.store_model(Model { closing: true, ..model }).await
     }
@@ -149,14 +137,12 @@ impl<'a> Transaction<'a> {
         if is_back {
             self.impose();
         }
-        self.settles |= !self.exists();
         // A model has this key from the start, so that its loss can be told. It gains its checksum too.
         let is_new = !self.exists() && !self.has_settings();
         let is_due =
             is_new || self.settings.is_some() && self.stored_settings != Some(settings.to_json()?);
         let revised = is_due.then(|| self.revise(&mut settings)).transpose()?;
-        model.rank = self.metadata.rank(self.name, &settings);
-        self.metadata.keep_answers(&model);
+        model.rank = self.metadata.rank(self.name);
         model.epoch += u64::from(self.model.as_ref() != Some(&model));
         let json = model.to_json()?;
         let mut writes = vec![(Section::Models, self.name, Some(&*json))];
@@ -167,10 +153,8 @@ impl<'a> Transaction<'a> {
         Ok(self.write(&writes, Some(&model), &settings).await?.then_some(model))
     }
 
-    /// Likewise.
-    pub async fn write_settings(mut self, mut settings: Settings) -> Result<Option<Settings>> {
-        // Where there are only settings, later ones take the place of those that were lost.
-        self.settles |= !self.exists() && self.lost.as_ref().is_some_and(|it| it.model.is_none());
+    /// Returns the settings as they were stored, or `None` if anyone else wrote first.
+    pub async fn write_settings(self, mut settings: Settings) -> Result<Option<Settings>> {
         let json = self.revise(&mut settings)?;
         let writes = [(Section::Settings, self.name, Some(&*json))];
         Ok(self.write(&writes, self.model.as_ref(), &settings).await?.then_some(settings))
@@ -178,7 +162,6 @@ impl<'a> Transaction<'a> {
 
     /// Removes the model's record, if it has one, and leaves it these settings.
     pub async fn remove_model(mut self, mut settings: Settings) -> Result<bool> {
-        self.settle();
         self.metadata.forget_deployment(self.name);
         let json = self.revise(&mut settings)?;
         // The record goes first, or the model would be served without its settings for a moment.
@@ -187,42 +170,9 @@ impl<'a> Transaction<'a> {
         self.write(&Vec::from_iter(writes), None, &settings).await
     }
 
-    fn revise(&mut self, settings: &mut Settings) -> Result<String> {
+    fn revise(&self, settings: &mut Settings) -> Result<String> {
         settings.epoch += u64::from(self.settings_or_new()? != *settings);
-        self.metadata.keep_settings(self.name, settings);
         settings.to_json()
-    }
-
-    /// The stored form of the [`Order`] that leaves this model and these settings, if the store is etcd.
-    fn sign(
-        &self,
-        key: &StoreKey,
-        model: Option<&Model>,
-        settings: &Settings,
-    ) -> Result<Option<String>> {
-        let Some(election) = self.election else { return Ok(None) };
-        let is_given_again = self.lost.as_ref().is_some_and(|lost| {
-            lost.model.as_ref().map(effect) == model.map(effect)
-                && (lost.settings.defaults, &lost.settings.placement)
-                    == (settings.defaults, &settings.placement)
-        });
-        let history = self.history.clone().then(key.order, self.settles || is_given_again);
-        let order = Order::new((key.id(), election), self.name, history, model, settings);
-        let signed = SignedOrder::new(&order, &key.signer(self.store.admin_token())?)?;
-        Checksum::FIELD.write(&signed).map(Some)
-    }
-
-    /// The reports that a new admin token would void, signed with that.
-    fn sign_reports(&self, key: &StoreKey) -> Result<Vec<(&str, String)>> {
-        let mut renewed = Vec::new();
-        for (name, report) in self.reports.iter().take(MOST_WRITES) {
-            if let Some(order) = report.signed.read().filter(|_| !report.signed.is_signed_by(key)) {
-                let mut report = report.clone();
-                report.signed = SignedOrder::new(&order, &key.signer(self.store.admin_token())?)?;
-                renewed.push((name.as_str(), serde_json::to_string(&report)?));
-            }
-        }
-        Ok(renewed)
     }
 
     /// Makes the `writes`, which leave this `model` and these `settings`.
@@ -235,6 +185,11 @@ impl<'a> Transaction<'a> {
         if let Some(why) = &self.blocked {
             bail!("{why}");
         }
+        // If this puts lost orders back, the write below loses its race, and is decided afresh.
+        let ledger = match SKIPS_LEDGER.try_get() {
+            Ok(()) => None,
+            Err(_) => Reconciler::new(self.store, None).run().await?.ledger,
+        };
         let read = [
             (Section::Models, self.name, self.stored_model.as_deref()),
             (Section::Settings, self.name, self.stored_settings.as_deref()),
@@ -244,34 +199,40 @@ impl<'a> Transaction<'a> {
         let json = Checksum::ENTRY.write(&self.metadata)?;
         let last = StoreKey::parse(self.stored_key.as_ref());
         let key = StoreKey::for_next_order(last, self.store.admin_token())?;
-        let (order, order_key) =
-            (self.sign(&key, model, settings)?, [SignedOrder::KEYS, self.name].concat());
-        let reports = self.sign_reports(&key)?;
-        let key = Checksum::FIELD.write(&key)?;
+        let signer = key.signer(self.store.admin_token())?;
+        let order = self.election.map(|election| Order {
+            store: key.id(),
+            election,
+            name: self.name.into(),
+            serials: self.serials.clone().then(key.order),
+            model: model.cloned(),
+            settings: settings.clone(),
+            metadata: Some(self.metadata.of(self.name)),
+            is_merged: false,
+        });
+        let summary = order.as_ref().map(|it| it.summary(&signer)).transpose()?;
+        let (summary_key, key_json) =
+            ([Order::KEYS, self.name].concat(), Checksum::FIELD.write(&key)?);
         // A model's rank changes only once it has come or gone, in case this is killed on a folder.
         // Every node would be sent it, so it is left out if it has not changed.
         let metadata = (Section::Metadata, Metadata::KEY, Some(&*json));
         let metadata = &*Vec::from_iter((!read.contains(&metadata)).then_some(metadata));
         let has_record = writes.iter().any(|(section, ..)| *section == Section::Models);
         let mut writes = if has_record { [writes, metadata] } else { [metadata, writes] }.concat();
-        writes.extend(order.as_deref().map(|json| (Section::Metadata, &*order_key, Some(json))));
-        writes.extend(reports.iter().map(|(key, json)| (Section::Reports, *key, Some(&**json))));
+        writes
+            .extend(summary.as_deref().map(|json| (Section::Metadata, &*summary_key, Some(json))));
         // This changes every time, so no reading that began before the last write still holds.
-        writes.push((Section::Metadata, StoreKey::KEY, Some(&key)));
-        self.store.write_if(&read, &writes).await
+        writes.push((Section::Metadata, StoreKey::KEY, Some(&key_json)));
+        let is_written = self.store.write_if(&read, &writes).await?;
+        // Settings that etcd has lost must not be recorded as none.
+        let writes_settings = writes.iter().any(|(section, ..)| *section == Section::Settings);
+        let is_sound = writes_settings || self.settings().is_ok();
+        if let Some((ledger, order)) = ledger.zip(order).filter(|_| is_written && is_sound) {
+            let recorded = ledger.record(&key, &[Signed::new(&order, &signer)?]).await;
+            recorded.context("the order is in effect, but is not yet durable; run this again")?;
+        }
+        Ok(is_written)
     }
-}
-
-/// What orders have made of a model: its live bundles, their shares, and the version that its last
-/// rollout replaced or turned down.
-fn effect(model: &Model) -> (Vec<&String>, Option<Plan>, [Option<&String>; 2]) {
-    let ended = match (&model.rollout, &model.outcome) {
-        (None, Some(Outcome::Finished { from, .. })) => [Some(from), None],
-        (None, Some(Outcome::RolledBack { version, .. })) => [None, Some(version)],
-        _ => [None, None],
-    };
-    let digests = model.live().map(|it| &it.digest).collect();
-    (digests, model.rollout.as_ref().map(|it| it.plan), ended)
 }
 
 impl Model {

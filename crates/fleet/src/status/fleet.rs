@@ -9,6 +9,7 @@ use tailcut_core::frontend::Accused;
 
 use super::fences::FenceStatus;
 use super::model::ModelStatus;
+use super::orders::Compared;
 use super::{fences, warnings};
 use crate::processes::{ProcessRecord, Processes};
 use crate::records::{Contents, FenceList, Member, Report};
@@ -32,7 +33,7 @@ pub struct Status {
     #[serde(skip)]
     pub is_damaged: bool,
     #[serde(skip)]
-    pub(super) lost_settings: Option<String>,
+    pub(super) lost_orders: Option<String>,
     #[serde(skip)]
     pub(super) accused: Vec<Accused>,
 }
@@ -63,7 +64,10 @@ impl Absent {
 impl Status {
     pub async fn read(store: &dyn Store) -> Result<Self> {
         let suspects = store.list(Section::Suspects).await?;
-        Ok(Self::new(&Contents::read(store).await?, &Processes::read(store).await?, &suspects))
+        let Compared { contents, loss, risk } = Compared::read(store).await?;
+        let mut status = Self::new(&contents, &Processes::read(store).await?, &suspects);
+        status.warnings.splice(..0, loss.clone().into_iter().chain(risk));
+        Ok(Self { lost_orders: loss, ..status })
     }
 
     fn new(stored: &Contents, processes: &Processes, suspects: &Entries) -> Self {
@@ -106,12 +110,6 @@ impl Status {
         warnings.extend(warnings::behind(&models, &nodes));
         warnings.extend(warnings::absent(absent.iter().map(|it| &it.node)));
         warnings.extend(warnings::orphans(stored, &nodes));
-        let lost_settings = stored.lost.values().find_map(|report| {
-            let order = report.outcome()?;
-            let settings = stored.settings.get(&order.name).cloned().unwrap_or_default();
-            warnings::lost_settings(&order, &settings)
-        });
-        warnings.extend(lost_settings.clone());
         let list = FenceList::parse(suspects);
         let members =
             Vec::from_iter(nodes.iter().filter(|it| it.is_server()).map(|it| it.member.clone()));
@@ -128,7 +126,7 @@ impl Status {
             is_damaged: stored.blocked.is_some()
                 || list.is_err()
                 || stored.damage.keys().any(is_model),
-            lost_settings,
+            lost_orders: None,
             accused: list.map(|it| it.apply(&members).accused).unwrap_or_default(),
             left: processes.left.clone(),
         }

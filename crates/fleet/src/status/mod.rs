@@ -4,6 +4,7 @@ mod arithmetic;
 mod fences;
 mod fleet;
 mod model;
+mod orders;
 mod outages;
 pub mod warnings;
 

@@ -19,9 +19,8 @@ pub fn is_serving(node: &Report, Version { digest, .. }: &Version, fences: &[Fen
 impl Status {
     /// Why some model's queries are not answered as the store says, if any are not.
     pub fn outage(&self) -> Option<String> {
-        let mut models = self.models.iter().map(|it| &it.model);
-        let outage = models.find_map(|it| self.outage_of(it));
-        outage.or(self.lost_model()).or(self.lost_settings.clone())
+        let outage = self.models.iter().find_map(|it| self.outage_of(&it.model));
+        self.lost_orders.clone().or(outage).or(self.lost_model())
     }
 
     /// One that nodes have, and whose record was lost with no order or restore to remove it.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::model::ModelStatus;
-use crate::records::{Contents, Member, Model, ModelSummary, Order, Report, Settings};
+use crate::records::{Contents, Member, Model, ModelSummary, Report};
 
 /// How many nodes a warning names.
 const EXAMPLES: usize = 3;
@@ -148,16 +148,6 @@ pub fn foreign(model: &Model, nodes: &[Report]) -> Option<String> {
     ))
 }
 
-/// For a lost order that left a model only settings, if the `stored` ones differ.
-pub fn lost_settings(lost: &Order, stored: &Settings) -> Option<String> {
-    let Order { name, model: None, settings, .. } = lost else { return None };
-    let summary = settings.summary().filter(|it| stored.summary().as_ref() != Some(it))?;
-    Some(format!(
-        "the store has lost the settings that `{name}` was to be deployed with ({summary}); give \
-         them again with `tailcut configure {name} --before-deploy`"
-    ))
-}
-
 pub fn absent<'a>(nodes: impl Iterator<Item = &'a Member>) -> Option<String> {
     let names = names_of(nodes)?;
     Some(format!(
@@ -228,8 +218,9 @@ pub fn orphans(stored: &Contents, nodes: &[Report]) -> impl Iterator<Item = Stri
     }
     orphans.into_iter().filter_map(|(model, nodes)| {
         Some(format!(
-            "`{model}` is not in the store, and still runs on {} until they restart; deploy it again, \
-             or run `tailcut undeploy {model} --force`",
+            "`{model}` is not in the store, and still runs on {} until they restart; if etcd was \
+             wiped, run `tailcut sync --bundle-store LOCATION`; otherwise deploy it again, or run \
+             `tailcut undeploy {model} --force`",
             names(nodes.into_iter())?
         ))
     })

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::api::Store;
 use super::credentials::Credentials;
@@ -18,11 +18,20 @@ pub struct StoreArgs {
     /// every node is on this machine
     #[arg(long, env = "TAILCUT_STORE", value_name = "ADDRESS")]
     pub store: Address,
+    /// `s3://BUCKET/PREFIX` (set up by the usual AWS_* variables), or a folder that all nodes see.
+    /// `deploy` puts its bundle there. The store remembers it, so other commands need it only to get
+    /// their orders back after etcd has lost all its data [default: where the serving version is]
+    #[arg(long, env = "TAILCUT_BUNDLE_STORE", value_name = "LOCATION")]
+    pub bundle_store: Option<String>,
     #[command(flatten)]
     pub credentials: Credentials,
 }
 
 impl StoreArgs {
+    pub(crate) fn bundle_store(&self) -> Result<Option<String>> {
+        self.bundle_store.as_deref().map(full_location).transpose()
+    }
+
     /// For calls to this fleet's servers.
     pub(crate) fn dialer(&self) -> Result<tailcut_secure::Dialer> {
         tailcut_secure::Dialer::new(self.credentials.cluster_tls.as_deref())
@@ -38,9 +47,25 @@ impl StoreArgs {
     }
 }
 
+/// A bundle store's location, as other machines need it. They need not have the folders that a `..`
+/// leads out of. Links after the last one are kept, since they may lead elsewhere on each machine.
+pub(crate) fn full_location(given: &str) -> Result<String> {
+    if given.contains("://") {
+        return Ok(given.into());
+    }
+    let mut path = std::path::absolute(given)?;
+    if let Some(detour) = path.ancestors().find(|it| it.ends_with("..")) {
+        let mut direct =
+            detour.canonicalize().with_context(|| format!("cannot follow `{given}`"))?;
+        direct.extend(path.strip_prefix(detour)?);
+        path = direct;
+    }
+    Ok(path.display().to_string())
+}
+
 impl From<Address> for StoreArgs {
     fn from(store: Address) -> Self {
-        Self { store, credentials: Credentials::default() }
+        Self { store, bundle_store: None, credentials: Credentials::default() }
     }
 }
 

@@ -64,8 +64,6 @@ pub struct Snapshot {
     pub models: Entries,
     pub settings: Entries,
     pub metadata: Entries,
-    /// From etcd, the reports whose keys begin with one of [`Self::LOST_KEYS`].
-    pub lost: Entries,
     /// From etcd, the [connection](Store::changes) and the revision at which it was read.
     pub revision: Option<(u64, i64)>,
     pub election: Option<Election>,
@@ -74,11 +72,15 @@ pub struct Snapshot {
 impl Snapshot {
     pub(crate) const SECTIONS: [Section; 3] =
         [Section::Models, Section::Settings, Section::Metadata];
-    /// Under these, frontends and servers report the orders that etcd has lost.
-    pub(crate) const LOST_KEYS: [&str; 2] = ["frontend-[lost]", "server-[lost]"];
 
     pub fn sections(&self) -> [&Entries; 3] {
         [&self.models, &self.settings, &self.metadata]
+    }
+
+    pub(crate) fn get(&self, section: Section, key: &str) -> Option<&str> {
+        let (_, entries) =
+            Self::SECTIONS.iter().zip(self.sections()).find(|it| *it.0 == section)?;
+        entries.get(key).map(String::as_str)
     }
 }
 
@@ -176,6 +178,11 @@ pub trait Store: Send + Sync {
 
     /// Takes our calls to another of its members, if it has one, since this one is silent.
     fn move_on(&self) {}
+
+    /// The name of our keys in etcd. A folder has none, and needs no second copy of its orders.
+    fn fleet_name(&self) -> Option<&str> {
+        None
+    }
 
     /// What gives us the right to write, if nodes that can read lack it.
     fn admin_token(&self) -> Option<&str> {

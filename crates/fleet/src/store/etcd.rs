@@ -112,7 +112,6 @@ impl Etcd {
             GetOptions::new().with_prefix().with_min_mod_revision(since.map_or(0, |it| it + 1));
         let roots = Snapshot::SECTIONS.map(|section| self.key(section, ""));
         let gets = roots.iter().map(|root| (root.clone(), options.clone()));
-        let gets = gets.chain(self.lost_keys().map(|it| (it, GetOptions::new().with_prefix())));
         let generation = self.generation.load(Relaxed);
         let (replies, header) = self.get_each(&Vec::from_iter(gets)).await?;
         let revision = header.revision();
@@ -136,10 +135,7 @@ impl Etcd {
             Some(known) => known.position,
             None => self.connection.position().await?,
         };
-        let reports = self.key(Section::Reports, "");
-        let lost = replies[roots.len()..].iter().flat_map(GetResponse::kvs);
-        let lost = lost.map(|it| entry(&reports, it)).collect();
-        let mut has_changed = std::mem::replace(&mut snapshot.lost, lost) != snapshot.lost;
+        let mut has_changed = false;
         let Snapshot { models, settings, metadata, .. } = snapshot;
         for (old, new) in [models, settings, metadata].into_iter().zip(read) {
             has_changed |= if since.is_some() { !new.is_empty() } else { *old != new };
@@ -150,10 +146,6 @@ impl Etcd {
         let (cluster, term) = (header.cluster_id(), header.raft_term());
         snapshot.election = Some(Election { cluster, term, position, restores: 0 });
         Ok(Some(has_changed))
-    }
-
-    fn lost_keys(&self) -> [String; 2] {
-        Snapshot::LOST_KEYS.map(|start| self.key(Section::Reports, start))
     }
 
     async fn follow_keys(
@@ -183,7 +175,7 @@ impl Etcd {
 
     async fn follow_changes(&self, changes: &watch::Sender<u64>) -> Result<()> {
         let roots = Snapshot::SECTIONS.map(|section| self.key(section, ""));
-        let mut watch = self.connection.watch(&[&roots[..], &self.lost_keys()].concat()).await?;
+        let mut watch = self.connection.watch(&roots).await?;
         let generation = self.generation.fetch_add(1, Relaxed) + 1;
         loop {
             changes.send_replace(generation);
@@ -307,6 +299,10 @@ impl Store for Etcd {
 
     fn move_on(&self) {
         self.connection.move_on();
+    }
+
+    fn fleet_name(&self) -> Option<&str> {
+        Some(&self.cluster)
     }
 
     fn admin_token(&self) -> Option<&str> {

@@ -322,6 +322,12 @@ impl Connection {
                 Ok(Err(Error::GRpcStatus(status))) if status.code() == Code::NotFound => {
                     bail!("etcd refused: {}", status.message())
                 }
+                Ok(Err(Error::GRpcStatus(status))) if is_too_large(&status) => bail!(
+                    "etcd refused: {}\n\
+                     hint: a model's record grows with its versions, so remove old ones with `tailcut \
+                     undeploy MODEL/VERSION`, or raise etcd's `--max-request-bytes`",
+                    status.message()
+                ),
                 Ok(Err(Error::GRpcStatus(status))) => status.message().to_owned(),
                 Ok(Err(error)) => error.to_string(),
                 Err(()) => "no answer in time".to_owned(),
@@ -403,6 +409,12 @@ impl Watch {
 
 fn is_forbidden(status: &Status) -> bool {
     status.code() == Code::PermissionDenied || is_wrong_password(status)
+}
+
+fn is_too_large(status: &Status) -> bool {
+    ["request is too large", "received message larger"]
+        .iter()
+        .any(|it| status.message().contains(it))
 }
 
 fn is_wrong_password(status: &Status) -> bool {

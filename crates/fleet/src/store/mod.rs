@@ -10,6 +10,7 @@ mod etcd_release;
 mod folder;
 mod local_etcd;
 
+pub(crate) use address::full_location;
 pub use address::{Address, StoreArgs};
 pub(crate) use api::MOST_WRITES;
 pub use api::{Entries, Entry, Lease, Put, Section, Snapshot, Store};

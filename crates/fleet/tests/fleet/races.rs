@@ -79,6 +79,11 @@ impl Operator<'_> {
             );
         }
         assert!(self.fleet.store.write_if(&[], &writes).await.unwrap());
+        for file in std::fs::read_dir(self.fleet.bundle_store()).unwrap().flatten() {
+            if file.file_name().to_string_lossy().starts_with("orders.") {
+                std::fs::remove_file(file.path()).unwrap();
+            }
+        }
     }
 
     /// All that an operator would notice.

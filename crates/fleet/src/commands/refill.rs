@@ -1,11 +1,11 @@
-//! Which bundle may begin the record of a model that the store has lost.
+//! For a store that has lost a model of which no bundle store has the orders, as when a folder is wiped.
 //!
 //! A record's first version serves at once, so it must be the one that the nodes serve already.
 
 use anyhow::{Context, Result, bail, ensure};
 use tailcut_bundle::{Bundle, Manifest};
 
-use crate::records::{Model, Outcome, Plan, Report, Settings, Transaction};
+use crate::records::{Model, Plan, Report, Transaction};
 use crate::status::warnings;
 use crate::store::Store;
 
@@ -63,53 +63,23 @@ pub async fn rejoin(
 ) -> Result<()> {
     let Some(warning) = warnings::foreign(model, fleet) else { return Ok(()) };
     let (name, digest) = (&model.name, &model.version(version)?.digest);
-    let lost = Transaction::of(store, name).await?.lost.and_then(|it| it.model);
     ensure!(is_theirs(fleet, name, digest) || !plan.has_trial(), warning);
-    let settle = |transaction: &mut Transaction| {
+    let end = |transaction: &mut Transaction| {
         let model = transaction.existing_model()?;
-        transaction.settle();
         model.version(version)?;
-        Ok(ended_as(lost.as_ref(), &model, version).unwrap_or_else(|| model.ended_on(version)))
+        Ok(model.ended_on(version))
     };
-    Model::transact(store, name, settle).await.map(drop)
+    Model::transact(store, name, end).await.map(drop)
 }
 
-/// The model on `version`, with the outcome of the `lost` rollout if that ends there too.
-fn ended_as(lost: Option<&Model>, model: &Model, version: &str) -> Option<Model> {
-    match lost.filter(|it| it.current == version)?.ended_on(version).outcome? {
-        Outcome::Finished { from, .. } if !model.versions.contains_key(&from) => None,
-        outcome => Some(model.settled(version, Some(outcome))),
-    }
-}
-
-/// Before a rollback, if nodes do not follow the record. Lost settings are first given again. If more was
-/// lost, the nodes would take none of its steps, so it is only stored, if it ends on their version.
+/// Before a rollback, if nodes do not follow the record. They would take none of its steps, so it is only
+/// stored, if it ends on their version.
 pub async fn roll_back_again(store: &dyn Store, fleet: &[Report], model: &Model) -> Result<()> {
     let (Some(warning), name) = (warnings::foreign(model, fleet), &model.name) else {
         return Ok(());
     };
-    if let Some(lost) = Transaction::of(store, name).await?.lost.filter(|it| it.model.is_some()) {
-        let restore = |it: &mut Settings| {
-            *it =
-                Settings { epoch: it.epoch, retired: it.retired.clone(), ..lost.settings.clone() };
-        };
-        Settings::update(store, name, restore).await?;
-        if Transaction::of(store, name).await?.lost.is_none() {
-            return Ok(());
-        }
-    }
     let finish = |transaction: &mut Transaction| {
-        let stored = transaction.existing_model()?;
-        // If the store has lost a whole rollout, its own last one is not the one to undo.
-        let lost = transaction.lost.as_ref().and_then(|it| it.model.clone());
-        let lost = lost.filter(|_| stored.rollout.is_none()).and_then(|it| match it.rollout {
-            Some(_) => it.roll_back(0).ok()?.rolled_back(),
-            None => Some(it),
-        });
-        let lost = lost.filter(|it| matches!(it.outcome, Some(Outcome::RolledBack { .. })));
-        let model = ended_as(lost.as_ref(), &stored, &stored.current)
-            .or_else(|| stored.roll_back(0).ok()?.rolled_back());
-        transaction.settle();
+        let model = transaction.existing_model()?.roll_back(0).ok().and_then(|it| it.rolled_back());
         model
             .filter(|it| is_theirs(fleet, name, &it.default_version().digest))
             .context(warning.clone())

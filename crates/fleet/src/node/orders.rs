@@ -1,0 +1,222 @@
+//! Keeps a node to the orders that etcd has lost, and has it put them back if it may.
+//!
+//! It knows of them from the [`Ledger`], which it reads whenever etcd may have gone back, and from its
+//! own earlier readings of etcd. No change in etcd waits for the ledger, unless the node has no model yet.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::context::Context;
+use crate::backoff::Backoff;
+use crate::records::{Contents, Ledger, Order, Reconciler, Recorded, StoreId, StoreKey};
+use crate::session::Session;
+use crate::store::Snapshot;
+
+const TIME_TO_READ: Duration = Duration::from_secs(10);
+/// The first frontend has this long to put lost orders back, before the other nodes try.
+const HEAD_START: Duration = Duration::from_secs(2);
+/// Between the first frontend's tries to write to the ledger, which it may have no right to.
+const RECORD_EVERY: Duration = Duration::from_secs(60);
+
+/// What a node needs to put lost orders back.
+#[derive(Clone, Default)]
+pub struct Recovery {
+    /// That of the last store which had a bundle store, and where that is.
+    home: Option<(StoreKey, String)>,
+    /// What it had read from etcd before the loss.
+    remembered: Vec<Order>,
+}
+
+#[derive(Clone, Default)]
+enum Fetch {
+    #[default]
+    UnderWay,
+    Failing,
+    Done,
+}
+
+/// A loss takes an election or a restart, and so changes the connection or the term.
+type Connection = (Option<u64>, Option<(u64, u64)>);
+
+#[derive(Default)]
+pub struct Orders {
+    /// By model, the furthest that we have seen etcd come.
+    remembered: BTreeMap<String, Order>,
+    home: Option<(StoreKey, String)>,
+    connection: Connection,
+    /// For which the ledger was last asked, with its store and its location.
+    asked_for: Option<(Connection, StoreId, String)>,
+    fetches: Option<watch::Receiver<Option<Option<Recorded>>>>,
+    fetch: Fetch,
+    recorded: Recorded,
+    lost: BTreeSet<String>,
+}
+
+/// The store as a node must take it.
+pub struct Corrected {
+    pub contents: Contents,
+    /// The models of which only this node's memory has the latest state.
+    pub unrecorded: BTreeSet<String>,
+    /// `None` if etcd lacks nothing.
+    pub recovery: Option<Recovery>,
+    /// etcd may lack orders, and the ledger has not been read yet.
+    pub is_in_doubt: bool,
+}
+
+impl Orders {
+    /// Says whether the ledger has answered. Call it before a reading of etcd, which is then the later
+    /// of the two, so that no new order passes for a lost one.
+    pub fn take_fetched(&mut self) -> bool {
+        let Some(fetches) = &mut self.fetches else { return false };
+        let fetched = fetches.borrow_and_update();
+        let Some(outcome) = fetched.as_ref().filter(|_| fetched.has_changed()) else {
+            return false;
+        };
+        self.fetch = if outcome.is_some() { Fetch::Done } else { Fetch::Failing };
+        self.recorded = outcome.clone().unwrap_or(self.recorded.clone());
+        true
+    }
+
+    /// Says whether the snapshot is from another connection or term than the last one.
+    pub fn note_connection(&mut self, snapshot: &Snapshot) -> bool {
+        let now =
+            (snapshot.revision.map(|it| it.0), snapshot.election.map(|it| (it.cluster, it.term)));
+        std::mem::replace(&mut self.connection, now) != now
+    }
+
+    pub fn correct(&mut self, session: &Arc<Session>, snapshot: &Snapshot) -> Corrected {
+        let mut contents = Contents::of(snapshot);
+        let home = contents.key.clone().zip(contents.ledger_location().map(str::to_owned));
+        let Some((key, location)) = home.filter(|_| contents.election.is_some()) else {
+            let remembered = Vec::from_iter(self.remembered.values().cloned());
+            let recovery =
+                contents.is_blank().then(|| Recovery { home: self.home.clone(), remembered });
+            return Corrected { contents, unrecorded: [].into(), recovery, is_in_doubt: false };
+        };
+        let asked_for = Some((self.connection, key.id(), location.clone()));
+        if std::mem::replace(&mut self.asked_for, asked_for) != self.asked_for {
+            let is_needed = contents.is_being_refilled()
+                || contents.election.is_some_and(|it| it.may_have_lost_writes());
+            let is_running = self.home.is_some();
+            self.fetches = is_needed.then(|| fetch(session.clone(), snapshot.clone(), is_running));
+            self.fetch = if is_needed { Fetch::UnderWay } else { Fetch::Done };
+        }
+        self.home = Some((key.clone(), location));
+
+        // Once the ledger has been read, only its word can add to an order that came later than ours.
+        let is_done = matches!(self.fetch, Fetch::Done);
+        let is_ahead = |it: &Order| {
+            contents.order_of(&it.name).is_some_and(|now| now.position() < it.position())
+        };
+        self.remembered.retain(|_, it| contents.has_lost(it) && (!is_done || is_ahead(it)));
+        let ahead = Vec::from_iter(self.remembered.values().cloned());
+        for order in contents.orders() {
+            self.remembered.entry(order.name.clone()).or_insert(order);
+        }
+
+        let [signed, unknown] = self.recorded.beyond(&contents, &[key]);
+        contents.make_up_for(&signed);
+        let has_tried = !matches!(self.fetch, Fetch::UnderWay);
+        let unrecorded = ahead.iter().filter(|it| has_tried && contents.has_lost(it));
+        let unrecorded = unrecorded.map(|it| it.name.clone()).collect();
+        contents.make_up_for(&ahead);
+        let doubted = Vec::from_iter(unknown.into_iter().filter(|it| contents.has_lost(it)));
+        contents.damage.extend(doubted.into_iter().map(|it| (it.name.clone(), it.why_untrusted())));
+
+        let lost = BTreeSet::from_iter(contents.lost.keys().cloned());
+        for model in lost.difference(&self.lost) {
+            tracing::error!(
+                model,
+                "etcd has lost orders, and we keep to them; see `tailcut status`"
+            );
+        }
+        self.lost = lost;
+        let recovery = (!self.lost.is_empty() || contents.is_being_refilled())
+            .then(|| Recovery { home: self.home.clone(), remembered: ahead });
+        // A store that names no ledger may have none, in a bundle store that this node never needs.
+        let is_in_doubt = if contents.ledger.is_some() { !is_done } else { !has_tried };
+        Corrected { contents, unrecorded, recovery, is_in_doubt }
+    }
+}
+
+/// Tries until it has read the ledger or the receiver is dropped. Its first failure is sent as `Some(None)`.
+fn fetch(
+    session: Arc<Session>,
+    snapshot: Snapshot,
+    is_running: bool,
+) -> watch::Receiver<Option<Option<Recorded>>> {
+    let (sender, receiver) = watch::channel(None);
+    tokio::spawn(async move {
+        let (contents, mut backoff) = (Contents::of(&snapshot), Backoff::default());
+        let (key, spread) = (contents.key.as_ref()?, session.layout().spread());
+        let (location, fleet) = (contents.ledger_location()?, session.store.fleet_name()?);
+        // All of a fleet's nodes reconnect at once.
+        sleep(spread.mul_f64(rand::random_range(0.0..2.0)) * u32::from(is_running)).await;
+        while !sender.is_closed() {
+            let read = Ledger::new(location, fleet, TIME_TO_READ).read(key, &contents).await;
+            let (is_first, is_read) = (sender.borrow().is_none(), read.is_ok());
+            if is_first || is_read {
+                let read = read.inspect_err(|error| {
+                    tracing::warn!("cannot tell yet whether etcd has lost orders: {error:#}");
+                });
+                sender.send_replace(Some(read.ok()));
+                session.reread.notify_one();
+            }
+            if is_read {
+                break;
+            }
+            sleep(backoff.next_in_fleet(spread)).await;
+        }
+        Some(())
+    });
+    receiver
+}
+
+/// Puts lost orders back in etcd, if this node may write there. The first frontend also tries to record
+/// what no command does: a detached rollout's steps, and the orders of earlier releases.
+///
+/// A node that starts on a wiped etcd looks in the `bundle_store` that it was given.
+pub async fn reconcile(context: Arc<Context>, bundle_store: Option<String>) {
+    let (Context { session, view, rank, .. }, mut backoff) = (&*context, Backoff::default());
+    let (mut views, mut ranks, store) = (view.subscribe(), rank.subscribe(), &*session.store);
+    let mut retry_after = Duration::MAX;
+    loop {
+        tokio::select! {
+            Ok(()) = views.changed() => {}
+            Ok(()) = ranks.changed() => {}
+            () = sleep(retry_after) => {}
+        }
+        let (is_first, layout) = (*ranks.borrow_and_update() == Some(0), session.layout());
+        if !is_first && views.borrow().recovery.is_some() {
+            sleep(HEAD_START + (10 * layout.spread()).mul_f64(rand::random())).await;
+        }
+        let recovery = views.borrow_and_update().recovery.clone();
+        let Recovery { home, remembered } = recovery.clone().unwrap_or_default();
+        let may_recover = match &home {
+            Some((key, _)) => key.can_sign(store.admin_token()),
+            None => bundle_store.is_some(),
+        };
+        retry_after = Duration::MAX;
+        if !if recovery.is_some() { may_recover } else { is_first } {
+            continue;
+        }
+        let location = home.as_ref().map(|it| &*it.1).or(bundle_store.as_deref());
+        let mut reconciler = Reconciler::new(store, location);
+        reconciler.store_id = home.as_ref().map(|it| it.0.id());
+        (reconciler.remembered, reconciler.is_command) = (remembered, false);
+        match reconciler.run().await {
+            Ok(done) => done.recovered.iter().for_each(|model| {
+                tracing::info!(model, "put the orders back that etcd had lost");
+            }),
+            Err(error) => {
+                tracing::debug!("cannot bring etcd and the bundle store into step: {error:#}");
+                let soon = backoff.next_in_fleet(layout.spread());
+                retry_after = if recovery.is_some() { soon } else { RECORD_EVERY };
+            }
+        }
+    }
+}

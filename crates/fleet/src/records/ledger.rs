@@ -1,0 +1,248 @@
+//! The file in the bundle store that holds each model's latest [`Order`], whole and signed.
+//!
+//! It is one file for each store, replaced by compare-and-swap. So it does not grow with the orders, a
+//! node reads it with one request, and nobody needs the right to list or to delete.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::contents::Contents;
+use super::order::Order;
+use super::store_key::{Signed, StoreId, StoreKey};
+use crate::backoff::jittered;
+use crate::bundles::{self, BundleStore};
+
+const MOST_SWAPS: u32 = 20;
+const SWAP_AGAIN_AFTER: Duration = Duration::from_millis(30);
+
+/// The bundle store is at fault, and not etcd.
+#[derive(Debug, thiserror::Error)]
+pub enum LedgerError {
+    #[error("{0}")]
+    Outage(String),
+    /// It holds orders that we cannot verify.
+    #[error("{0}")]
+    Untrusted(String),
+}
+
+impl LedgerError {
+    pub fn is_outage(&self) -> bool {
+        matches!(self, Self::Outage(_))
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct File {
+    /// For each model a whole order, and perhaps the summary of a later one.
+    orders: Vec<Signed>,
+    /// The [`StoreKey::order`] of the latest writer.
+    as_of: u64,
+    /// The bundle store that has the later orders.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    moved_to: Option<Signed>,
+}
+
+/// Which store a ledger is of, for when etcd is empty and cannot say.
+#[derive(Clone, Copy)]
+pub enum Alias {
+    /// By etcd's cluster id, which is the same after a wipe if its flags are.
+    OnEtcd(u64),
+    Latest,
+}
+
+#[derive(Clone)]
+pub struct Ledger {
+    pub location: String,
+    /// As in [`Store::fleet_name`](crate::store::Store::fleet_name).
+    fleet: String,
+    /// For each call to the bundle store.
+    patience: Duration,
+}
+
+/// What a ledger holds. No signature has been checked yet.
+#[derive(Clone, Default)]
+pub struct Recorded {
+    orders: Vec<(Order, Signed)>,
+    as_of: u64,
+}
+
+impl Recorded {
+    fn of(file: &File, store: StoreId) -> Self {
+        let all = file.orders.iter().filter_map(|it| Some((Order::read(it)?, it.clone())));
+        Self { orders: all.filter(|(order, _)| order.store == store).collect(), as_of: file.as_of }
+    }
+
+    /// Those that `contents` is not built on: first the ones that one of the `keys` has signed, and then the rest.
+    pub fn beyond(&self, contents: &Contents, keys: &[StoreKey]) -> [Vec<Order>; 2] {
+        let lacking = self.orders.iter().filter(|(order, _)| contents.lacks(order));
+        let (signed, rest): (Vec<_>, Vec<_>) =
+            lacking.partition(|(_, signed)| keys.iter().any(|key| signed.is_by(key)));
+        [signed, rest].map(|all| all.into_iter().map(|it| it.0.clone()).collect())
+    }
+
+    /// Whether it has this order whole, or a later one. A rollout's steps since do not count.
+    pub fn has(&self, order: &Order) -> bool {
+        let mut ours = self.orders.iter().map(|it| &it.0).filter(|it| it.name == order.name);
+        ours.any(|it| it.is_whole() && it.serials.latest() >= order.serials.latest())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.orders.is_empty()
+    }
+
+    /// Whether it was written after this key, and signed with another.
+    pub fn supersedes(&self, key: &StoreKey) -> bool {
+        self.as_of > key.order && self.orders.iter().any(|(_, signed)| !signed.is_by(key))
+    }
+
+    pub fn has_any_by(&self, key: &StoreKey) -> bool {
+        self.orders.iter().any(|(_, signed)| signed.is_by(key))
+    }
+}
+
+impl Ledger {
+    pub const PATIENCE: Duration = Duration::from_secs(30);
+
+    pub fn new(location: &str, fleet: &str, patience: Duration) -> Self {
+        Self { location: location.into(), fleet: fleet.replace('/', "-"), patience }
+    }
+
+    fn file_name(&self, store: StoreId) -> String {
+        format!("orders.{}.{}", self.fleet, hex::encode(store))
+    }
+
+    pub fn path(&self, store: StoreId) -> String {
+        format!("{}/{}", self.location, self.file_name(store))
+    }
+
+    fn alias_name(&self, alias: Alias) -> String {
+        match alias {
+            Alias::OnEtcd(cluster) => format!("orders.{}.etcd-{cluster:x}", self.fleet),
+            Alias::Latest => format!("orders.{}.latest", self.fleet),
+        }
+    }
+
+    async fn call<T>(&self, verb: &str, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let ended = timeout(self.patience, call).await;
+        ended.unwrap_or_else(|_| Err(anyhow!("it does not answer"))).map_err(|error| {
+            let why = format!("{error:#}");
+            let why = why.lines().next().unwrap_or_default();
+            LedgerError::Outage(format!("cannot {verb} the orders in `{}`: {why}", self.location))
+                .into()
+        })
+    }
+
+    /// Reads the orders of this `key`'s store, and follows them if they have moved.
+    pub async fn read(&mut self, key: &StoreKey, contents: &Contents) -> Result<Recorded> {
+        let (mut all, mut visited) = (Recorded::default(), BTreeSet::new());
+        while visited.insert(self.location.clone()) {
+            let file = self.call("read", self.read_file(key.id(), contents)).await?;
+            all.orders.extend(Recorded::of(&file, key.id()).orders);
+            all.as_of = all.as_of.max(file.as_of);
+            let moved_to = file.moved_to.filter(|it| it.is_by(key)).and_then(|it| it.read());
+            self.location = moved_to.unwrap_or(self.location.clone());
+        }
+        Ok(all)
+    }
+
+    async fn read_file(&self, store: StoreId, contents: &Contents) -> Result<File> {
+        if let Some(file) =
+            BundleStore::open(&self.location)?.get_small(&self.file_name(store)).await?
+        {
+            return Ok(parse(&file.content));
+        }
+        // An empty mount point lacks the file too, and so does a bucket that refuses our keys.
+        let versions = contents.models.values().flat_map(|it| it.versions.values());
+        let here =
+            Vec::from_iter(versions.filter(|it| it.stored_in.as_ref() == Some(&self.location)));
+        let is_new = here.is_empty();
+        for version in here {
+            if bundles::is_stored(&self.location, &version.digest).await? {
+                return Ok(File::default());
+            }
+        }
+        ensure!(is_new, "it shows none of the bundles that were deployed to it");
+        Ok(File::default())
+    }
+
+    /// Adds each of these, unless a later order on its model is there.
+    pub async fn record(&self, key: &StoreKey, orders: &[Signed]) -> Result<()> {
+        self.update(key.id(), |file| {
+            let slot = |order: &Order| (order.name.clone(), order.is_whole());
+            let mut slots = BTreeMap::new();
+            for (order, signed) in Recorded::of(file, key.id()).orders {
+                // One that this key did not sign may be from after the admin token was replaced.
+                if signed.is_by(key) || file.as_of > key.order {
+                    slots.insert(slot(&order), (order.position(), signed));
+                }
+            }
+            for (order, signed) in orders.iter().filter_map(|it| Some((Order::read(it)?, it))) {
+                if slots.get(&slot(&order)).is_none_or(|(old, _)| *old < order.position()) {
+                    slots.insert(slot(&order), (order.position(), signed.clone()));
+                }
+            }
+            let is_needed = |((name, is_whole), (position, _)): &(&(String, bool), &(_, _))| {
+                *is_whole || slots.get(&(name.clone(), true)).is_none_or(|it| it.0 < *position)
+            };
+            let orders = slots.iter().filter(is_needed).map(|(_, it)| it.1.clone()).collect();
+            *file = File { orders, as_of: file.as_of.max(key.order), moved_to: None };
+        })
+        .await
+    }
+
+    /// Sends readers on, since an old disk of etcd would still send them here.
+    pub async fn forward(&self, store: StoreId, location: Signed) -> Result<()> {
+        self.update(store, |file| file.moved_to = Some(location.clone())).await
+    }
+
+    async fn update(&self, store: StoreId, change: impl Fn(&mut File)) -> Result<()> {
+        self.call("write", async {
+            let (files, name) = (BundleStore::open(&self.location)?, self.file_name(store));
+            for tries in 0..MOST_SWAPS {
+                let old = files.get_small(&name).await?;
+                let mut file = old.as_ref().map(|it| parse(&it.content)).unwrap_or_default();
+                change(&mut file);
+                let new = serde_json::to_vec(&file)?;
+                if old.as_ref().is_some_and(|it| it.content == new)
+                    || files.swap_small(&name, old, new).await?
+                {
+                    return Ok(());
+                }
+                sleep(jittered(tries * SWAP_AGAIN_AFTER)).await;
+            }
+            bail!("`{name}` is not as we read it, time after time; check that we may read it")
+        })
+        .await
+    }
+
+    pub async fn find(&self, alias: Alias) -> Result<Option<StoreId>> {
+        if !self.location.contains("://") && !std::fs::exists(&self.location).unwrap_or(true) {
+            return Ok(None);
+        }
+        let read =
+            async { BundleStore::open(&self.location)?.get_small(&self.alias_name(alias)).await };
+        let file = self.call("read", read).await?;
+        Ok(file.and_then(|it| hex::FromHex::from_hex(it.content).ok()))
+    }
+
+    /// Lets the store be [found](Self::find) after a wipe. That also shows that we may write here.
+    pub async fn name(&self, store: StoreId, etcd: u64) -> Result<()> {
+        self.call("write", async {
+            let files = BundleStore::open(&self.location)?;
+            for alias in [Alias::OnEtcd(etcd), Alias::Latest] {
+                files.put_small(&self.alias_name(alias), hex::encode(store).into()).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
+/// A damaged file is written afresh from etcd.
+fn parse(content: &[u8]) -> File {
+    serde_json::from_slice(content).unwrap_or_default()
+}
