@@ -222,8 +222,7 @@ def test_no_query_follows_one_that_timed_out_into_a_backend_that_batches(nodes, 
     nodes.callback(backend.freed.set)
     (server := nodes.server(*backend.flags, "--inference-timeout-ms=3000")).ready()
     fleet = nodes.frontend()
-    assert scores_for(fleet, images[0]) is None
-    assert count_wrong(fleet, bundle, images[1:3]) == 0
+    assert count_wrong(fleet, bundle, images[:3]) == 0
     wait_until(lambda: scores_for(fleet, images[3]) is not None, "an answer")
     assert not is_in(backend.after[0], images[1]) and "is off" not in server.log.read_text()
 
@@ -235,8 +234,9 @@ def test_no_input_is_blamed_for_an_answer_that_is_not_its_models(nodes, images, 
             is_hit = request["inputs"][0]["data"] == images[0].ravel().tolist()
             return super().respond(name, request) | (flaw if is_hit else {})
 
-    start_behind(nodes, [Confused(deploy(nodes, UNIT_VECTOR))])
-    assert request(nodes.frontend(), INFER, json_request(images[:1]))[1]["reason"] == "unavailable"
+    start_behind(nodes, [Confused(bundle := deploy(nodes, UNIT_VECTOR))])
+    [right] = run(bundle / "model.onnx", images[:1])["scores"]
+    np.testing.assert_allclose(scores_for(nodes.frontend(), images[0]), right, rtol=0, atol=1e-4)
 
 
 def test_an_input_is_blamed_only_if_the_bundles_own_model_fails_on_it(nodes, images):
@@ -248,8 +248,9 @@ def test_an_input_is_blamed_only_if_the_bundles_own_model_fails_on_it(nodes, ima
     bundle = deploy(nodes, over_brightness)
     start_behind(nodes, [OffOnQueries(bundle, images[:1], lambda it: it * np.nan) for _ in "ab"])
     fleet = nodes.frontend()
-    for image, reason in [(images[:1], "unavailable"), (0 * images[:1], "model_failed")]:
-        assert request(fleet, INFER, json_request(image))[1]["reason"] == reason
+    [right] = run(bundle / "model.onnx", images[:1])["scores"]
+    np.testing.assert_allclose(scores_for(fleet, images[0]), right, rtol=0, atol=1e-4)
+    assert request(fleet, INFER, json_request(0 * images[:1]))[1]["reason"] == "model_failed"
 
 
 def test_a_full_backend_stays_in_service(nodes, images):
@@ -305,13 +306,13 @@ def test_a_full_backend_that_says_503_and_has_no_statistics_blames_no_input(node
 
         def scores(self, name, inputs):
             if not self.room.acquire(blocking=False):
-                turned_away.append(is_in(inputs, images[0]))
+                turned_away.append(any(is_in(inputs, it) for it in rows))
                 raise Status(503)
             time.sleep(0.005)
             self.room.release()
             return super().scores(name, inputs)
 
-    turned_away, bundle = [], deploy(nodes, UNIT_VECTOR)
+    turned_away, rows, bundle = [], [], deploy(nodes, UNIT_VECTOR)
     for backend in [nodes.enter_context(Crowded(bundle)) for _ in range(3)]:
         nodes.server(*backend.flags, lanes=4).ready()
     fleet = nodes.frontend(policy="auto")
@@ -320,11 +321,13 @@ def test_a_full_backend_that_says_503_and_has_no_statistics_blames_no_input(node
         return request(fleet, INFER, json_request(image[None]))[1].get("reason")
 
     def has_met_many():
-        assert "quarantined" not in list(pool.map(reason_for, images[11::-1]))
+        """An input that has met a 503 is kept from the backends, so most rows are new."""
+        rows[:] = [*images[np.random.randint(len(images), size=11)], images[0]]
+        assert not any(pool.map(reason_for, list(rows)))
         return sum(turned_away) >= 30
 
     with ThreadPoolExecutor(12) as pool:
-        wait_until(has_met_many, "thirty 503s for one input")
+        wait_until(has_met_many, "thirty 503s")
 
 
 def test_a_gateway_that_is_always_ready_hides_no_restart_with_old_weights(nodes, images):

@@ -15,7 +15,6 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
 use tailcut_core::Time;
-use tailcut_core::protocol::Version;
 
 use crate::clock::{Timer, now};
 use crate::{Decode, Encode, Link, LinkError};
@@ -110,10 +109,6 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
     /// The bytes that the link has yet to write.
     pub fn backlog(&self, id: u64) -> usize {
         self.links.get(&id).map_or(0, Link::unflushed_bytes)
-    }
-
-    pub fn version(&self, id: u64) -> Option<Version> {
-        self.links.get(&id)?.version()
     }
 
     /// Queues a message until the end of the turn. A link that is gone swallows it.

@@ -13,6 +13,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::quarantine::CrashedInput;
 use crate::{Fingerprint, Time};
 
 /// Fewer strikes than this leave an input on the backends.
@@ -30,6 +31,20 @@ const MOST_SHARED: usize = 64;
 pub struct StruckInput {
     input: Fingerprint,
     strikes: Strikes,
+}
+
+/// Frontends of release 0.5 share lost backends as blame: 3 for each, and 9 is a quarantine. A blame of 2
+/// makes their jobs `cpu_only`. Both releases must add to one count, or each would lose four backends.
+impl StruckInput {
+    pub fn to_blame(self) -> CrashedInput {
+        let count = u32::from(self.strikes.count());
+        let blame = if count < FLAG.into() { (3 * count).min(8) } else { 2 };
+        CrashedInput { input: self.input, blame, own: 0, hanging: 0 }
+    }
+
+    pub fn from_blame(CrashedInput { input, own, .. }: CrashedInput) -> Self {
+        Self { input, strikes: Strikes { early: (own / 3).min(TOO_MANY.into()) as u8, late: 0 } }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

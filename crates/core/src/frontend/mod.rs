@@ -40,6 +40,7 @@ pub use api::{
 };
 use checks::Case;
 pub use config::Config;
+use cpu_only::StruckInput;
 pub use plan::{MeanRun, Policy, UnknownPolicy};
 use servers::Witness;
 pub use servers::{
@@ -110,8 +111,10 @@ impl<C: Code, T> Frontend<C, T> {
             Event::Suspects(suspects) => {
                 tasks.checks.rechecks.heard = suspects.iter().filter_map(|it| it.culprit).collect();
                 tasks.checks.rechecks.review(&mut tasks.cx, now);
-                tasks.quarantine.hear(suspects.iter().filter_map(|it| it.crashed), now);
-                tasks.cx.cpu_only.hear(suspects.iter().filter_map(|it| it.struck), now);
+                let crashed = suspects.iter().filter(|it| it.struck.is_none());
+                tasks.quarantine.hear(crashed.filter_map(|it| it.crashed), now);
+                let struck = |it: &Suspect| it.struck.or(it.crashed.map(StruckInput::from_blame));
+                tasks.cx.cpu_only.hear(suspects.iter().filter_map(struck), now);
             }
             Event::Tick => {
                 collector.tick(now);
@@ -129,7 +132,11 @@ impl<C: Code, T> Frontend<C, T> {
     fn share_suspects(&mut self) {
         let Tasks { cx, checks, quarantine, .. } = &mut self.tasks;
         let crashed = |&it| Suspect { crashed: Some(it), ..Suspect::default() };
-        let struck = |&it| Suspect { struck: Some(it), ..Suspect::default() };
+        let struck = |&it: &StruckInput| Suspect {
+            struck: Some(it),
+            crashed: Some(it.to_blame()),
+            culprit: None,
+        };
         let culprit = |it| Suspect { culprit: Some(it), ..Suspect::default() };
         let mut suspects = Vec::from_iter(quarantine.to_share().iter().map(crashed));
         suspects.extend(cx.cpu_only.to_share().iter().map(struck));

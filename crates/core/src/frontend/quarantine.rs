@@ -38,12 +38,12 @@ const MOST_FAILED: usize = 32_768;
 /// What one frontend tells the others of an input. Nothing at all means that it has had an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrashedInput {
-    input: Fingerprint,
-    blame: u32,
+    pub(super) input: Fingerprint,
+    pub(super) blame: u32,
     /// The part of that which is for its own jobs.
-    own: u32,
+    pub(super) own: u32,
     /// Its jobs that servers still hold, long after they were due.
-    hanging: u32,
+    pub(super) hanging: u32,
 }
 
 /// What a new query may not have, from the least to the most.

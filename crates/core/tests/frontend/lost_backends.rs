@@ -165,6 +165,22 @@ fn an_input_is_quarantined_where_servers_of_the_previous_release_ignore_cpu_only
 }
 
 #[test]
+fn lost_backends_are_counted_together_with_frontends_of_the_previous_release() {
+    let [first, second] = &mut [(); 2].map(|()| Harness::with_backends(Policy::Plain, 8, 4));
+    ask_copies(first, 0..1, 0);
+    crash_all(first, 200, finish_on_cpu);
+    let mut list = serde_json::to_value(&first.shared).unwrap();
+    let entry = list[0].as_object_mut().unwrap();
+    assert_eq!(entry["crashed"]["blame"], 2);
+
+    entry.remove("struck");
+    (entry["crashed"]["blame"], entry["crashed"]["own"]) = (3.into(), 3.into());
+    second.handle(Event::Suspects(serde_json::from_value(list).unwrap()));
+    ask_copies(second, 0..1, 0);
+    assert_eq!((crash_all(second, 50, give_back).len(), second.outcome(0)), (2, ANSWERED));
+}
+
+#[test]
 fn copies_in_one_request_harm_three_servers_between_them() {
     for (policy, loss) in Policy::ALL.into_iter().flat_map(|it| LOSSES.map(|loss| (it, loss))) {
         let h = &mut Harness::with_backends(policy, 16, 4);
