@@ -3,6 +3,7 @@
 from functools import partial
 
 import numpy as np
+import onnx
 import pytest
 from onnx import TensorProto, helper, numpy_helper
 
@@ -15,6 +16,7 @@ from test_upgrade import PREVIOUS, RELEASE_0_4, built
 from variants import bare_ending_in, constant, ending_in, node
 from wrong_servers import checks, fences, runs, start, status, stop, wait_for_links
 
+port, INT64 = helper.make_tensor_value_info, TensorProto.INT64
 WEIGHTS = np.random.default_rng(0).integers(-127, 128, (784, 10), dtype=np.int8)
 
 
@@ -87,7 +89,7 @@ def integer_products(path):
 
     def branch(name):
         product = node("MatMulInteger", ["row", "shared"], [name])
-        result = helper.make_tensor_value_info(name, TensorProto.INT32, None)
+        result = port(name, TensorProto.INT32, None)
         return helper.make_graph([product], name, [], [result])
 
     steps = [node("Flatten", ["image"], ["row"]), constant("transposed", WEIGHTS.T)]
@@ -100,8 +102,8 @@ def integer_products(path):
     steps += [node("Cast", ["row"], ["signed"], to=3), node("Transpose", ["signed"], ["column"])]
     steps += [node("MatMulInteger", ["row", "column"], ["e"])]
     steps += [node("Concat", list("abcde"), ["scores"], axis=1)]
-    image = helper.make_tensor_value_info("image", TensorProto.UINT8, [1, 1, 28, 28])
-    sums = helper.make_tensor_value_info("scores", TensorProto.INT32, [1, 41])
+    image = port("image", TensorProto.UINT8, [1, 1, 28, 28])
+    sums = port("scores", TensorProto.INT32, [1, 41])
     weights = [numpy_helper.from_array(WEIGHTS, "shared")]
     path.write_bytes(export(helper.make_graph(steps, "products", [image], [sums], weights), {}))
     return path
@@ -138,7 +140,7 @@ def test_a_version_that_was_recorded_with_saturation_is_served_without(nodes, im
     assert one_answer(frontend, [*new, nodes.server()], images) == right
 
 
-def rarely_rounding(path):
+def rarely_rounding(path, in_a_branch=False):
     """It gives only labels, of a tie that is near for the images alone."""
     steps = [constant("gain", np.float32(1e6)), node("Mul", ["raw", "gain"], ["angle"])]
     steps += [node("Sin", ["angle"], ["wave"]), node("Cast", ["image"], ["pixels"], to=1)]
@@ -146,7 +148,26 @@ def rarely_rounding(path):
     steps += [node("Gather", ["row", "corner"], ["light"], axis=1), constant("far", np.float32(3))]
     steps += [node("Mul", ["light", "far"], ["lead"]), constant("rank", np.arange(10.0, dtype="f"))]
     steps += [node("Mul", ["lead", "rank"], ["ranked"]), node("Add", ["wave", "ranked"], ["sum"])]
-    return bare_ending_in(path, [*steps, node("ArgMax", ["sum"], ["scores"], axis=1)], ["scores"])
+    steps += [node("ArgMax", ["sum"], ["label" if in_a_branch else "scores"], axis=1)]
+    if in_a_branch:
+        # All of the network is inside it.
+        graph, label = onnx.load(DEMO_BUNDLE / "model.onnx").graph, port("label", INT64, ["n", 1])
+        graph.node[-1].output[0] = "raw"
+        body = helper.make_graph([*graph.node, *steps], "body", [], [label], graph.initializer)
+        steps = [node("ReduceMax", ["image"], ["most"], keepdims=0)]
+        steps += [node("Cast", ["most"], ["any"], to=TensorProto.BOOL)]
+        steps += [node("If", ["any"], ["scores"], then_branch=body, else_branch=body)]
+        whole = helper.make_graph(steps, "whole", graph.input, [port("scores", INT64, ["n", 1])])
+        path.write_bytes(export(whole, {}))
+        return path
+    return bare_ending_in(path, steps, ["scores"])
+
+
+def test_a_step_inside_a_branch_is_not_trusted_on_narrower_vectors(nodes):
+    model = rarely_rounding(nodes.folder / "fashion.onnx", in_a_branch=True)
+    deploy_from(nodes, processors.AVX2, model)
+    server_on(nodes, processors.SSE).wait_for_log("by way of other bits")
+    assert nodes.server().ready()
 
 
 def test_a_server_whose_bits_differ_stays_out_until_answers_are_recorded_for_it(nodes, images):

@@ -198,6 +198,11 @@ impl Port {
         self.kind.as_ref().and_then(|kind| kind.tensor.as_ref()).map_or(0, |it| it.element)
     }
 
+    /// Whether it holds whole numbers or flags.
+    pub fn is_whole(&self) -> bool {
+        matches!(self.element(), UINT8..=INT64 | BOOL)
+    }
+
     /// As FP32, with no more than its first `rank` sides.
     pub fn into_floats(mut self, rank: usize) -> Self {
         if let Some(Kind { tensor: Some(tensor) }) = &mut self.kind {

@@ -47,6 +47,12 @@ impl Processor {
         self.has("avx2") && !self.has_vnni()
     }
 
+    /// The name of its widest vectors, which decide the order of most sums of floats.
+    pub fn vectors(&self) -> &str {
+        let widths = [("avx512f", "AVX-512"), ("avx2", "AVX2"), ("avx", "AVX"), ("sse4.1", "SSE")];
+        widths.iter().find(|it| self.has(it.0)).map_or(&self.architecture, |it| it.1)
+    }
+
     fn has_vnni(&self) -> bool {
         self.has("avxvnni") || self.has("avx512vnni")
     }
@@ -55,9 +61,7 @@ impl Processor {
 /// The name that people know it by, which leaves out the lesser instruction sets.
 impl fmt::Display for Processor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let widths = [("avx512f", "AVX-512"), ("avx2", "AVX2"), ("avx", "AVX"), ("sse4.1", "SSE")];
-        let widest = widths.iter().find(|it| self.has(it.0));
-        f.write_str(widest.map_or(&self.architecture, |it| it.1))?;
+        f.write_str(self.vectors())?;
         f.write_str(if self.has_vnni() { " with VNNI" } else { "" })
     }
 }

@@ -272,10 +272,10 @@ pub enum ToServer<I> {
     Epochs(Arc<[u8]>),
 }
 
-/// Servers of one numeric class do the same arithmetic, so their outputs can be compared. A server
-/// derives it from its processor, runtime and settings, and never from its outputs.
+/// What a server says of its arithmetic, before it offers any bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Class {
+    /// See [`Class::new`].
     pub id: u64,
     /// Whether every run of an input gives the same bits.
     pub is_bit_exact: bool,
@@ -296,7 +296,7 @@ impl RecheckId {
     }
 }
 
-/// Other servers of its class contradict this one. It is to stop offering the bundle, load it afresh,
+/// Other servers contradict this one. It is to stop offering the bundle, load it afresh,
 /// and run the input again.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Recheck {

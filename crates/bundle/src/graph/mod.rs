@@ -26,6 +26,7 @@ const SIZING: &[&str] =
 const SMOOTH: &[&str] =
     &["Erf", "Gelu", "HardSigmoid", "HardSwish", "LayerNormalization", "Sigmoid", "Softmax"];
 /// With those, the operators of ordinary networks. None turns a small change into a step.
+/// Stored traces depend on both lists, so a change makes mixed fleets record their answers again.
 const CONTINUOUS: &str = "Abs Add Attention AveragePool BatchNormalization BiasGelu Celu Clip Concat \
     Conv ConvTranspose DepthToSpace Div Dropout Einsum Elu Exp Expand FastGelu Flatten FusedConv \
     FusedGemm FusedMatMul Gather GatherElements GatherND Gemm GlobalAveragePool GlobalLpPool \
@@ -126,6 +127,21 @@ pub fn step_inputs(graph: &onnx::Graph) -> BTreeSet<&str> {
         }
     }
     found
+}
+
+/// Whether a branch or a loop puts floats of its own making into a step, where no output can show them.
+pub fn hides_steps(graph: &onnx::Graph) -> bool {
+    let attributes = graph.nodes.iter().flat_map(|node| &node.attributes);
+    attributes.flat_map(|it| &it.graph).any(|inner| {
+        let is_whole = |name| inner.values.iter().any(|it| it.name == name && it.is_whole());
+        let is_own = |name| {
+            let mut made = inner.nodes.iter().flat_map(|node| &node.outputs);
+            made.any(|it| it == name) || inner.inputs.iter().any(|it| &it.name == name)
+        };
+        let steps = inner.nodes.iter().filter(|it| it.operator != "Shape" && !is_continuous(it));
+        steps.flat_map(|node| &node.inputs).any(|it| is_own(it) && !is_whole(it.as_str()))
+            || hides_steps(inner)
+    })
 }
 
 fn is_continuous(node: &Node) -> bool {

@@ -110,10 +110,9 @@ pub struct Suspect {
 pub enum Finding {
     /// They gave different outputs for one input, and have been told to reload.
     Differed,
-    /// Its class agrees on another output, so it is being rechecked.
+    /// Most servers agree on another output, so it is being rechecked.
     Contradicted,
-    /// They differ, and their class has too few others to show which is right. Two must agree on
-    /// each answer.
+    /// They differ, and too few others can show which is right. Two must agree on each answer.
     NoMajority,
 }
 

@@ -1,4 +1,4 @@
-//! The store's record of the servers that still differed from their class after a fresh load.
+//! The store's record of the servers that still differed from the others after a fresh load.
 //!
 //! It is all under one durable key and is changed by compare-and-swap, so frontends that race cannot
 //! fence more than a fifth of the fleet between them. It holds no input and no output.

@@ -56,7 +56,7 @@ impl FenceStatus {
             ),
         };
         format!(
-            "{kind} {name} {state}: {failed} still differed from its class after a fresh \
+            "{kind} {name} {state}: {failed} still differed from the others after a fresh \
              load{scope}; repair or remove it, then run `tailcut unfence {name}`"
         )
     }

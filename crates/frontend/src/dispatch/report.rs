@@ -59,12 +59,12 @@ impl Reporter {
                  keeps being named, check its hardware and its backend"
             }
             Finding::Contradicted => {
-                "other servers of its class contradict this one, so it gets no queries until it has \
+                "other servers contradict this one, so it gets no queries until it has \
                  loaded afresh and agrees with them"
             }
             Finding::NoMajority => {
-                "these servers differ, and too few others of their class answered to show which is \
-                 right, so two must agree on each answer; add a server of that class"
+                "these servers differ, and too few others answered to show which is \
+                 right, so two must agree on each answer; add a server"
             }
         };
         tracing::warn!(servers, model, version, "{what}");

@@ -9,10 +9,10 @@ use anyhow::Result;
 use bytes::Bytes;
 use prost::Message;
 use tailcut_bundle::onnx::{self, Model};
-use tailcut_bundle::{Bundle, sha256, step_inputs};
+use tailcut_bundle::{Bundle, hides_steps, sha256, step_inputs};
 use tailcut_core::Role;
 
-use super::{Device, outputs, saturation, value};
+use super::{Device, outputs, processor, saturation, value};
 use crate::library;
 
 /// It is of the graph as the runtime has optimised it. Processors lay that one's tensors out in their
@@ -32,6 +32,8 @@ pub fn trace<'a>(
     };
     let hidden =
         Vec::from_iter(step_inputs(&graph).into_iter().filter(is_hidden).map(String::from));
+    // What we cannot see is trusted only on the same vectors.
+    let unseen = if hides_steps(&graph) { processor().vectors().into() } else { String::new() };
     drop(graph);
     let mut session = device.open(environment, &onnx::with_outputs(optimised.into(), &hidden))?;
 
@@ -46,7 +48,8 @@ pub fn trace<'a>(
             sums.insert(element.values(&tensor.data).map(mix).fold(0, u64::wrapping_add));
         }
     }
-    let hash = sha256(&Vec::from_iter(sums.into_iter().flat_map(u64::to_le_bytes)));
+    let hash =
+        sha256(&Vec::from_iter(sums.into_iter().flat_map(u64::to_le_bytes).chain(unseen.bytes())));
     Ok(u64::from_le_bytes(*hash.0.first_chunk().expect("it is longer")))
 }
 

@@ -19,7 +19,7 @@ pub struct Culprit {
 pub enum Verdict {
     /// It differs from another, and either may be right. Those that gave its output have its `side`.
     Disputed { side: u64 },
-    /// Most of its class agree on another output.
+    /// Most servers agree on another output.
     Outvoted,
     /// It still differed from them after a fresh load.
     Failed,
