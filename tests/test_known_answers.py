@@ -91,14 +91,14 @@ def test_up_records_them_too(fleet):
     assert list(fleet.state.glob(f"**/bundles/{digest_of(DEMO_BUNDLE)}/answers-*"))
 
 
-def in_int8(path: Path, images) -> Path:
+def in_int8(path: Path, images, **options) -> Path:
     class Samples(CalibrationDataReader):
         rows = iter({"image": it} for it in images[:50, None])
 
         def get_next(self):
             return next(self.rows, None)
 
-    types = {"activation_type": QuantType.QUInt8, "weight_type": QuantType.QInt8}
+    types = {"activation_type": QuantType.QUInt8, "weight_type": QuantType.QInt8} | options
     # It writes a scratch file beside its input.
     path.write_bytes((DEMO_BUNDLE / "model.onnx").read_bytes())
     quantize_static(path, path, Samples(), per_channel=True, **types)

@@ -6,17 +6,18 @@ import numpy as np
 import onnx
 import pytest
 from onnx import TensorProto, helper, numpy_helper
+from onnxruntime.quantization import QuantFormat, QuantType
 
 import processors
 from fleets import DEMO_BUNDLE, wait_until
 from handmade import export
 from open_bugs import final_check
 from test_known_answers import MISSES, in_int8, on, scores, server_on
-from test_upgrade import PREVIOUS, RELEASE_0_4, built
+from test_upgrade import PREVIOUS, RELEASE_0_4, built, old_frontend
 from variants import bare_ending_in, constant, ending_in, node
 from wrong_servers import checks, fences, runs, start, status, stop, wait_for_links
 
-port, INT64 = helper.make_tensor_value_info, TensorProto.INT64
+port, INT32, INT64 = helper.make_tensor_value_info, TensorProto.INT32, TensorProto.INT64
 WEIGHTS = np.random.default_rng(0).integers(-127, 128, (784, 10), dtype=np.int8)
 
 
@@ -89,7 +90,7 @@ def integer_products(path):
 
     def branch(name):
         product = node("MatMulInteger", ["row", "shared"], [name])
-        result = port(name, TensorProto.INT32, None)
+        result = port(name, INT32, None)
         return helper.make_graph([product], name, [], [result])
 
     steps = [node("Flatten", ["image"], ["row"]), constant("transposed", WEIGHTS.T)]
@@ -103,7 +104,7 @@ def integer_products(path):
     steps += [node("MatMulInteger", ["row", "column"], ["e"])]
     steps += [node("Concat", list("abcde"), ["scores"], axis=1)]
     image = port("image", TensorProto.UINT8, [1, 1, 28, 28])
-    sums = port("scores", TensorProto.INT32, [1, 41])
+    sums = port("scores", INT32, [1, 41])
     weights = [numpy_helper.from_array(WEIGHTS, "shared")]
     path.write_bytes(export(helper.make_graph(steps, "products", [image], [sums], weights), {}))
     return path
@@ -113,6 +114,12 @@ def exact_products(images) -> list:
     rows = images.reshape(-1, 784)
     sums, own = np.int64(rows) @ WEIGHTS, (np.int64(rows) * rows.view(np.int8)).sum(1)[:, None]
     return np.hstack([sums, sums, sums - WEIGHTS.sum(0), sums, own]).ravel().tolist()
+
+
+def test_a_network_with_signed_activations_loads_on_avx2(nodes, images):
+    options = {"activation_type": QuantType.QInt8, "quant_format": QuantFormat.QOperator}
+    deploy_from(nodes, processors.AVX2, in_int8(nodes.folder / "fashion.onnx", images, **options))
+    assert one_answer(nodes.frontend(), [server_on(nodes, processors.AVX2), nodes.server()], images)
 
 
 def test_no_sum_saturates_on_avx2_wherever_its_weights_come_from(nodes, images):
@@ -140,6 +147,45 @@ def test_a_version_that_was_recorded_with_saturation_is_served_without(nodes, im
     assert one_answer(frontend, [*new, nodes.server()], images) == right
 
 
+def test_a_frontend_of_0_5_fences_no_new_server_for_its_exact_sums(nodes, images):
+    # On bright images, overflow turns the sign of this sum, which no rounding could explain.
+    steps = [node("Flatten", ["image"], ["row"]), node("MatMulInteger", ["row", "w"], ["sum"])]
+    weights = np.resize(np.int8([127, 127, -100, 0, -100, 0]), (784, 1))
+    ports = [port("image", TensorProto.UINT8, [1, 1, 28, 28])], [port("sum", INT32, [1, 1])]
+    graph = helper.make_graph(steps, "sum", *ports, [numpy_helper.from_array(weights, "w")])
+    (model := nodes.folder / "fashion.onnx").write_bytes(export(graph, {}))
+    deploy_from(nodes, processors.AVX2, model, program=built(PREVIOUS))
+    avx2 = on(nodes, processors.AVX2)
+    for machine in ["old-1", "old-2"]:
+        start(nodes, machine, program=PREVIOUS, **avx2)
+    new, frontend = start(nodes, "new", **avx2), old_frontend(nodes, PREVIOUS)
+
+    def is_judged() -> bool:
+        scores(frontend, images[:100] | 224)
+        return runs(new) > 2000 or checks(frontend, "differed")
+
+    wait_until(is_judged, "spot checks")
+    assert checks(frontend, "agreed") > 0 == checks(frontend, "differed")
+
+
+def test_servers_of_0_5_that_saturate_stay_idle_behind_a_new_frontend(nodes, images):
+    model = integer_products(nodes.folder / "fashion.onnx")
+    deploy_from(nodes, processors.AVX2, model, program=built(PREVIOUS))
+    kinds = (on(nodes, it) for it in [processors.SSE, processors.SSE, processors.AVX2])
+    *exact, saturating = (start(nodes, f"m{nodes.count}", program=PREVIOUS, **it) for it in kinds)
+    old_frontend(nodes, PREVIOUS)
+    wait_until((nodes.folder / "store/suspects/processors").exists, "its choice")
+    assert one_answer(nodes.frontend(), exact, images) == exact_products(images[:100])
+    assert runs(saturating) == 0
+
+
+def test_a_smooth_model_with_large_scores_has_one_answer_within_the_promise(nodes, images):
+    steps = [constant("side", np.float32(640)), node("Mul", ["raw", "side"], ["scores"])]
+    deploy_from(nodes, processors.SSE, ending_in(nodes.folder / "fashion.onnx", steps, ["scores"]))
+    servers = [server_on(nodes, it) for it in [processors.SSE, processors.AVX2]]
+    assert one_answer(nodes.frontend(), servers, images)
+
+
 def rarely_rounding(path, in_a_branch=False):
     """It gives only labels, of a tie that is near for the images alone."""
     steps = [constant("gain", np.float32(1e6)), node("Mul", ["raw", "gain"], ["angle"])]
@@ -151,14 +197,16 @@ def rarely_rounding(path, in_a_branch=False):
     steps += [node("ArgMax", ["sum"], ["label" if in_a_branch else "scores"], axis=1)]
     if in_a_branch:
         # All of the network is inside it.
-        graph, label = onnx.load(DEMO_BUNDLE / "model.onnx").graph, port("label", INT64, ["n", 1])
+        model, label = onnx.load(DEMO_BUNDLE / "model.onnx"), port("label", INT64, ["n", 1])
+        graph = model.graph
         graph.node[-1].output[0] = "raw"
         body = helper.make_graph([*graph.node, *steps], "body", [], [label], graph.initializer)
         steps = [node("ReduceMax", ["image"], ["most"], keepdims=0)]
         steps += [node("Cast", ["most"], ["any"], to=TensorProto.BOOL)]
         steps += [node("If", ["any"], ["scores"], then_branch=body, else_branch=body)]
         whole = helper.make_graph(steps, "whole", graph.input, [port("scores", INT64, ["n", 1])])
-        path.write_bytes(export(whole, {}))
+        graph.CopyFrom(whole)
+        onnx.save(model, path)
         return path
     return bare_ending_in(path, steps, ["scores"])
 
@@ -193,11 +241,19 @@ def test_a_server_whose_bits_differ_stays_out_until_answers_are_recorded_for_it(
     assert checks(frontend, "differed") == 0
 
 
-@pytest.mark.parametrize("has_newer", [False, True], ids=["alone", "beside a newer one"])
-def test_an_older_server_keeps_a_version_of_0_5_unless_another_gives_its_bits(nodes, has_newer):
+@pytest.mark.parametrize("older", ["was there", "comes late"])
+def test_a_version_of_0_5_has_one_arithmetic_though_a_server_cannot_give_its_answers(
+    nodes, images, older
+):
     steps = [node("Floor", ["raw"], ["whole"]), node("Max", ["raw", "whole"], ["scores"])]
     model = ending_in(nodes.folder / "fashion.onnx", steps, ["scores"])
     deploy_from(nodes, processors.AVX2, model, program=built(PREVIOUS))
-    if has_newer:
+    if older == "comes late":
         server_on(nodes, processors.AVX2).ready()
-    server_on(nodes, processors.SSE).wait_for_log(MISSES if has_newer else "loaded version")
+        wait_until(lambda: status(nodes)["models"][0]["loaded_on"] == {"1": 1}, "its report")
+        return server_on(nodes, processors.SSE).wait_for_log("other bits here than on its other")
+    leaving = start(nodes, "old", program=PREVIOUS, **on(nodes, processors.SSE))
+    servers = [start(nodes, "first", **on(nodes, processors.AVX2))]
+    stop(leaving)
+    servers += [server_on(nodes, it) for it in [processors.AVX2, processors.SSE]]
+    assert one_answer(nodes.frontend(), servers, images)

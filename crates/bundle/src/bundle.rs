@@ -13,12 +13,12 @@ use prost::Message;
 use sha2::{Digest as _, Sha256};
 use tailcut_core::{Digest, ParitySize, Role};
 
-use crate::answers::KnownAnswers;
+use crate::answers::{KnownAnswers, Peers};
 use crate::code::Query;
 use crate::form::{self, Meaning};
 use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE, SizeSpec};
 use crate::memory::{self, NoMemory};
-use crate::{Graph, Processor, onnx, weights};
+use crate::{Graph, onnx, weights};
 
 /// The ONNX metadata key under which a parity model names the model it learned from.
 const TRAINED_FOR: &str = "tailcut.trained_for";
@@ -46,7 +46,7 @@ pub struct Bundle {
     held: Held,
     answers: Option<Arc<KnownAnswers>>,
     own_answers: Option<Arc<KnownAnswers>>,
-    peers: Vec<Processor>,
+    peers: Peers,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -104,7 +104,7 @@ impl Bundle {
             held,
             answers: None,
             own_answers: None,
-            peers: Vec::new(),
+            peers: Peers::default(),
             manifest,
         };
         for file in bundle.manifest.files.clone().keys() {
@@ -173,12 +173,17 @@ impl Bundle {
         Self { own_answers: Some(answers.into()), ..self }
     }
 
-    /// The processors of its servers. They are looked up only if it has steps and no binding answers.
-    pub fn peers(&self) -> &[Processor] {
+    /// Whether its servers need one arithmetic, and no known answers say which.
+    pub fn goes_by_peers(&self) -> bool {
+        let Graph { has_steps, is_random, .. } = *self.graph(Role::Model);
+        has_steps && !is_random && self.answers().is_none_or(|it| !it.are_binding)
+    }
+
+    pub fn peers(&self) -> &Peers {
         &self.peers
     }
 
-    pub fn with_peers(self, peers: Vec<Processor>) -> Self {
+    pub fn with_peers(self, peers: Peers) -> Self {
         Self { peers, ..self }
     }
 

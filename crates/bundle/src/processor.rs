@@ -53,7 +53,7 @@ impl Processor {
         widths.iter().find(|it| self.has(it.0)).map_or(&self.architecture, |it| it.1)
     }
 
-    fn has_vnni(&self) -> bool {
+    pub fn has_vnni(&self) -> bool {
         self.has("avxvnni") || self.has("avx512vnni")
     }
 }

@@ -27,7 +27,7 @@ impl Numerics {
             Update::Class(Class { id, is_bit_exact }) => {
                 (self.may_waver, self.is_loose) = (!is_bit_exact, id > 1)
             }
-            Update::Tolerates(distance) => self.tolerance = distance,
+            Update::Tolerates(distance) if distance.is_finite() => self.tolerance = distance,
             _ => {}
         }
     }

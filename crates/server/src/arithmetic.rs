@@ -3,12 +3,15 @@
 //! On the platform that recorded them, a load is simply held to them. On any other, the server first
 //! records answers of its own and compares the two. If they differ, it tries again as the processor
 //! that recorded them. Every load is then held to the recording that passed (journal 3040).
+//!
+//! Answers from before release 0.6 may be ones that no server can give. For a model with steps, the
+//! servers then follow the first of them that loaded it (journal 3043).
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Error, Result, bail};
-use tailcut_bundle::answers::{Bound, KnownAnswers};
+use anyhow::{Error, Result, anyhow, bail};
+use tailcut_bundle::answers::{Bound, KnownAnswers, Precedent};
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_core::{Code, Digest, Role};
 use tailcut_fleet::Findings;
@@ -26,141 +29,176 @@ pub struct Arithmetic {
     device: Device,
     platform: String,
     findings: watch::Sender<Findings>,
-    /// The answers that it could not give, and why. Failed loads are repeated, and these cost several.
-    refused: Mutex<HashMap<Digest, (KnownAnswers, String)>>,
+    /// What it could not match, and why. Failed loads are repeated, and each of these costs several.
+    refused: Mutex<HashMap<Digest, (Standard, Refusal)>>,
 }
 
-/// What every load is held to, and what the operator should know of that.
-type Choice = (Option<KnownAnswers>, Option<String>);
+type Standard = (Option<KnownAnswers>, Option<Precedent>);
+/// Gives what this machine answers to the probes, computing as a processor.
+type Record<'a> = &'a dyn Fn(&Processor) -> Result<KnownAnswers>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+struct Refusal(String);
 
 impl Arithmetic {
     pub fn new(settings: Arc<Settings>, findings: watch::Sender<Findings>) -> Result<Self> {
         let device = if settings.is_on_cores() { settings.device } else { Device::ONE_CORE };
-        Ok(Self {
-            settings,
-            device,
-            platform: device.platform()?,
-            findings,
-            refused: <_>::default(),
-        })
+        let (platform, refused) = (device.platform()?, Mutex::default());
+        Ok(Self { settings, device, platform, findings, refused })
     }
 
     /// The bundle with this server's [own answers](Bundle::own_answers), unless it may not serve it.
     pub fn choose(&self, bundle: Bundle, priority: Priority) -> Result<Bundle> {
-        let record = |processor: &Processor| {
+        let standard = (bundle.answers().cloned(), bundle.peers().precedent.clone());
+        let refused = self.refused.lock().unwrap().get(&bundle.digest()).cloned();
+        if let Some((_, refusal)) = refused.filter(|it| it.0 == standard) {
+            bail!(refusal);
+        }
+        let record = &|processor: &Processor| {
             record_answers(&bundle, (self.device, processor), &self.settings, priority)
         };
-        let (own, note) = match bundle.answers() {
-            Some(known) if known.are_from(&bundle, &self.platform) => (Some(known.clone()), None),
-            Some(known) => self.reproduce(&bundle, known, record)?,
-            None => without_answers(&bundle, record),
+        let chosen = match bundle.answers() {
+            _ if bundle.goes_by_peers() && self.settings.tolerance.is_none() => {
+                self.follow_peers(&bundle, record).map(|(own, it)| (Some(own), Some(it)))
+            }
+            Some(known) => self.reproduce(&bundle, known, record).map(|own| (Some(own), None)),
+            // Its workers must at least agree with another process.
+            None => record(&processor()).map(|own| (Some(own), None)),
         };
-        let (manifest, digest) = (bundle.manifest(), bundle.digest_hex());
-        if let Some(note) = &note {
-            tracing::warn!("version {} of {} {note}", manifest.version, manifest.model);
-        }
-        self.findings.send_if_modified(|it| match &note {
-            Some(note) => it.arithmetic.insert(digest.into(), note.clone()).as_ref() != Some(note),
-            None => it.arithmetic.remove(digest).is_some(),
-        });
-        Ok(own.into_iter().fold(bundle, Bundle::with_own_answers))
+        let (own, precedent) = match chosen {
+            Err(error) if error.is::<Refusal>() => {
+                let refusal = Refusal(error.to_string());
+                self.refused.lock().unwrap().insert(bundle.digest(), (standard, refusal));
+                return Err(error);
+            }
+            // A model that crashes on a probe may still serve. If not, its load will say why.
+            Err(_) if bundle.answers().is_none() => (None, None),
+            chosen => chosen?,
+        };
+        let bundle = own.into_iter().fold(bundle, Bundle::with_own_answers);
+        self.report(&bundle, precedent);
+        Ok(bundle)
     }
 
     fn reproduce(
         &self,
         bundle: &Bundle,
         known: &KnownAnswers,
-        record: impl Fn(&Processor) -> Result<KnownAnswers>,
-    ) -> Result<Choice> {
-        if let Some((_, why)) =
-            self.refused.lock().unwrap().get(&bundle.digest()).filter(|it| it.0 == *known)
-        {
-            bail!("{why}");
+        record: Record,
+    ) -> Result<KnownAnswers> {
+        if known.are_from(bundle, &self.platform) {
+            return Ok(known.clone());
         }
-        let tolerated = self.settings.tolerance().between_servers();
-        let bound = tolerated.map_or(Bound::Exact, Bound::Rough);
-        let (ours, theirs) = (processor(), known.processor());
-        let native = record(&ours)?;
-        let Err(mut miss) = known.check(bundle, &native, bound) else {
-            return Ok((Some(native), None));
-        };
-        let older = ours.shared_with([&theirs]);
-        if older != ours {
-            match record(&older) {
-                Ok(own) if known.check(bundle, &own, bound).is_ok() => {
-                    let note = format!(
-                        "is computed as on {older}, which may be slower, to give its known answers; \
-                         unless some of its servers are that old, run {} on one like them",
-                        command(bundle)
-                    );
-                    return Ok((Some(own), Some(note)));
-                }
-                Ok(_) => {}
-                Err(error) if error.is::<CannotImitate>() => {
-                    miss = anyhow::anyhow!("{miss}, and {error}")
-                }
-                Err(error) => return Err(error),
+        let bound = self.settings.tolerance().between_servers().map_or(Bound::Exact, Bound::Rough);
+        let native = record(&processor())?;
+        let Err(mut miss) = known.check(bundle, &native, bound) else { return Ok(native) };
+        let older = processor().shared_with([&known.processor()]);
+        match (older != processor()).then(|| record(&older)) {
+            Some(Ok(own)) if known.check(bundle, &own, bound).is_ok() => return Ok(own),
+            Some(Err(error)) if error.is::<CannotImitate>() => {
+                miss = anyhow!("{miss}, and {error}")
             }
+            Some(Err(error)) => return Err(error),
+            _ => {}
         }
-
-        // An earlier release let this server serve it, and it still may unless a better one can.
-        let can_reproduce =
-            |it: &Processor| it.covers(&theirs) && !known.may_have_saturated(bundle, Role::Model);
-        if !known.are_binding
-            && (can_reproduce(&ours) || !bundle.peers().iter().any(can_reproduce))
-            && known.check(bundle, &native, Bound::Rough(0.0)).is_ok()
-        {
-            let note = format!(
-                "is held only roughly to the known answers of an earlier release; run {}",
-                command(bundle)
-            );
-            let shared = ours.shared_with(bundle.peers());
-            let own = (shared != ours).then(|| record(&shared).ok()).flatten();
-            return Ok((own.or(Some(native)), Some(note)));
+        match known.check_roughly(bundle, &native) {
+            Ok(()) if !known.are_binding => Ok(native),
+            Err(_) if !bundle.has_steps(Role::Model) => Err(faulty(&miss)),
+            _ => Err(self.unlike(bundle, &miss, &known.processor())),
         }
-        let why = self.explain(bundle, known, &native, &miss);
-        self.refused.lock().unwrap().insert(bundle.digest(), (known.clone(), why.clone()));
-        bail!("{why}")
     }
 
-    fn explain(
-        &self,
-        bundle: &Bundle,
-        known: &KnownAnswers,
-        native: &KnownAnswers,
-        miss: &Error,
-    ) -> String {
-        if known.check(bundle, native, Bound::Rough(0.0)).is_err() && !bundle.has_steps(Role::Model)
-        {
-            return format!("{miss}\nhint: {ONE_IS_FAULTY}");
+    /// The first server to load it computes as all of them can.
+    fn follow_peers(&self, bundle: &Bundle, record: Record) -> Result<(KnownAnswers, Precedent)> {
+        let (peers, ours) = (bundle.peers(), processor());
+        let mut target = match &peers.precedent {
+            Some(precedent) => ours.shared_with([&precedent.processor]),
+            None => ours.shared_with(&peers.processors),
+        };
+        let mut own = match bundle.answers() {
+            Some(known) if known.are_from(bundle, &self.platform) && target == ours => {
+                known.clone()
+            }
+            _ => record(&ours)?,
+        };
+        match (target != ours).then(|| record(&target)) {
+            Some(Ok(older)) if older.check(bundle, &own, Bound::Exact).is_err() => own = older,
+            Some(Err(error)) if error.is::<CannotImitate>() => target = ours,
+            Some(Err(error)) => return Err(error),
+            _ => {}
         }
-        format!(
-            "{miss}\nhint: this model can turn a float's last bit into another answer. Its known \
-             answers are from {}, and this server has {} (`{}`). Run {} on a machine like it, or \
-             keep the model off it with `tailcut configure --place-on`, or allow other answers with \
-             the server's `--tolerance`",
-            known.processor(),
+        let rough = bundle.answers().map(|known| known.check_roughly(bundle, &own));
+        rough.transpose().map_err(|miss| faulty(&miss))?;
+        let outputs = own.hash_of_outputs();
+        match &peers.precedent {
+            // On the same processor one of the two is faulty, and a vote will show which.
+            Some(it) if it.processor != target && it.outputs != outputs => {
+                let miss = anyhow!("its model gives other bits here than on its other servers");
+                Err(self.unlike(bundle, &miss, &it.processor))
+            }
+            precedent => {
+                Ok((own, precedent.clone().unwrap_or(Precedent { processor: target, outputs })))
+            }
+        }
+    }
+
+    fn unlike(&self, bundle: &Bundle, miss: &Error, theirs: &Processor) -> Error {
+        anyhow!(Refusal(format!(
+            "{miss}\nhint: this model can magnify the last bits of its floats. It is computed as on \
+             {theirs}, and this server has {} (`{}`). Run {} on a machine at least as new, or keep \
+             the model off it with `tailcut configure --place-on`, or allow other answers with the \
+             server's `--tolerance`",
             processor(),
             self.platform,
             command(bundle)
-        )
+        )))
     }
-}
 
-/// Its workers must agree with another process, which computes as all of the version's servers can.
-/// If that one fails, the load itself will say why.
-fn without_answers(bundle: &Bundle, record: impl Fn(&Processor) -> Result<KnownAnswers>) -> Choice {
-    let note = format!(
-        "has no known answers, so its servers are held only to their own outputs; run {}",
-        command(bundle)
-    );
-    (record(&processor().shared_with(bundle.peers())).ok(), Some(note))
+    fn report(&self, bundle: &Bundle, precedent: Option<Precedent>) {
+        let (manifest, digest, note) = (bundle.manifest(), bundle.digest_hex(), self.note(bundle));
+        if let Some(note) = &note {
+            tracing::warn!("version {} of {} {note}", manifest.version, manifest.model);
+        }
+        self.findings.send_modify(|it| {
+            it.arithmetic.remove(digest);
+            it.arithmetic.extend(note.map(|it| (digest.into(), it)));
+            it.precedents.remove(digest);
+            it.precedents.extend(precedent.map(|it| (digest.into(), it)));
+        });
+    }
+
+    /// What the operator should know of how the version is computed here.
+    fn note(&self, bundle: &Bundle) -> Option<String> {
+        let (own, command) = (bundle.own_answers(), command(bundle));
+        let Some((known, own)) = bundle.answers().zip(own) else {
+            return Some(format!(
+                "has no known answers, so its servers are held only to their own outputs; run {command}"
+            ));
+        };
+        if own.processor() != processor() {
+            return Some(format!(
+                "is computed as on {}, which may be slower, so that all of its servers give the same \
+                 answers; unless some of them are that old, run {command} on a machine like them",
+                own.processor()
+            ));
+        }
+        (!known.are_binding && known.check(bundle, own, Bound::Exact).is_err()).then(|| {
+            format!(
+                "is held only roughly to the known answers of an earlier release; run {command}"
+            )
+        })
+    }
 }
 
 /// Whether the copy that is loaded already gives the `new` known answers, and may serve until the next is.
 pub fn stays_the_same(loaded: &Bundle, new: &Bundle) -> bool {
     let both = loaded.own_answers().zip(new.answers());
     both.is_none_or(|(own, known)| known.check(new, own, Bound::Exact).is_ok())
+}
+
+fn faulty(miss: &Error) -> Error {
+    anyhow!(Refusal(format!("{miss}\nhint: {ONE_IS_FAULTY}")))
 }
 
 fn command(bundle: &Bundle) -> String {

@@ -332,6 +332,9 @@ impl Driver {
         let running = models.iter().filter(|it| it.examiner.is_rechecking());
         let running = running.map(|it| it.bundle.digest()).collect();
         self.core.handle(Event::Rechecks(Rechecks { running, failed: self.fences.all() }), now());
+        if models.iter().any(|it| it.bundle.graph(tailcut_core::Role::Model).rounds_coarsely) {
+            self.core.expect_saturating_peers(now());
+        }
         let sound = models.iter().filter(|it| it.takes_jobs());
         self.core.handle(Event::Serving(sound.map(|it| it.bundle.digest()).collect()), now());
         self.models = models;

@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use tailcut_core::{Code, Role};
 
 use super::{COUNT, Known, KnownAnswers};
-use crate::Bundle;
+use crate::{Bundle, PROMISED_GAP};
 
 // These are distances between sound machines that round differently.
 /// Floats were at most 2e-6 apart. This leaves room for an output that is rounded to 16 bits.
@@ -41,6 +41,18 @@ impl KnownAnswers {
         Ok(())
     }
 
+    /// Holds another recording to all that these can show, if they are not binding.
+    pub fn check_roughly(&self, bundle: &Bundle, ours: &Self) -> Result<()> {
+        let bound = if ours.would_saturate && self.may_have_saturated(bundle, Role::Model) {
+            Bound::Rough(f32::MAX)
+        } else if ours.platform() == self.platform() {
+            Bound::Exact
+        } else {
+            Bound::Rough(0.0)
+        };
+        self.check(bundle, ours, bound)
+    }
+
     /// `ours` has one for each probe.
     pub fn check_outputs(&self, bundle: &Bundle, ours: &[Known], bound: Bound) -> Result<()> {
         let roles = super::probes(bundle).map(|it| it.0);
@@ -57,7 +69,7 @@ impl KnownAnswers {
                     own.as_ref().map_or(f32::INFINITY, |it| bundle.distance(it, &expected));
                 let is_right = own.is_some_and(|own| match bound {
                     Bound::Exact if !bundle.has_steps(role) => {
-                        bundle.is_same(role, &own, &expected)
+                        bundle.difference(&own, &expected).gap <= PROMISED_GAP
                     }
                     Bound::Identical | Bound::Exact => own == expected,
                     Bound::Rough(most) => distance <= self.rounding(bundle, role, known).max(most),

@@ -25,6 +25,9 @@ pub struct KnownAnswers {
     /// A hash of all that entered the model's steps on the probes, if it has steps.
     #[prost(fixed64, optional, tag = 6)]
     pub trace: Option<u64>,
+    /// The model would have saturated where they were recorded, had that not been prevented.
+    #[prost(bool, tag = 7)]
+    pub would_saturate: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -86,6 +89,7 @@ impl KnownAnswers {
             avoids_saturation: bundle.graph(Role::Model).rounds_coarsely,
             are_binding: true,
             trace: None,
+            would_saturate: false,
         }
     }
 
@@ -108,6 +112,14 @@ impl KnownAnswers {
         self.answers[..super::COUNT].iter().any(|it| it.has_output)
     }
 
+    /// Of the model's own.
+    pub fn hash_of_outputs(&self) -> String {
+        let outputs =
+            self.answers[..super::COUNT].iter().map(|it| Known { sensitivity: 0.0, ..it.clone() });
+        let bytes = Vec::from_iter(outputs.flat_map(|it| it.encode_length_delimited_to_vec()));
+        format!("{:.16}", crate::sha256(&bytes).to_string())
+    }
+
     /// The one that they were computed as.
     pub fn processor(&self) -> Processor {
         Processor::of(&self.recorder.platform)
@@ -119,7 +131,11 @@ impl KnownAnswers {
             && bundle.roles().all(|role| !self.may_have_saturated(bundle, role))
     }
 
-    pub fn may_have_saturated(&self, bundle: &Bundle, role: Role) -> bool {
+    pub(super) fn platform(&self) -> &str {
+        &self.recorder.platform
+    }
+
+    pub(super) fn may_have_saturated(&self, bundle: &Bundle, role: Role) -> bool {
         self.recorder.saturates && bundle.graph(role).rounds_coarsely
     }
 }

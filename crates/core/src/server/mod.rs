@@ -49,6 +49,7 @@ pub struct Server<I, O> {
     /// The most that queued inputs may weigh, and how to weigh one.
     room: (usize, fn(&I) -> usize),
     class: Option<Class>,
+    has_saturating_peers: bool,
     tolerance: Option<f32>,
     is_on_cores: bool,
     has_backend: bool,
@@ -121,6 +122,7 @@ impl<I, O: Clone> Server<I, O> {
             queue: VecDeque::new(),
             room: (usize::MAX, |_| 0),
             class: None,
+            has_saturating_peers: false,
             tolerance: None,
             is_on_cores: false,
             has_backend: false,
@@ -157,6 +159,16 @@ impl<I, O: Clone> Server<I, O> {
         Self { tolerance: distance, ..self }
     }
 
+    /// Frontends of release 0.5 would fence us for differing from servers of theirs that saturate, so
+    /// from now on we claim to tolerate any distance. Later frontends ignore that claim.
+    pub fn expect_saturating_peers(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.has_saturating_peers, true) {
+            for id in Vec::from_iter(self.peers.iter().map(|it| it.id)) {
+                self.tell(id, Update::Tolerates(f32::INFINITY), now);
+            }
+        }
+    }
+
     /// Says whether its jobs are computed on its machine's own [`Cores`].
     pub fn on_cores(self, is_on_cores: bool) -> Self {
         Self { is_on_cores: is_on_cores && !self.lanes.batches, ..self }
@@ -183,7 +195,8 @@ impl<I, O: Clone> Server<I, O> {
                     self.tell(id, Update::Class(class), now);
                 }
                 self.announce(id, now);
-                if let Some(distance) = self.tolerance {
+                let any = self.has_saturating_peers.then_some(f32::INFINITY);
+                for distance in self.tolerance.into_iter().chain(any) {
                     self.tell(id, Update::Tolerates(distance), now);
                 }
             }

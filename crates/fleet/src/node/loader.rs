@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use tailcut_bundle::answers::Peers;
 use tailcut_bundle::{Bundle, BundleError};
-use tailcut_core::Role;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,6 +18,7 @@ use crate::backoff::{Backoff, jittered};
 use crate::bundles;
 use crate::bundles::{BadBundle, BundleStore, Cache, Pin};
 use crate::records::{Kind, Problem, Report, Version};
+use crate::session::Session;
 use crate::store::Address;
 use crate::validation::check_name;
 
@@ -28,6 +29,7 @@ const SPREAD: Duration = Duration::from_secs(2);
 const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
 /// A load must not wait for a store that is down.
 const LIST_WITHIN: Duration = Duration::from_secs(2);
+const WAIT_FOR_NEWER: Duration = Duration::from_secs(20);
 const FIRST_REASON_STANDS: Duration = Duration::from_secs(4);
 const LONGEST_REASON_STANDS: Duration = Duration::from_secs(900);
 /// A fetch that gives way still gets a tenth of a full core. At the lowest priority it could starve.
@@ -123,16 +125,34 @@ impl Loader {
         self.context.session.me.kind == Kind::Server
     }
 
-    /// Where no known answers bind a model with steps, a server goes by the processors of the others.
+    /// Servers that start together must not each set a precedent, so newer processors go first.
     async fn with_peers(&self, bundle: Bundle) -> Bundle {
-        let is_bound = bundle.answers().is_some_and(|it| it.are_binding);
-        if is_bound || !self.is_for_a_server() || !bundle.graph(Role::Model).has_steps {
-            return bundle;
+        let Session { store, me, .. } = &*self.context.session;
+        let Some(ours) = me.processor().filter(|_| bundle.goes_by_peers()) else { return bundle };
+        let (model, digest, began) =
+            (&bundle.manifest().model, bundle.digest_hex(), Instant::now());
+        let goes_first = |it: &Report| {
+            let is_newer = it.member.processor().is_some_and(|it| it != ours && it.covers(&ours));
+            is_newer
+                && it.is_server_of(model)
+                && !it.loaded.contains(digest)
+                && !it.problems.contains_key(digest)
+        };
+        loop {
+            let nodes = timeout(LIST_WITHIN, Report::list(&**store)).await;
+            let nodes = nodes.into_iter().flatten().next().unwrap_or_default();
+            let others = nodes.iter().filter(|it| it.member.name != me.name);
+            let precedent =
+                others.clone().find_map(|it| it.findings.precedents.get(digest)).cloned();
+            if precedent.is_some()
+                || began.elapsed() > WAIT_FOR_NEWER
+                || !{ others }.any(goes_first)
+            {
+                let peers = Peers { processors: Report::processors_of(model, &nodes), precedent };
+                return bundle.with_peers(peers);
+            }
+            sleep(LIST_WITHIN / 4).await;
         }
-        let nodes = timeout(LIST_WITHIN, Report::list(&*self.context.session.store)).await;
-        let nodes = nodes.into_iter().flatten().next().unwrap_or_default();
-        let peers = Report::processors_of(&bundle.manifest().model, &nodes);
-        bundle.with_peers(peers)
     }
 
     /// The version's bundle, with its known answers if we need them.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tailcut_core::frontend::Fences;
 use tailcut_wire::vital;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -77,7 +78,7 @@ pub async fn follow(context: Arc<Context>) {
         let frontends = Vec::from_iter(others.chain([me]).cloned());
         let (servers, known) = (roster.servers(), fences.borrow_and_update().clone());
         let known = known.unwrap_or_default();
-        let fenced = known.whole.apply(&servers);
+        let fenced = Fences { unlike: known.kinds.unlike(&servers), ..known.whole.apply(&servers) };
         tell_peers.send_replace(Peers {
             routed: servers.clone(),
             servers: roster.registered(Kind::Server).cloned().collect(),

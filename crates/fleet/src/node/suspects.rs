@@ -1,11 +1,14 @@
 //! Tells a frontend which inputs and servers the others beware of, and records its failed rechecks.
 
+mod kinds;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::frontend::Suspect;
 use tokio::sync::watch;
 
+use self::kinds::Kinds;
 use super::cleanup::Peers;
 use super::context::{Context, publish};
 use crate::records::{FenceList, Lifts};
@@ -18,6 +21,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub struct Known {
     stored: FenceList,
     pub whole: FenceList,
+    pub kinds: Kinds,
 }
 
 /// `known` is `None` until the store has been read, and its list is whole.
@@ -41,7 +45,7 @@ pub async fn follow(context: Arc<Context>, known: watch::Sender<Option<Known>>) 
             let mut whole = stored.clone();
             whole.lift(&Lifts::parse(lifts.borrow_and_update().get(Lifts::KEY)));
             last.iter().for_each(|it| whole.restore(&it.whole));
-            publish(&known, Some(Known { stored, whole }));
+            publish(&known, Some(Known { stored, whole, kinds: Kinds::parse(&view) }));
         }
         news = tokio::select! { it = changes.changed() => it, it = lifts.changed() => it };
     }

@@ -318,7 +318,14 @@ impl FenceList {
         }
         let recorded = self.failures().map(|it| it.id).collect();
         let (accused, cleared) = (self.accusations.apply(fleet), self.accusations.cleared.clone());
-        Fences { servers, recorded, lifted: self.lifted.clone(), accused, cleared }
+        Fences {
+            servers,
+            recorded,
+            lifted: self.lifted.clone(),
+            accused,
+            cleared,
+            unlike: Vec::new(),
+        }
     }
 }
 

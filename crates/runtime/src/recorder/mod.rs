@@ -79,7 +79,7 @@ impl Recorder {
     ) -> Result<(Bundle, Option<Duration>)> {
         let timeout = Duration::from_secs(self.answers_timeout_s);
         let has_steps = bundle.has_steps(Role::Model);
-        let shared = processor().shared_with(servers.iter().filter(|_| has_steps));
+        let shared = processor().shared_with(servers);
         let read = |bytes: Vec<u8>| {
             let (nanos, answers) = bytes.split_first_chunk().context("it wrote nothing")?;
             let took =
@@ -152,7 +152,7 @@ pub fn run_recorder(args: RecorderArgs) -> Result<()> {
 }
 
 /// Also returns the median time of the model's runs, or zero if none gave an output. A model that may
-/// loop has the `limit` for each of its first runs. `announce` hears of each run, and of the trace as `None`.
+/// loop has the `limit` for each of its first runs. `announce` hears of each run, and of longer work as `None`.
 pub fn record_here(
     bundle: &Bundle,
     device: Device,
@@ -194,8 +194,9 @@ pub fn record_here(
     let is_whole = bundle.roles().take(2).all(|role| runtime.take_changes(role).is_empty());
     ensure!(is_whole || runtime.may_change_itself(), "its weights have changed in memory");
     drop(runtime);
+    announce(None);
+    answers.would_saturate = device.without_saturation(bundle, Role::Model)?.is_some();
     if bundle.has_steps(Role::Model) && !bundle.is_random(Role::Model) {
-        announce(None);
         let answered = probes[..COUNT].iter().filter(|it| it.outcome.output().is_some());
         answers.trace = Some(trace(bundle, device, answered.map(|it| &it.input[..]))?);
     }

@@ -75,14 +75,17 @@ impl Device {
     /// A model of the bundle, as this device is to run it. It is in memory, so that the bytes that were
     /// verified are the bytes that run.
     pub(super) fn read(self, bundle: &Bundle, role: Role) -> Result<Vec<u8>> {
-        let read =
-            || batch_norm::frozen(bundle.read_verified(FILES[usize::from(role.is_parity())])?);
+        self.without_saturation(bundle, role)?.map_or_else(|| read(bundle, role), Ok)
+    }
+
+    /// `None` if that model cannot saturate here as it is.
+    pub(crate) fn without_saturation(self, bundle: &Bundle, role: Role) -> Result<Option<Vec<u8>>> {
         let is_on_cpu = self.execution_provider == Provider::Cpu;
         if !(is_on_cpu && bundle.graph(role).rounds_coarsely && processor().can_saturate()) {
-            return read();
+            return Ok(None);
         }
-        let (_, optimised) = self.optimise(library::environment()?, read()?)?;
-        saturation::prevented(optimised()?)?.map_or_else(read, Ok)
+        let (_, optimised) = self.optimise(library::environment()?, read(bundle, role)?)?;
+        saturation::prevented(optimised()?)
     }
 
     pub(crate) fn open(self, environment: &Environment, onnx: &[u8]) -> ort::Result<Session> {
@@ -164,6 +167,10 @@ impl Device {
             // Left to itself it would fall back on the CPU without a word.
             .with_execution_providers(provider.map(|it| it.error_on_failure()).as_slice())?)
     }
+}
+
+fn read(bundle: &Bundle, role: Role) -> Result<Vec<u8>> {
+    batch_norm::frozen(bundle.read_verified(FILES[usize::from(role.is_parity())])?)
 }
 
 /// Lets go of the file as soon as it is parsed, which takes one copy of the model off a load's peak.

@@ -20,16 +20,21 @@ pub const ADDED: &str = "tailcut/unsigned/";
 /// Two weights of this size, each times a byte, still fit 16 bits.
 const SAFE_WEIGHT: u32 = 64;
 
-/// Where each of the runtime's integer products has its second operands and their zero points.
-fn operands(operator: &str) -> &'static [(usize, usize)] {
-    match operator {
-        "ConvInteger" | "DynamicQuantizeMatMul" | "MatMulInteger" => &[(1, 3)],
-        "MatMulIntegerToFloat" => &[(1, 5)],
-        "QAttention" => &[(1, 7)],
-        "QGemm" | "QLinearConv" | "QLinearMatMul" => &[(3, 5)],
-        "DynamicQuantizeLSTM" => &[(1, 9), (2, 11)],
-        _ => &[],
-    }
+/// Where an operand is among a node's inputs, and where its zero point is.
+type Operand = (usize, usize);
+
+/// The first operand of each of the runtime's integer products, and those that it is multiplied by.
+fn operands(operator: &str) -> Option<(Operand, &'static [Operand])> {
+    Some(match operator {
+        "ConvInteger" | "MatMulInteger" => ((0, 2), &[(1, 3)]),
+        "MatMulIntegerToFloat" => ((0, 4), &[(1, 5)]),
+        "QAttention" => ((0, 6), &[(1, 7)]),
+        "QGemm" | "QLinearConv" | "QLinearMatMul" => ((0, 2), &[(3, 5)]),
+        // These make their first operand unsigned themselves.
+        "DynamicQuantizeMatMul" => ((0, 0), &[(1, 3)]),
+        "DynamicQuantizeLSTM" => ((0, 0), &[(1, 9), (2, 11)]),
+        _ => return None,
+    })
 }
 
 /// The `optimised` model with exact sums, or `None` if none of its sums can overflow.
@@ -39,10 +44,14 @@ pub fn prevented(optimised: Vec<u8>) -> Result<Option<Vec<u8>>> {
     Model::decode(optimised.clone())?.graph.iter().for_each(|it| find_signed(it, &mut signed));
     let rewritten =
         replace_nodes(&optimised, &|bytes, Node { operator, mut inputs, outputs, .. }| {
-            let operands = operands(&operator);
-            let is_wide = |it: &(usize, usize)| signed.get(&inputs[it.0]) == Some(&true);
+            let Some((first, operands)) = operands(&operator) else { return Ok(None) };
+            // The graph may not state a tensor's type, which is that of its zero point.
+            let is_wide = |(operand, zero): Operand| {
+                let find = |place| signed.get(inputs.get(place)?).copied();
+                find(operand).or(find(zero).map(|_| true))
+            };
             // Two signed operands go to a kernel that is exact.
-            if !operands.iter().any(is_wide) || signed.contains_key(&inputs[0]) {
+            if is_wide(first).is_some() || !operands.iter().any(|&it| is_wide(it) == Some(true)) {
                 return Ok(None);
             }
             let mut nodes = Vec::new();

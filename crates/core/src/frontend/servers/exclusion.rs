@@ -67,7 +67,7 @@ impl Servers {
     }
 
     fn is_barred(&self, culprit: Culprit) -> bool {
-        self.fences().against(culprit).is_some()
+        self.fences().against(culprit).is_some() || self.fences().unlike.contains(&culprit)
     }
 
     pub fn is_link_excluded(&self, id: LinkId, bundle: Digest) -> bool {

@@ -54,6 +54,8 @@ pub struct Fences {
     /// The rechecks that have not ended. The first server that is listed for each is the one to examine.
     pub accused: Vec<Accused>,
     pub cleared: Vec<RecheckId>,
+    /// Sound servers of release 0.5 that would give a bundle other scores than its other servers do.
+    pub unlike: Vec<Culprit>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
