@@ -15,7 +15,7 @@
 
 An input hangs a sampled backend for a second, and is sent once a second to four frontends in turn, under seven policies on four fleets. It may cost four jobs, all in the first 7 s, and four more in five minutes.
 
-| Design | Cases over the limit, of 56 | The worst |
+| Design | Cases seen over the limit, of 56 | The worst |
 |---|--:|---|
 | Frontends take the most strikes that any has | 28 | Seven jobs in 7 s |
 | They add up their strikes, and the third costs 2 s in place of 3 | 2 | Five in 1.2 s |
