@@ -6,7 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
-from itertools import chain
+from itertools import chain, cycle
 
 import numpy as np
 import onnx
@@ -14,7 +14,7 @@ import pytest
 
 from clients import INFER, connect, json_request, request
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
-from open_bugs import final_check, open_bug
+from open_bugs import final_check
 from processes import named, with_descendants
 from test_commands import models
 from test_gone_clients import post
@@ -116,7 +116,7 @@ def slow_model(path):
 
 
 def deploy_a_quick_and_a_slow_version(nodes, folder, is_alike):
-    """A bundle's input differs from a bare model's, and a retrial is then of blanks."""
+    """A bundle's input differs from a bare model's."""
     model = folder / "fashion.onnx"
     if is_alike:
         nodes.run(
@@ -166,7 +166,9 @@ def test_a_load_on_a_busy_core_does_not_stay_at_the_lowest_priority(nodes, tmp_p
     watch_a_load_on_a_busy_core(nodes, server)
 
 
-def test_nor_do_the_draws_of_a_random_model_that_is_meant_for_a_backend(nodes, tmp_path):
+def test_the_draws_of_a_random_model_for_a_backend_do_not_stay_at_the_lowest_priority(
+    nodes, tmp_path
+):
     """Its probes are over within the 20 s, and then each is run 32 times more."""
     for version, sines in [(1, 1), (2, 6)]:
         steps = [constant("copies", [1, 100_000 if version == 2 else 1])]
@@ -249,18 +251,6 @@ def slow_down(nodes, quick, *delay):
     nodes.server(*delay, lanes=64).ready()
 
 
-def test_a_canary_goes_if_the_servers_are_too_slow_for_most_of_its_time(nodes, images):
-    """The slower server stands for cores that the canary has taken, from the old version too."""
-    quick, fleet = timed_on_a_quick_server(nodes, images)
-    nodes.run("rollout", "start", "2", "--canary=1", "--manual")
-    send_many(fleet, images[:48], timeout=380_000)
-    slow_down(nodes, quick, "--inject-median-ms=600")
-    send_many(fleet, images[:240], timeout=380_000)
-    nodes.run("rollout", "promote", check=False)
-    assert "rolled back 2 -> 1" in nodes.run("status").stdout
-
-
-@open_bug("it looks like a canary that slows the servers itself, which must go")
 def test_a_sound_canary_stays_though_all_servers_slow_down(nodes, images):
     """The old version is as slow when the canary has nothing to do."""
     quick, fleet = timed_on_a_quick_server(nodes, images)
@@ -282,50 +272,48 @@ def test_a_timeout_that_both_versions_seldom_meet_does_not_condemn_the_canary(
     slow_down(nodes, quick, f"--inject-median-ms={median_ms}", f"--inject-sigma={sigma}")
     wait_until(lambda: answer(fleet, images[:1]) == "1", "the slower server")
     send_many(fleet, images[200:300])
-    trials = []
     for version in "21" * 2:
         nodes.run("rollout", "start", version, "--canary=1", "--manual")
         send_many(fleet, images[:400], timeout=1000 * timeout_ms)
-        trials.append(models(nodes)[0]["trial"])
+        assert_was_not_suspected(nodes)
         nodes.run("rollout", "promote")
-    # A canary may also be spared by chance, with nearly enough doubts to condemn it.
-    assert 2 * sum(it["doubtful"] for it in trials) < sum(it["new"]["all"] for it in trials)
 
 
-def test_nor_does_it_if_the_old_version_was_timed_only_on_a_quicker_server(nodes, images):
+def assert_was_not_suspected(nodes):
+    """A canary may be spared by chance, with nearly enough evidence to condemn it."""
+    pauses = models(nodes)[0]["rollout"].get("pauses", {})
+    assert (pauses.get("suspicion") or {}).get("evidence", 0) < 2, pauses
+
+
+def test_a_canary_stays_though_the_old_version_was_timed_only_on_a_quicker_server(nodes, images):
     quick, fleet = timed_on_a_quick_server(nodes, images)
     slow_down(nodes, quick, "--inject-median-ms=500", "--inject-sigma=0.5")
     # A canary may be spared by chance, so each version has twelve turns.
     for version in "21" * 12:
         nodes.run("rollout", "start", version, "--canary=1", "--manual")
         send_many(fleet, images[:400], timeout=340_000)
-        trial = models(nodes)[0].get("trial")
-        assert trial and 2 * trial["doubtful"] < trial["new"]["all"], trial
+        assert_was_not_suspected(nodes)
         promotion = nodes.run("rollout", "promote", check=False)
         assert promotion.returncode == 0, promotion.stderr
 
 
+@pytest.mark.parametrize("share", [0.5, 1])
 def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_time_to_spare(
-    nodes, images, tmp_path
+    nodes, images, tmp_path, share
 ):
     deploy_a_quick_and_a_slow_version(nodes, tmp_path, is_alike=True)
     nodes.server("--inject-median-ms=100", lanes=1).ready()
-    fleet, has_ended = nodes.frontend(), threading.Event()
+    fleet, rows = nodes.frontend(), cycle(images)
     for row in range(70):
         answer(fleet, images[row : row + 1])
-    start_the_slow_canary(nodes, 1)
+    start_the_slow_canary(nodes, share)
 
-    def fill(image):
-        while not has_ended.is_set():
-            request(fleet, "/v2/models/fashion/versions/2/infer", json_request(image[None]))
+    def is_rolled_back():
+        for _ in range(10):
+            request(fleet, INFER, json_request(next(rows)[None], {"timeout": 190_000}))
+        return not models(nodes)[0]["rollout"]
 
-    with ThreadPoolExecutor() as pool:
-        pool.map(fill, images[:3])
-        time.sleep(1)
-        for image in images[:40]:
-            request(fleet, INFER, json_request(image[None], {"timeout": 190_000}))
-        has_ended.set()
-    nodes.run("rollout", "promote", check=False)
+    wait_until(is_rolled_back, "the rollback")
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
 
 
@@ -366,14 +354,15 @@ def test_a_sound_canary_stays_though_its_clients_fill_the_servers(nodes, images)
     nodes.run("rollout", "promote")
 
 
-def test_so_does_one_with_another_input(nodes, images):
+def test_a_sound_canary_with_another_input_stays_though_its_clients_fill_the_servers(nodes, images):
     with filled_by_a_sound_canary(nodes, images, runs=64, old_input="renamed") as (_, fleet):
         ask_with_no_time_to_queue(fleet, images)
     nodes.run("rollout", "promote")
 
 
-@open_bug("a larger input may fill the network, which no run's time shows")
-def test_so_does_one_with_a_larger_input(nodes, images):
+def test_a_sound_canary_with_a_larger_input_stays_though_its_clients_fill_the_servers(
+    nodes, images
+):
     new = [with_a_larger_input(nodes.folder), "--version=2", "--form=logits"]
     coloured = images.repeat(3, axis=1)
     with filled_by_a_sound_canary(nodes, coloured, runs=64, new=new) as (_, fleet):
@@ -382,7 +371,7 @@ def test_so_does_one_with_a_larger_input(nodes, images):
     final_check("rolled back" not in nodes.run("status").stdout, promotion.stderr)
 
 
-def test_so_it_does_if_the_machine_pauses_in_its_first_runs(nodes, images):
+def test_a_sound_canary_stays_though_the_machine_freezes_in_its_first_runs(nodes, images):
     with filled_by_a_sound_canary(nodes, images, runs=3) as (server, fleet):
         for _ in range(4):
             with frozen(server.process.pid, *fleet.pids("frontends")):

@@ -56,6 +56,8 @@ def test_a_store_that_an_earlier_release_wrote_opens_whole(nodes, releases, imag
         return json.loads(nodes.run("status", "--json", program=releases["old"]).stdout)["models"]
 
     for ours, theirs in zip(models(nodes), as_it_reads(), strict=True):
+        # This count was never stored, and nothing here is doubtful any more.
+        assert theirs["trial"].pop("doubtful", 0) == 0
         assert {field: ours[field] for field in theirs} == theirs
     for name in [("gone", "1"), ("fashion", "3")]:
         assert "never reused" in nodes.run("deploy", bundle(*name, SECOND), check=False).stderr

@@ -145,7 +145,8 @@ def test_a_clients_own_failures_do_not_condemn_a_canary(start_fleet, images, pin
 
     def has_counted_all():
         trial = operator.model()["trial"]
-        return sum(trial[it]["all"] - trial[it]["missed"] for it in ["old", "new"]) == 8
+        tallies = [trial[it] for it in ["old", "new", "draining", "paused"] if it in trial]
+        return sum(it["all"] - it["missed"] for it in tallies) == 8
 
     wait_until(has_counted_all, "the counts")
     assert "rolled out" in operator.ok("rollout", "promote")

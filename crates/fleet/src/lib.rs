@@ -30,8 +30,8 @@ mod node;
 pub use commands::deploy::deploy;
 pub use node::{Host, Node, NodeArgs, Pushes, Served};
 pub use records::{
-    Announcement, BackendLosses, Defaults, Findings, GRACE, HeardTerms, Kind, LeaseState, Member,
-    Model, ModelSummary, Outcome, Placement, Report, Settings, Version, Withdrawn,
+    Announcement, Defaults, Findings, GRACE, HeardTerms, Kind, LeaseState, Member, Model,
+    ModelSummary, Outcome, Placement, Report, Settings, Version, Withdrawn,
 };
 pub use server_link::Notice;
 pub use session::Partners;

@@ -1,6 +1,7 @@
 //! Which bundle answers a request.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,13 +11,17 @@ use arc_swap::ArcSwap;
 use tailcut_bundle::Bundle;
 use tailcut_core::Digest;
 use tailcut_core::frontend::Refusal;
-use tailcut_fleet::{Served, Settings};
+use tailcut_fleet::{Outcome, Served, Settings};
+use tailcut_observe::metrics::RolloutState;
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::relay::{Inventory, Versions};
 use tokio::sync::watch;
 
 /// A version that takes longer than this to replace a lost one is not waited for.
 const LONGEST_RELOAD: Duration = Duration::from_secs(3);
+/// A canary's turns shift after so many runs, or a client that repeats its inputs in a cycle could give
+/// every bad one to the same version.
+const RUNS_IN_PHASE: u64 = 64;
 
 /// The models that a frontend offers. Clones share one list, which is replaced as a whole, so a
 /// request never sees half of a change.
@@ -52,6 +57,8 @@ pub struct Model {
     versions: BTreeMap<String, Arc<Bundle>>,
     /// Counts the requests that named no version while there was a canary.
     turn: AtomicU64,
+    /// Says where among each [`RUNS_IN_PHASE`] the canary's turns fall.
+    phases: RandomState,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -86,9 +93,7 @@ impl Model {
         let versions = (served.other.iter().chain([&served.default]))
             .map(|bundle| (bundle.manifest().version.clone(), bundle.clone()))
             .collect();
-        // From anywhere, or a small canary would reach no query on a quiet frontend for a long time.
-        let turn = AtomicU64::new(rand::random::<u32>().into());
-        Self { served: served.clone(), versions, turn }
+        Self { served: served.clone(), versions, turn: 0.into(), phases: RandomState::new() }
     }
 
     /// The bundle for one request, all of its rows included. If that names no version, it gets the
@@ -112,11 +117,15 @@ impl Model {
     /// The canary gets its share in runs of k requests. One here and one there would each end up
     /// in a group of its own, at twice the work.
     fn choose(&self) -> &Arc<Bundle> {
-        let Served { default, other: Some(canary), canary_share, .. } = &self.served else {
+        let Served { default, other: Some(canary), canary_share, trial, .. } = &self.served else {
             return &self.served.default;
         };
+        if trial.as_ref().is_some_and(|it| it.is_paused()) {
+            return default;
+        }
         let run = self.turn.fetch_add(1, Relaxed) / canary.manifest().code.k as u64;
-        let owed = |runs: u64| (runs as f64 * canary_share) as u64;
+        let phase = f64::from(self.phases.hash_one(run / RUNS_IN_PHASE) as u16) / 65536.0;
+        let owed = |runs: u64| (runs as f64 * canary_share + phase) as u64;
         if owed(run + 1) > owed(run) { canary } else { default }
     }
 }
@@ -192,6 +201,20 @@ impl Catalog {
         self.contents.load().models.values().flat_map(|it| it.versions.values().cloned()).collect()
     }
 
+    pub fn rollouts(&self) -> Vec<RolloutState> {
+        let state = |(name, model): (&String, &Arc<Model>)| {
+            let Served { other, trial, outcome, .. } = &model.served;
+            let canary = other.as_ref().zip(trial.as_ref());
+            let canary = canary.map(|(new, it)| (new.manifest().version.clone(), it.is_paused()));
+            let rolled_back = match outcome.clone() {
+                Some(Outcome::RolledBack { version, reason }) => Some((version, reason)),
+                _ => None,
+            };
+            RolloutState { model: name.clone(), canary, rolled_back }
+        };
+        self.contents.load().models.iter().map(state).collect()
+    }
+
     pub fn missing(&self) -> Vec<String> {
         self.contents.load().missing.clone()
     }
@@ -216,11 +239,11 @@ mod tests {
             [1, 2].map(|version| Arc::new(Bundle::open(demo(version)).unwrap()));
         let (k, catalog) = (canary.manifest().code.k, Catalog::default());
         let version = |pin| catalog.resolve("fashion", pin).unwrap().manifest().version.clone();
-        for (canary_share, expected) in [(0.0, 0), (0.25, 250 * k), (1.0, 1000 * k)] {
+        for (canary_share, expected) in [(0.0, 0), (0.25, 256 * k), (1.0, 1024 * k)] {
             let other = Some(canary.clone());
             catalog
                 .replace(&[Served { other, canary_share, ..Served::only(default.clone()) }], &[]);
-            let drawn: String = (0..1000 * k).map(|_| version(None)).collect();
+            let drawn: String = (0..1024 * k).map(|_| version(None)).collect();
             assert_eq!(drawn.matches('2').count(), expected);
             assert!(drawn.trim_matches('2').split('1').all(|run| run.len() % k == 0));
             assert_eq!([version(Some("1")), version(Some("2"))], ["1", "2"]);

@@ -191,6 +191,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
             deadline_ms,
             is_ready,
             has_expired,
+            rollouts: view.catalog.rollouts(),
             ..view.dispatcher.snapshot().await?
         })
     };

@@ -48,7 +48,7 @@ enum Order {
     /// Give the new version all the traffic
     Promote {
         /// Go ahead though a mirror has not shown that the versions agree on 80% of the queries, or
-        /// frontends have gone with their counts
+        /// frontends have gone with their counts, or the canary is paused
         // Ends a rollout that its evidence would hold up. Off, as the version may be failing
         // unseen. Use it if the versions are meant to differ, or you have checked the canary
         // yourself. Nothing was measured (journals 255 and 256).

@@ -95,7 +95,7 @@ async fn carry_on(store: &dyn Store, args: &StoreArgs, model: Option<&str>) -> R
         };
         let is_idle = match step.await {
             Ok(None) => return Ok(()),
-            Ok(Some(rollout)) => rollout.is_held(),
+            Ok(Some(rollout)) => rollout.is_held() && !rollout.stage().is_pause(),
             Err(error) if error.is::<Forbidden>() || !has_certificate() => return Err(error),
             Err(_) => true,
         };

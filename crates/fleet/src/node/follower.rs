@@ -96,6 +96,7 @@ impl Follower {
                     continue;
                 }
                 _ = reviews.tick(), if !self.trials.is_empty() => {
+                    self.count_lost_backends();
                     if !self.trials.review() {
                         self.report();
                         continue;
@@ -122,10 +123,15 @@ impl Follower {
         // A change may be a new try after a repair, which an old failure must not stop.
         let changed = self.view.models.values().filter(|it| before.get(&it.name) != Some(it));
         changed.flat_map(Model::live).for_each(|version| self.loads.drop_if_failed(version));
+        self.count_lost_backends();
         self.trials.follow(self.view.models.values());
         self.in_flight.follow(self.view.models.values());
         self.load_live_versions();
         self.sweep_cache();
+    }
+
+    fn count_lost_backends(&mut self) {
+        self.trials.count_lost_backends(self.context.report.borrow().findings.lost_backends);
     }
 
     fn load_live_versions(&mut self) {
@@ -204,7 +210,11 @@ impl Follower {
     /// Tells the host what to serve, and then the rest of the node.
     fn publish(&mut self) {
         let chosen = |model: &Model| {
-            let served = Served { intake: self.in_flight.present(model), ..self.choose(model)? };
+            let served = Served {
+                intake: self.in_flight.present(model),
+                outcome: model.outcome.clone(),
+                ..self.choose(model)?
+            };
             Some((model.name.clone(), served))
         };
         let is_server = self.context.session.me.kind == Kind::Server;

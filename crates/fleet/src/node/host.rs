@@ -10,7 +10,8 @@ use tokio::sync::watch;
 
 use super::in_flight::RequestGuard;
 use super::pushes::Pushes;
-use crate::records::{Announcement, Defaults, Findings, Settings, Trial};
+use crate::records::{Announcement, Defaults, Findings, Outcome, Settings};
+use crate::rollout::Trial;
 use crate::session::Partners;
 
 /// The server or frontend that a [`Node`](crate::Node) keeps up to date. A server needs the methods up to
@@ -97,8 +98,10 @@ pub struct Served {
     pub canary_share: f64,
     /// The share of them that `default` answers and `other` is asked as well.
     pub mirror_share: f64,
-    /// Where to count how they fare, while either share is above 0.
+    /// Where to count how they fare, while either share is above 0. Neither holds while it is paused.
     pub trial: Option<Arc<Trial>>,
+    /// How the latest rollout ended.
+    pub outcome: Option<Outcome>,
     pub defaults: Defaults,
     /// Of the fleet's models, loaded or not. It answers the requests that name none.
     pub is_oldest: bool,
@@ -110,7 +113,17 @@ impl Served {
     /// One version, with all the traffic.
     pub fn only(default: Arc<Bundle>) -> Self {
         let (other, canary_share, mirror_share, trial, defaults, intake) = Default::default();
-        let is_oldest = true;
-        Self { default, other, canary_share, mirror_share, trial, defaults, is_oldest, intake }
+        let (is_oldest, outcome) = (true, None);
+        Self {
+            default,
+            other,
+            canary_share,
+            mirror_share,
+            trial,
+            outcome,
+            defaults,
+            is_oldest,
+            intake,
+        }
     }
 }

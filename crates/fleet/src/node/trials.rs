@@ -1,9 +1,10 @@
-//! The canaries and mirrors that a frontend is running.
+//! The canaries and mirrors that a node is counting for.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::records::{Counts, Model, Phase, Plan, Rollout, Trial};
+use crate::records::{Counts, Model, Phase, Plan, Rollout, Stage};
+use crate::rollout::Trial;
 
 /// A trial's counts are reported at each of this many reviews, and then at one in this many. A
 /// canary can be held for days, and each report is a revision that etcd has to keep.
@@ -11,9 +12,12 @@ const YOUNG: u32 = 30;
 /// A driver waits a minute at most for the canary's last requests. There is a review each second.
 const TIME_TO_JUDGE_S: u64 = 90;
 
-/// By model.
 #[derive(Default)]
-pub struct Trials(BTreeMap<String, Running>);
+pub struct Trials {
+    by_model: BTreeMap<String, Running>,
+    /// The server's total, as far as it has been counted.
+    lost_backends: u64,
+}
 
 struct Running {
     rollout: Rollout,
@@ -45,7 +49,7 @@ impl Trials {
         let terms = |Rollout { to, began, plan, .. }: &Rollout| {
             (to.clone(), *began, plan.canary_share, plan.mirror_share)
         };
-        let mut before = std::mem::take(&mut self.0);
+        let mut before = std::mem::take(&mut self.by_model);
         for Model { name, epoch, rollout, versions, .. } in models {
             let Some(rollout @ Rollout { phase: Phase::Canary, plan, .. }) = rollout else {
                 continue;
@@ -54,17 +58,16 @@ impl Trials {
             // A report that names a new epoch holds the counts of that moment. That is how whoever
             // is about to promote the version asks for fresh ones.
             let kept = same.map(|old| {
-                let (reviews, counts) = match old.epoch == *epoch {
-                    true => (old.reviews, old.counts),
-                    false => (0, old.trial.counts()),
-                };
-                (old.trial, reviews, counts, old.stopped)
+                let reported = (old.epoch == *epoch).then_some((old.reviews, old.counts));
+                (old.trial, reported, old.stopped)
             });
-            let (trial, reviews, counts, stopped) = kept.unwrap_or_default();
+            let (trial, reported, stopped) = kept.unwrap_or_default();
+            trial.enter(rollout.stage(), rollout.pauses.round);
+            let (reviews, counts) = reported.unwrap_or((0, trial.counts()));
             if plan.canary_share > 0.0 || plan.mirror_share > 0.0 {
                 let group_size = versions[&rollout.to].group_size;
                 let (rollout, epoch) = (rollout.clone(), *epoch);
-                self.0.insert(
+                self.by_model.insert(
                     name.clone(),
                     Running { rollout, epoch, group_size, trial, reviews, counts, stopped },
                 );
@@ -72,11 +75,17 @@ impl Trials {
         }
     }
 
+    /// Takes note of the server's `total`. A backend serves every model, so it counts for each trial.
+    pub fn count_lost_backends(&mut self, total: u64) {
+        let lost = total.saturating_sub(std::mem::replace(&mut self.lost_backends, total));
+        self.by_model.values().for_each(|running| running.trial.count_lost_backends(lost));
+    }
+
     /// Stops each canary that is worse by this frontend's counts alone, or is overdue, and says whether
     /// there was one. A rollback needs the store, and a right to write there that frontends may not have.
     pub fn review(&mut self) -> bool {
         let mut any = false;
-        for (model, running) in &mut self.0 {
+        for (model, running) in &mut self.by_model {
             let was_overdue = running.is_overdue();
             let Running { rollout, group_size, trial, reviews, counts: reported, stopped, .. } =
                 running;
@@ -86,12 +95,23 @@ impl Trials {
                 tracing::warn!(model, version = rollout.to, "stopped the canary: {why}");
                 (*stopped, any) = (true, true);
             }
+            if counts.is_alarmed && !reported.is_alarmed {
+                let missed = counts.running;
+                tracing::warn!(
+                    model,
+                    version = rollout.to,
+                    "paused the canary: we missed {missed}"
+                );
+            }
+            let troubles = |it: &Counts| (it.is_alarmed, it.running.lost_backends > 0);
+            let is_news =
+                rollout.stage() == Stage::Watching && troubles(&counts) != troubles(reported);
             *reviews += 1;
-            if *stopped || *reviews <= YOUNG || reviews.is_multiple_of(YOUNG) {
+            if *stopped || is_news || *reviews <= YOUNG || reviews.is_multiple_of(YOUNG) {
                 *reported = counts;
             }
             if running.is_overdue() && !was_overdue {
-                tracing::warn!(model, "paused the canary, since nobody carries its rollout on");
+                tracing::warn!(model, "stopped the canary, since nobody carries its rollout on");
                 any = true;
             }
         }
@@ -99,18 +119,18 @@ impl Trials {
     }
 
     pub fn running(&self, model: &str) -> Option<(Plan, Arc<Trial>)> {
-        let running = self.0.get(model).filter(|it| !it.stopped && !it.is_overdue())?;
+        let running = self.by_model.get(model).filter(|it| !it.stopped && !it.is_overdue())?;
         Some((running.rollout.plan, running.trial.clone()))
     }
 
-    /// Leaves out those with nothing counted, as all are on a server.
+    /// Leaves out those with nothing counted, as most are on a server.
     pub fn counts(&self) -> BTreeMap<String, Counts> {
-        let all = self.0.iter().map(|(model, running)| (model.clone(), running.counts));
+        let all = self.by_model.iter().map(|(model, running)| (model.clone(), running.counts));
         all.filter(|(_, counts)| *counts != Counts::default()).collect()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.by_model.is_empty()
     }
 }
 
@@ -146,11 +166,11 @@ mod tests {
     fn a_new_epoch_is_answered_with_the_latest_counts() {
         let (mut model, mut trials) = (in_canary(Plan::DEFAULT), Trials::default());
         trials.follow([&model].into_iter());
-        trials.running("m").unwrap().1.count_request(true, None);
+        trials.running("m").unwrap().1.open_request(true);
         trials.follow([&model].into_iter());
         assert!(trials.counts().is_empty());
         model.epoch += 1;
         trials.follow([&model].into_iter());
-        assert_eq!(trials.counts()["m"].new.all, 1);
+        assert_eq!(trials.counts()["m"].open, 1);
     }
 }

@@ -1,9 +1,9 @@
 //! What the store's keys hold, and what follows from that alone.
 
-mod backend_losses;
 pub mod cells;
 pub(crate) mod checksum;
 mod contents;
+mod counts;
 mod epoch;
 mod fences;
 mod heard;
@@ -14,16 +14,16 @@ mod member;
 pub mod metadata;
 mod model;
 mod order;
+mod pauses;
 mod reconcile;
 mod report;
 mod settings;
 pub mod shared;
 mod store_key;
 mod transaction;
-mod trial;
 
-pub use backend_losses::BackendLosses;
 pub(crate) use contents::Contents;
+pub use counts::{Counts, Period, Tally};
 pub use epoch::{Announcement, Bundles, GRACE, LeaseState};
 pub(crate) use epoch::{Confirmed, Epoch, Number, Terms, VOTE_TERM, Vouched};
 pub use fences::{FenceList, Lifts};
@@ -35,10 +35,10 @@ pub(crate) use ledger::{Alias, Ledger, LedgerError, Recorded};
 pub use member::{Kind, Member};
 pub use model::{Model, Outcome, Phase, Plan, Rollout, Version};
 pub(crate) use order::Order;
+pub use pauses::{Pauses, Stage, Suspicion};
 pub(crate) use reconcile::{Reconciled, Reconciler};
 pub use report::{Findings, ModelSummary, Problem, Report, Withdrawn};
 pub use settings::{Defaults, Placement, Settings};
 pub(crate) use shared::{Part, Parts};
 pub use store_key::{StoreId, StoreKey};
 pub(crate) use transaction::{Transaction, without_ledger};
-pub use trial::{Counts, Tally, Trial};

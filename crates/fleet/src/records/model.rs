@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
 use super::checksum::Checksum;
+use super::pauses::{Pauses, Stage};
 use crate::store::{Section, Store};
 use crate::validation::as_share;
 
@@ -86,6 +87,8 @@ pub struct Rollout {
     /// the mirror began. One that has gone since took its counts with it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub witnesses: BTreeSet<u32>,
+    #[serde(default, skip_serializing_if = "Pauses::is_default")]
+    pub pauses: Pauses,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,6 +138,16 @@ impl Rollout {
     /// Nothing more happens until an operator says so.
     pub fn is_held(&self) -> bool {
         self.phase == Phase::Canary && self.plan.hold_s.is_none()
+    }
+
+    /// Whether trouble pauses its canary. It does not if the other version must go in any case.
+    pub fn is_judged(&self) -> bool {
+        self.phase == Phase::Canary && !(self.plan.keep_if_worse || self.reverts || self.vacates)
+    }
+
+    /// That of its canary's pauses.
+    pub fn stage(&self) -> Stage {
+        if self.is_judged() { self.pauses.stage } else { Stage::Excused }
     }
 }
 

@@ -6,13 +6,12 @@ use std::sync::Arc;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::backend_losses::BackendLosses;
+use super::counts::Counts;
 use super::layout::CELL_KEYS;
 use super::member::{Kind, Member};
 use super::model::Model;
 use super::settings::Settings;
 use super::shared::{Part, Parts};
-use super::trial::Counts;
 use crate::store::{Entries, Section, Store};
 
 /// The other keys among the reports have one of these.
@@ -46,7 +45,7 @@ pub struct Report {
     pub problems: BTreeMap<String, Problem>,
     #[serde(flatten)]
     pub findings: Findings,
-    /// A frontend's counts, for each model that has a canary or is mirrored.
+    /// Its counts, for each model that has a canary or is mirrored.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub trials: BTreeMap<String, Counts>,
     /// The models being promoted for which a frontend still has requests that it took before.
@@ -109,9 +108,6 @@ pub struct Findings {
     /// Those of them that the server's CPU answers for, while its backend is down.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub on_cpu: BTreeSet<String>,
-    /// For each bundle that a rollout is judging.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub backend_losses: BTreeMap<String, BackendLosses>,
     /// How often the server's backend has crashed or hung since it started. [`Counts`] report it.
     #[serde(skip)]
     pub lost_backends: u64,

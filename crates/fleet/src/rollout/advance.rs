@@ -1,13 +1,15 @@
 //! When a rollout takes its next step.
 
 use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use serde::Serialize;
 
+use super::judge::{Decision, Judge};
 use super::orders::ON_REQUEST;
 use crate::records::{
-    BackendLosses, Counts, Defaults, Findings, Kind, Model, Outcome, Phase, Plan, Report, Rollout,
+    Counts, Defaults, Findings, Kind, Model, Outcome, Phase, Plan, Report, Rollout,
 };
 
 /// How long a step waits for the last few nodes. It is longer than a lease, so the dead have gone
@@ -25,6 +27,8 @@ const TIME_FOR_ANY: Duration = Duration::from_secs(5);
 /// If some frontends' counts are lost, the others must have tried the new version this often. One
 /// that always fails is known by then.
 const ENOUGH_TRIES: u64 = 20;
+/// How long past its time a canary may take to answer its first request.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(60);
 /// The model's record names no more, since every node reads it.
 const MOST_WITNESSES: usize = 64;
 const COUNTS_LOST: &str = "frontends that ran the canary were lost with their counts, and the rest \
@@ -114,13 +118,10 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     let is_tried = loaded && (!lacks_counts(model, fleet) || is_replaced);
     let all_have_expired = waited > Duration::from_micros(Defaults::LONGEST_DEADLINE_US);
     let counts = Counts::of(model, fleet);
-    let is_in_doubt = backend_losses(model, rollout, fleet).cast_doubt(share_of(rollout));
-    let is_settled =
-        rollout.plan.keep_if_worse || counts.are_settled() && !is_in_doubt || all_have_expired;
-    let at_worst = counts.with_doubtful_as_missed();
-    let is_unproven = !rollout.plan.keep_if_worse
-        && at_worst.new.all >= ENOUGH_TRIES
-        && at_worst.is_mostly_missed();
+    let is_settled = rollout.plan.keep_if_worse || counts.are_settled() || all_have_expired;
+    // If the whole fleet is down, a pause clears a canary that has shown nothing.
+    let has_answered_none =
+        rollout.is_judged() && counts.new.all >= ENOUGH_TRIES && counts.new.is_all_missed();
     let is_old_in_use =
         fleet.iter().any(|node| node.finishing.contains(&model.name)) && !all_have_expired;
     // Those that missed the order itself have been waited for once.
@@ -135,6 +136,14 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     let held_for = rollout.plan.hold_s.map_or(Duration::MAX, Duration::from_secs);
     let due = if rollout.phase == Phase::Canary { held_for } else { Duration::ZERO };
     let timed_out = waited.saturating_sub(due) > Duration::from_secs(rollout.plan.load_timeout_s);
+    let ran = rollout.pauses.ran(waited);
+    let is_due = ran >= held_for;
+    let has_given_up = rollout.is_held() && waited.as_secs() >= rollout.plan.load_timeout_s;
+    let (is_fleet_ready, jitter) = (loaded || has_given_up, jitter(rollout));
+    let judge =
+        Some(Judge { pauses: rollout.pauses, counts, waited, is_due, is_fleet_ready, jitter })
+            .filter(|_| rollout.is_judged());
+    let may_go_on = is_tried && is_due && judge.as_ref().is_none_or(Judge::is_content);
 
     let store = |rollout| Some(Model { rollout: Some(rollout), ..model.clone() });
     let enter = |phase| store(Rollout { phase, ..rollout.clone() });
@@ -144,23 +153,28 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
         Phase::Loading | Phase::Canary => {
             if let Some(reason) = failure(model, rollout, fleet).or(worse(model, rollout, fleet)) {
                 enter(Phase::RollingBack { reason })
+            } else if timed_out && !loaded {
+                enter(Phase::RollingBack { reason: too_slow(model, rollout, fleet) })
+            } else if let Some(decision) = judge.and_then(|it| it.decide()) {
+                match decision {
+                    Decision::Store(pauses) => store(Rollout { pauses, ..rollout.clone() }),
+                    Decision::RollBack(reason) => enter(Phase::RollingBack { reason }),
+                }
             } else if loaded && rollout.phase == Phase::Loading && !held_for.is_zero() {
                 let witnesses = witnesses(model, fleet);
                 store(Rollout { phase: Phase::Canary, witnesses, ..rollout.clone() })
             } else if has_new_witnesses(model, fleet) {
                 store(Rollout { witnesses: witnesses(model, fleet), ..rollout.clone() })
-            } else if is_unproven && held_for.is_zero() {
-                // If the whole fleet was in trouble, the canary may yet show that it can answer.
-                enter(Phase::RollingBack { reason: at_worst.summary().filter(|_| impatient)? })
-            } else if is_tried && is_settled && held_for.is_zero() {
-                enter(Phase::Promoting)
-            } else if is_tried && waited >= held_for && !held_for.is_zero() {
+            } else if may_go_on && held_for.is_zero() {
+                enter(Phase::Promoting).filter(|_| is_settled)
+            } else if may_go_on && has_answered_none {
+                let reason = counts.summary().filter(|_| ran - held_for >= TIME_TO_ANSWER)?;
+                enter(Phase::RollingBack { reason })
+            } else if may_go_on {
                 // This is a new epoch, to which every frontend answers with its latest counts.
                 store(Rollout { plan: Plan { hold_s: Some(0), ..rollout.plan }, ..rollout.clone() })
-            } else if timed_out && loaded && !is_tried {
+            } else if timed_out && !is_tried {
                 enter(Phase::RollingBack { reason: COUNTS_LOST.into() })
-            } else if timed_out && !loaded {
-                enter(Phase::RollingBack { reason: too_slow(model, rollout, fleet) })
             } else {
                 None
             }
@@ -198,24 +212,14 @@ fn worse(model: &Model, rollout: &Rollout, fleet: &[Report]) -> Option<String> {
     let k = model.versions[&rollout.to].group_size;
     let alone = || Counts::each(model, fleet).find(|counts| counts.is_worse_alone(k));
     let verdict = Some(Counts::of(model, fleet)).filter(Counts::is_worse).or_else(alone);
-    let for_losses = || backend_losses(model, rollout, fleet).verdict(share_of(rollout));
-    verdict.and_then(|it| it.summary()).or_else(for_losses).filter(|_| !rollout.plan.keep_if_worse)
+    verdict.filter(|_| !rollout.plan.keep_if_worse)?.summary()
 }
 
-/// There are none that count if the other version is the trouble.
-fn backend_losses(model: &Model, rollout: &Rollout, fleet: &[Report]) -> BackendLosses {
-    let digest = &model.versions[&rollout.to].digest;
-    let counts =
-        |node: &&Report| node.has_seen(&model.name, rollout.began) && !model.is_being_left();
-    fleet
-        .iter()
-        .filter(counts)
-        .filter_map(|it| it.findings.backend_losses.get(digest).copied())
-        .sum()
-}
-
-fn share_of(rollout: &Rollout) -> f64 {
-    rollout.plan.canary_share.max(rollout.plan.mirror_share)
+/// From 0 to 1. It is the same for every driver, and unknown to clients, since the witnesses are random.
+fn jitter(rollout: &Rollout) -> f64 {
+    let mut hasher = DefaultHasher::new();
+    (&rollout.witnesses, rollout.began, rollout.pauses.round).hash(&mut hasher);
+    hasher.finish() as f64 / u64::MAX as f64
 }
 
 /// The lives of the frontends that act on the model's latest state.
@@ -275,13 +279,15 @@ fn too_slow(model: &Model, rollout: &Rollout, fleet: &[Report]) -> String {
 }
 
 impl Counts {
-    /// Of all the frontends that act on the model's latest state.
+    /// Of all the nodes that act on the model's latest state.
     pub fn of(model: &Model, fleet: &[Report]) -> Self {
         Self::each(model, fleet).sum()
     }
 
     fn each(model: &Model, fleet: &[Report]) -> impl Iterator<Item = Self> {
         let current = fleet.iter().filter(|node| node.has_seen(&model.name, model.epoch));
-        current.filter_map(|node| node.trials.get(&model.name).copied())
+        current
+            .filter(|node| !node.elsewhere.contains(&model.name))
+            .filter_map(|node| node.trials.get(&model.name).copied())
     }
 }

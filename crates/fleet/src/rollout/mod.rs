@@ -7,18 +7,21 @@
 //!
 //! A rollout is only data in the model's record. `orders` holds what an operator can ask for, and
 //! `advance` what follows from the nodes' reports. Both are pure, and their results are stored by
-//! compare-and-swap, so whatever runs them can be killed at any point or run twice. A [`Trial`] says
-//! whether a canary is worse than the version that it is to replace.
+//! compare-and-swap, so whatever runs them can be killed at any point or run twice. Each node counts how
+//! a canary fares in a [`Trial`], and `judge` decides from the sum when to pause it or roll it back.
 
 mod advance;
 mod cut_off;
 mod driver;
+mod judge;
 mod orders;
 #[cfg(test)]
 mod tests;
+mod trial;
 
 pub(crate) use advance::lacks_counts;
 pub use advance::{Count, Progress, advance};
 pub use driver::Driver;
+pub use trial::{Ending, Ticket, Trial};
 
-pub use crate::records::{Counts, Phase, Plan, Rollout, Tally, Trial};
+pub use crate::records::{Counts, Phase, Plan, Rollout, Stage, Tally};

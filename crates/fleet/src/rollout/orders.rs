@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 
-use crate::records::{Model, Outcome, Phase, Plan, Rollout};
+use crate::records::{Model, Outcome, Pauses, Phase, Plan, Rollout, Stage};
 
 pub(super) const ON_REQUEST: &str = "an operator asked for it";
 const REPLACED: &str = "an operator asked for another version";
@@ -28,7 +28,9 @@ impl Rollout {
             );
             return Ok(());
         }
-        self.plan = plan;
+        if std::mem::replace(&mut self.plan, plan) != plan {
+            self.pauses.ran_s = 0;
+        }
         Ok(())
     }
 }
@@ -92,9 +94,12 @@ impl Model {
         self
     }
 
-    /// Lets the rollout go on without the counts of frontends that have gone.
+    /// Lets the rollout go on without the counts of frontends that have gone, or of a pause.
     pub fn forgo_lost_counts(mut self) -> Self {
-        self.rollout.iter_mut().for_each(|rollout| rollout.witnesses.clear());
+        if let Some(Rollout { witnesses, pauses, .. }) = &mut self.rollout {
+            witnesses.clear();
+            (pauses.stage, pauses.suspicion) = (Stage::Excused, None);
+        }
         self
     }
 
@@ -258,8 +263,9 @@ impl Model {
     fn begin(&mut self, to: String, plan: Plan, servers: usize, reverts: bool) {
         self.untried.remove(&to);
         let (phase, began, witnesses) = (Phase::Loading, self.epoch + 1, [].into());
+        let (vacates, pauses) = (false, Pauses::default());
         self.rollout =
-            Some(Rollout { to, phase, plan, began, servers, reverts, vacates: false, witnesses });
+            Some(Rollout { to, phase, plan, began, servers, reverts, vacates, witnesses, pauses });
     }
 
     pub(crate) fn too_late_to_hold(&self) -> String {

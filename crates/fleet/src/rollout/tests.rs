@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 
 use super::advance::{PATIENCE, advance};
 use crate::records::{
-    Counts, Member, Model, Outcome, Phase, Plan, Problem, Report, Tally, Version,
+    Counts, Member, Model, Outcome, Phase, Plan, Problem, Report, Stage, Tally, Version,
 };
 
 const NOW: Duration = Duration::ZERO;
@@ -230,10 +230,12 @@ fn a_canary_is_rolled_back_only_if_it_clearly_misses_more_than_the_old_version()
     };
     assert!(is_rolled_back(&canary, [0, 90], [10, 10]), "it always fails");
     assert!(is_rolled_back(&canary, [300, 540_000], [200, 60_000]), "it misses six times as much");
-    assert!(is_rolled_back(&canary, [0, 0], [500, 500]), "it has all the traffic, and fails");
     assert!(!is_rolled_back(&canary, [0, 900], [4, 100]), "one group was lost");
     assert!(!is_rolled_back(&canary, [4500, 9000], [550, 1000]), "the whole fleet is in trouble");
-    assert!(!is_rolled_back(&canary, [0, 0], [50, 500]), "there is nothing to compare it with");
+    assert!(
+        !is_rolled_back(&canary, [0, 0], [500, 500]),
+        "only a pause can tell whose fault it is"
+    );
     canary.rollout.as_mut().unwrap().plan.keep_if_worse = true;
     assert!(!is_rolled_back(&canary, [0, 90], [10, 10]));
 }
@@ -251,13 +253,6 @@ fn hopeless_requests_do_not_hide_a_canary_that_always_fails() {
     let tally = |missed| Tally { all: 400, missed, harmful: 0 };
     let canary = |missed| Counts { old: tally(300), new: tally(missed), ..Counts::default() };
     assert!(canary(400).is_worse() && !canary(330).is_worse());
-}
-
-#[test]
-fn a_canary_that_is_too_slow_is_worse_though_the_old_version_misses_as_much() {
-    let tally = Tally { all: 200, missed: 200, harmful: 0 };
-    let canary = |too_slow| Counts { old: tally, new: tally, too_slow, ..Counts::default() };
-    assert!(canary(190).is_worse() && !canary(110).is_worse() && !canary(0).is_worse());
 }
 
 /// A canary whose time is up, and which waits for the frontends' last counts.
@@ -368,19 +363,27 @@ fn one_lost_run_on_one_frontend_is_no_verdict_however_long_the_runs() {
 }
 
 #[test]
-fn a_canary_that_starves_the_old_version_too_is_not_promoted() {
-    let model = closing();
-    let phase = |[old, new]: [u64; 2], waited| {
-        let [old, new] = [old, new].map(|missed| Tally { all: 445, missed, harmful: 0 });
-        let mut fleet = fleet(&model);
-        fleet[10].trials.insert("m".into(), Counts { old, new, ..Counts::default() });
-        phase_after(&model, &fleet, waited)
+fn a_canary_that_has_answered_nothing_is_not_promoted_unless_an_operator_says_so() {
+    let canary = stored(advance(&started(), &fleet(&started()), NOW).unwrap());
+    let next = |model: &Model, missed, waited| {
+        let (mut fleet, both) = (fleet(model), Tally { all: 445, missed, harmful: 0 });
+        fleet[10].trials.insert("m".into(), Counts { old: both, new: both, ..Counts::default() });
+        advance(model, &fleet, waited).and_then(|it| it.rollout)
     };
-    for missed in [[427, 445], [445, 445]] {
-        assert_eq!(phase(missed, NOW), None);
-        assert!(matches!(phase(missed, PATIENCE), Some(Phase::RollingBack { .. })));
+    assert_eq!(next(&canary, 445, PATIENCE), None);
+    assert!(matches!(next(&canary, 445, AGES).unwrap().phase, Phase::RollingBack { .. }));
+    assert_eq!(next(&canary, 300, HOLD).unwrap().plan.hold_s, Some(0));
+    assert_eq!(next(&canary.promote().unwrap(), 445, NOW).unwrap().phase, Phase::Promoting);
+}
+
+#[test]
+fn a_pause_holds_up_a_promotion_unless_it_is_forced_or_the_old_version_must_go() {
+    let mut paused = closing();
+    paused.rollout.as_mut().unwrap().pauses.stage = Stage::Paused;
+    assert_eq!(phase_after(&paused, &fleet(&paused), NOW), None);
+    for model in [paused.clone().forgo_lost_counts(), paused.vacate("1", 10)] {
+        assert_eq!(phase_after(&model, &fleet(&model), NOW), Some(Phase::Promoting));
     }
-    assert_eq!(phase([300, 300], NOW), Some(Phase::Promoting), "the trouble is not its own");
 }
 
 #[test]

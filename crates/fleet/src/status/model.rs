@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::records::{Counts, Model, Outcome, Phase, Report, Rollout, Settings};
+use crate::records::{Counts, Model, Outcome, Pauses, Phase, Report, Rollout, Settings, Stage};
 use crate::rollout::Progress;
 
 #[derive(Debug, Serialize)]
@@ -41,7 +41,8 @@ impl ModelStatus {
     /// One line on the rollout under way, or on how the last one ended.
     pub fn rollout_line(&self) -> Option<String> {
         let Model { current, rollout, outcome, .. } = &self.model;
-        let Some((Rollout { to, phase, plan, .. }, progress)) = rollout.as_ref().zip(self.progress)
+        let Some((rollout @ Rollout { to, phase, plan, .. }, progress)) =
+            rollout.as_ref().zip(self.progress)
         else {
             return Some(match outcome.as_ref()? {
                 Outcome::Finished { from, to } => format!("rolled out {from} -> {to}"),
@@ -72,7 +73,32 @@ impl ModelStatus {
         );
         if let Phase::RollingBack { reason } = phase {
             line += &format!(": {reason}");
+        } else if let Some(note) = self.note_on_pauses(rollout) {
+            line += &format!(": {note}");
         }
         Some(line)
+    }
+
+    /// It holds no counts, since a command prints the line each time that it changes.
+    fn note_on_pauses(&self, rollout: &Rollout) -> Option<String> {
+        let Pauses { stage, suspicion, cleared, .. } =
+            rollout.is_judged().then_some(rollout.pauses)?;
+        let trouble = match self.trial.running.lost_backends {
+            0 => "misses",
+            _ => "crashes or hangs of backends",
+        };
+        Some(match (stage, suspicion) {
+            (Stage::Draining | Stage::Paused, _) => {
+                format!("paused, to see whether the {trouble} stop without it")
+            }
+            (Stage::Watching, _) if self.trial.is_alarmed => {
+                "paused at a frontend, for its misses".into()
+            }
+            (Stage::Watching, Some(_)) => "resumed, to see whether the trouble comes back".into(),
+            (Stage::Excused, _) if cleared > 0 => {
+                "resumed, since the trouble went on without it".into()
+            }
+            (Stage::Watching | Stage::Excused, _) => return None,
+        })
     }
 }

@@ -17,6 +17,7 @@ macro_rules! on_both_stores {
     )*};
 }
 
+mod canaries;
 mod disks;
 mod harness;
 mod nodes;

@@ -25,11 +25,11 @@ use std::time::{Duration, Instant};
 
 use tailcut_bundle::{Bundle, Input};
 use tailcut_core::frontend::{
-    Cause, Claim, Config, Event, FailedRecheck, LeastTimes, MeanRun, Priority, Query, Ring,
-    ServerId, Shares, Suspect, Tenant,
+    Cause, Claim, Config, Event, FailedRecheck, LeastTimes, Priority, Query, Ring, ServerId,
+    Shares, Suspect, Tenant,
 };
 pub use tailcut_core::frontend::{Miss, Refusal};
-use tailcut_core::{Digest, Fingerprint, Point};
+use tailcut_core::{Digest, Point};
 use tailcut_fleet::{Announcement, Partners};
 use tailcut_observe::metrics::FrontendSnapshot;
 use tailcut_observe::trace::{Exporter, Parent};
@@ -196,19 +196,6 @@ impl Dispatcher {
     /// `None` until this bundle's queries have been timed.
     pub async fn least_times(&self, bundle: Digest) -> Option<LeastTimes> {
         self.ask(move |it| it.core.least_times(bundle)).await?
-    }
-
-    pub async fn best_guess_of_times(&self, bundle: Digest) -> Option<LeastTimes> {
-        self.ask(move |it| it.core.best_guess_of_times(bundle)).await?
-    }
-
-    pub async fn mean_run(&self, bundle: Digest) -> Option<MeanRun> {
-        self.ask(move |it| it.core.mean_run(bundle)).await?
-    }
-
-    pub async fn may_be_harmful(&self, bundle: Digest, inputs: Arc<[Fingerprint]>) -> bool {
-        let any = self.ask(move |it| it.core.may_be_harmful(bundle, &inputs, tailcut_wire::now()));
-        any.await.unwrap_or(true)
     }
 
     /// All that has been counted so far, unless the task has failed.

@@ -121,9 +121,7 @@ impl Edge {
         }
         caller.proxy_call.as_ref().inspect(|proxy_call| proxy_call.set_deadline(deadline));
         let mut on_trial = request.target.on_trial.take();
-        if let Some(on_trial) = &mut on_trial {
-            self.note_sent(on_trial, &request, caller.tenant, due);
-        }
+        on_trial.iter_mut().for_each(|it| it.note_sent(due));
         let rows = self.ask(&request, &mut footprint, caller, due).await;
         let rows = rows.inspect_err(|_| on_trial.iter_mut().for_each(|it| it.turn_away()))?;
         if !manifest.other_outputs.is_empty() {
@@ -158,7 +156,7 @@ impl Edge {
                 caller.count(counts, response, on_trial).map_err(explain)
             }
             _ => {
-                on_trial.iter_mut().for_each(|it| it.spoil_by_writing());
+                on_trial.iter_mut().for_each(|it| it.spoil());
                 Err(Error::too_late("answered in JSON, which is slower than binary")
                     .because(Cause::Decoding))
             }

@@ -10,7 +10,7 @@
 //! 4. The [`request`], with its [`options`] and [`selection`], is checked against the model. Bad input
 //!    gets no further, so it can never spoil the reconstructions of a group.
 //! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`] of [`tensors`].
-//!    During a rollout, [`trial`] compares the two versions on them, by a [`mirror`] or a canary. A canary's miss gets a [`retrial`].
+//!    During a rollout, [`trial`] compares the two versions on them, by a [`mirror`] or a canary.
 //!
 //! When a client goes, its request's future is dropped, which cancels its work wherever it has got
 //! to.
@@ -31,7 +31,6 @@ mod relay;
 mod reload;
 mod reply;
 mod request;
-mod retrial;
 mod selection;
 mod settings;
 mod several;
@@ -84,7 +83,6 @@ struct Edge {
     /// Somebody has begun to. Until then an idle frontend has no reason to wake.
     watched: Notify,
     mirror: Arc<mirror::Mirror>,
-    retrials: retrial::Retrials,
     memory: Arc<Memory>,
     /// Of the tenants that have a share.
     memory_parts: HashMap<Tenant, Arc<Memory>>,
@@ -267,7 +265,6 @@ pub async fn serve(
     let edge = Arc::new(Edge {
         catalog,
         mirror: mirror::Mirror::new(dispatcher.clone(), settings.clone(), memory.clone()),
-        retrials: retrial::Retrials::new(dispatcher.clone()),
         dispatcher,
         gate: Arc::new(Gate::new(settings.deadline())),
         draining: AtomicBool::new(false),

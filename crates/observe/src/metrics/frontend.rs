@@ -39,6 +39,17 @@ pub struct FrontendSnapshot {
     pub servers: Vec<ServerHealth>,
     /// The latest dispute after which a server that may be wrong stayed in service, if it is recent.
     pub unsettled: Option<String>,
+    pub rollouts: Vec<RolloutState>,
+}
+
+/// A model's canary, and how its latest rollout ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RolloutState {
+    pub model: String,
+    /// The version on trial, and whether it is paused.
+    pub canary: Option<(String, bool)>,
+    /// The version that was rolled back, and why.
+    pub rolled_back: Option<(String, String)>,
 }
 
 /// How long a version's queries take on servers, once enough have been timed.
@@ -121,6 +132,7 @@ impl Snapshot for FrontendSnapshot {
         self.write_agreement(text);
         self.write_servers(text);
         self.write_trust(text);
+        self.write_rollouts(text);
     }
 }
 
@@ -226,6 +238,23 @@ impl FrontendSnapshot {
         each(text.counter("tailcut_agreement_checks_total", help), |it| it.checks as f64);
         let help = "1 while agreement is too low for reconstructions to be served.";
         each(text.gauge("tailcut_reconstructions_withheld", help), |it| it.withheld.into());
+    }
+
+    fn write_rollouts(&self, text: &mut Text) {
+        let help = "For each canary or mirror, 1 while trouble in the fleet has paused it.";
+        let mut paused = text.gauge("tailcut_canary_paused", help);
+        for RolloutState { model, canary, .. } in &self.rollouts {
+            if let Some((version, is_paused)) = canary {
+                paused.with(&[("model", model), ("version", version)], u64::from(*is_paused));
+            }
+        }
+        let help = "1 for each model whose latest rollout was rolled back, with the reason.";
+        let mut verdicts = text.gauge("tailcut_rolled_back", help);
+        for RolloutState { model, rolled_back, .. } in &self.rollouts {
+            if let Some((version, reason)) = rolled_back {
+                verdicts.with(&[("model", model), ("version", version), ("reason", reason)], 1);
+            }
+        }
     }
 
     fn write_trust(&self, text: &mut Text) {

@@ -9,7 +9,9 @@ mod server;
 mod snapshot;
 mod text;
 
-pub use frontend::{Agreement, FrontendSnapshot, Outcomes, ServerHealth, ServiceTime, Usage};
+pub use frontend::{
+    Agreement, FrontendSnapshot, Outcomes, RolloutState, ServerHealth, ServiceTime, Usage,
+};
 pub use histogram::Histogram;
 pub use port::{MetricsArgs, MetricsPort};
 pub use scrape::ask;
