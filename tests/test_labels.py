@@ -50,6 +50,7 @@ READABLE = {
     "numbers last, from 1": lines("{name}: {number}", range(3), first=1),
     "YAML list": lines("  - {name}", range(3)),
     "synsets": lines("n0144076{number} {name}", range(3)),
+    "numbered synsets": lines("{number}  n0144076{number}  {name}"),
     "Python dict": repr({x: NAMES[x] for x in (2, 0, 1)}).replace(", 0", ",\n 0"),
     "Python list": repr(NAMES)[:-1] + ",\n]",
     "Python assignment": "classes = " + repr(NAMES).replace("', ", "',\n").replace('", ', '",\n'),
@@ -64,6 +65,7 @@ READABLE = {
 WITH_NUMBERS = [["2", "0", "1"], ["0-2", "3-9", "10-19"], ["50 km/h", "30 km/h", "stop"]]
 WITH_NUMBERS += [["age: [0, 18)", "size=[5-9]", "sad :("]]
 WITH_NUMBERS += [[",", "'", "["], ["Smith, Ann", "Lee, Bo", "Roe, Cy"], ['"Heroes"', "'a'", "b,"]]
+WITH_NUMBERS += [["rating:safe", "rating:questionable", "rating:explicit"]]
 WITH_NUMBERS += [["Golf, 2012", "Polo, 2010", "Up, 2015"]]
 WITH_NUMBERS += [["001.Cat", "002.Dog", "003.Cow"], ["Boeing 747", "Airbus 320", "ATR 72"]]
 
@@ -100,6 +102,13 @@ def test_each_class_gets_its_own_name(nodes, tmp_path, text, names):
         (b'{"0": "a", "1": "b", "1": "c", "2": "d"}', "shares the number 1"),
         (b'{"a": 3, "b": 1, "c": 2}', "another column"),
         (b"70 a 0\n80 b 0\n90 c 0", "spaces between its columns"),
+        (b"n02119789 1 fox\nn02100735 2 setter\nn02110185 3 husky", "spaces between its columns"),
+        (b"road 128 64 128\nsea 0 0 90\nsky 70 70 70", "spaces between its columns"),
+        (b"   name  count\n0   cat     50\n1   dog     90\n2   cow     40", "between its columns"),
+        (b"cat      pet\ndog      pet\nsea lion wild", "spaces between its columns"),
+        (b"0:cat:pet\n1:dog:pet\n2:cow:farm", "only colons"),
+        (b"cat:500\ndog:90\ncow:40", "only colons"),
+        (b"item { id: 1 name: 'a' }\n" * 3, "only colons"),
         (b'{"labels": ["a", "b", "c"], "names": ["c", "b", "a"]}', "several lists"),
         (b"{'a', 'b', 'c'}", "no order"),
         (b'["a", null, "c"]', "where a name should be"),

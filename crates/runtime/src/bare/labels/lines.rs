@@ -27,7 +27,7 @@ pub fn read(text: &str, is_csv: bool, classes: usize) -> Result<Vec<String>> {
     {
         lines.remove(0);
     }
-    ensure!(!has_spaced_columns(&lines), "it is a table with only spaces between its columns");
+    ensure_no_table(&lines, has_more_columns)?;
     let yaml_items = lines.iter().map(|line| line.strip_prefix("- ")).collect::<Option<_>>();
     let mut lines = yaml_items.unwrap_or(lines);
     // A spreadsheet or a piece of source code ends each line alike, but perhaps for the last.
@@ -40,7 +40,10 @@ pub fn read(text: &str, is_csv: bool, classes: usize) -> Result<Vec<String>> {
     let names = match numbered(&lines, classes)? {
         Some(names) => names,
         None if hides_another_order(&lines) => return Err(in_doubt(&lines)),
-        None => lines.iter().map(|&line| line.into()).collect(),
+        None => {
+            ensure_no_table(&lines, has_two_columns)?;
+            lines.iter().map(|&line| line.into()).collect()
+        }
     };
     let is_row = |name: &&String| {
         let is_one_cell = name.starts_with('"') && name.ends_with('"') && !name.contains("\",");
@@ -54,18 +57,42 @@ pub fn read(text: &str, is_csv: bool, classes: usize) -> Result<Vec<String>> {
     Ok(names)
 }
 
-/// Whether each line has a number, and at least two more cells that padding or a number sets apart.
-fn has_spaced_columns(lines: &[&str]) -> bool {
-    let is_row = |line: &&str| {
-        let Some((first, rest)) = line.split_once(' ').map(|it| (it.0, it.1.trim())) else {
-            return false;
-        };
-        let ends_in_number = rest.rsplit_once(' ').is_some_and(|it| table::is_quantity(it.1));
-        order::number(first).is_some()
-            && rest.starts_with(char::is_alphanumeric)
-            && (ends_in_number || rest.contains("  "))
+/// Whether a line has more columns than a number and a name, though no table's separator. Names have
+/// spaces and colons too, so it takes three cells, or two numbers or ids at its ends.
+fn has_more_columns(line: &str) -> bool {
+    let words = Vec::from_iter(line.split_whitespace());
+    let words = match words[..] {
+        [_, id, ..] if order::is_wordnet_id(id) => &words[1..],
+        _ => &words,
     };
-    lines.len() > 1 && lines.iter().all(is_row)
+    let is_key = |word: &&&str| table::is_quantity(word) || order::is_wordnet_id(word);
+    let keys =
+        words.iter().take_while(is_key).count() + words.iter().rev().take_while(is_key).count();
+    words.len() > 2 && keys > 1 || cells(line).iter().any(|it| it.len() > 2)
+}
+
+/// Whether a line that has no class's number still has a second column. `rating:safe` is one name.
+fn has_two_columns(line: &str) -> bool {
+    let [padded, by_colons @ ..] = cells(line);
+    padded.len() > 1
+        || by_colons.iter().any(|it| it.len() > 1 && it.iter().any(|it| table::is_quantity(it)))
+}
+
+/// A line's cells, but for a WordNet id: between paddings, between colons, and between colons and spaces.
+fn cells(line: &str) -> [Vec<String>; 3] {
+    let is_cell = |it: &&str| it.contains(char::is_alphanumeric) && !order::is_wordnet_id(it);
+    [(line, "  "), (&line.replace(": ", " "), ":"), (line, ": ")].map(|(line, separator)| {
+        line.split(separator).map(str::trim).filter(is_cell).map(String::from).collect()
+    })
+}
+
+fn ensure_no_table(lines: &[&str], is_row: fn(&str) -> bool) -> Result<()> {
+    ensure!(
+        lines.len() < 2 || 2 * lines.iter().filter(|it| is_row(it)).count() <= lines.len(),
+        "it is a table with only colons or spaces between its columns, as in {:?}",
+        lines[lines.len() - 1]
+    );
+    Ok(())
 }
 
 /// Whether a list of quoted names begins on this line.
