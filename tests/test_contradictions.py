@@ -3,6 +3,7 @@
 import json
 
 import numpy as np
+import onnx
 import pytest
 from onnx import TensorProto, helper
 
@@ -25,7 +26,24 @@ AS_IT_IS, DIVIDED = step("Identity"), step("Div", np.float32(255))
 CHANNELS_LAST = {"steps": step("Transpose", perm=[0, 3, 1, 2]), "shape": HWC}
 
 
-def saved(folder, files: dict, steps=AS_IT_IS, shape=CHW, element=FLOAT):
+def in_a_function(steps: list, then=()) -> dict:
+    """Its own names for the tensors are not its caller's."""
+    opsets = [helper.make_opsetid("", 17)]
+    function = helper.make_function("own", "Prepare", ["floats"], ["x"], steps, opsets)
+    call = node("Prepare", ["image"], ["prepared" if then else "x"], domain="own")
+    return {"steps": [call, *then], "functions": [function]}
+
+
+def in_a_branch(operator: str) -> dict:
+    def branch(name: str):
+        result = helper.make_tensor_value_info(name, FLOAT, None)
+        return helper.make_graph([node(operator, ["floats"], [name])], name, [], [result])
+
+    choice = node("If", ["always"], ["x"], then_branch=branch("a"), else_branch=branch("b"))
+    return {"steps": [constant("always", np.True_), choice]}
+
+
+def saved(folder, files: dict, steps=AS_IT_IS, shape=CHW, element=FLOAT, functions=()):
     """A classifier of three classes whose pixels go through `steps` first."""
     nodes = [
         node("Cast", ["image"], ["floats"], to=FLOAT),
@@ -41,7 +59,10 @@ def saved(folder, files: dict, steps=AS_IT_IS, shape=CHW, element=FLOAT):
     folder.mkdir(parents=True)
     for name, content in files.items():
         (folder / name).write_text(json.dumps(content))
-    (folder / "m.onnx").write_bytes(export(helper.make_graph(nodes, "m", [image], [logits]), {}))
+    model = onnx.load_from_string(export(helper.make_graph(nodes, "m", [image], [logits]), {}))
+    model.functions.extend(functions)
+    model.opset_import.extend(helper.make_opsetid(it.domain, 1) for it in functions)
+    onnx.save(model, folder / "m.onnx")
     return folder / "m.onnx"
 
 
@@ -58,6 +79,9 @@ def saved(folder, files: dict, steps=AS_IT_IS, shape=CHW, element=FLOAT):
         (timm(), {"steps": step("Slice", [16, 16], [-16, -16], [2, 3])}, "prepares photos itself"),
         (timm(), {"steps": DIVIDED}, "scales pixels itself"),
         (processor("ViT"), {"steps": step("Sub", np.float32(0.5))}, "scales pixels itself"),
+        (timm(), in_a_function(DIVIDED), "scales pixels itself"),
+        (timm(), in_a_function(AS_IT_IS, [node("Neg", ["prepared"], ["x"])]), "with `Neg`"),
+        (timm(), in_a_branch("Neg"), "scales pixels itself"),
         ({"config.json": timm()["config.json"] | {"num_classes": 1000}}, {}, "has 3 classes"),
     ],
 )
@@ -87,9 +111,13 @@ def test_a_model_that_scales_its_own_pixels_keeps_the_resizing(nodes, tmp_path, 
 
 
 @pytest.mark.parametrize(
-    ("place", "steps"),
-    [("padded", step("Pad", [0, 0, 1, 1] * 2)), ("tailcut/exports/checked", DIVIDED)],
+    ("place", "graph"),
+    [
+        ("padded", {"steps": step("Pad", [0, 0, 1, 1] * 2)}),
+        ("tailcut/exports/checked", {"steps": DIVIDED}),
+        ("layer", in_a_function(step("Relu"), [node("Neg", ["prepared"], ["x"])])),
+    ],
 )
-def test_a_librarys_own_first_steps_are_no_contradiction(nodes, tmp_path, place, steps):
-    model = saved(tmp_path / place, timm(), steps)
+def test_a_librarys_own_first_steps_are_no_contradiction(nodes, tmp_path, place, graph):
+    model = saved(tmp_path / place, timm(), **graph)
     assert deployed(nodes, model)["input"].items() >= IMAGENET.items()

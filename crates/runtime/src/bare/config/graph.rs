@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use tailcut_bundle::manifest::Layout;
-use tailcut_bundle::onnx::{Graph, UINT8};
+use tailcut_bundle::onnx::{Function, Model, Node, UINT8};
 
 /// Operators that hand pixels on with their values and colours as they were.
 const PASSING: &[&str] = &[
@@ -18,6 +18,8 @@ const PASSING: &[&str] = &[
     "Pad",
     "QuantizeLinear",
     "DequantizeLinear",
+    "SplitToSequence",
+    "ConcatFromSequence",
 ];
 const SCALING: &[&str] = &[
     "Add",
@@ -65,7 +67,8 @@ pub enum Contradiction {
     Whole(String),
 }
 
-pub fn contradiction(graph: &Graph, expected: Expected) -> Option<Contradiction> {
+pub fn contradiction(model: &Model, expected: Expected) -> Option<Contradiction> {
+    let graph = model.graph.as_ref()?;
     let is_weight = |name: &String| graph.initializers.iter().any(|it| it.name == *name);
     let input = graph.inputs.iter().find(|it| !is_weight(&it.name))?;
     let (layout, channels) = match input.shape()?[..] {
@@ -73,7 +76,8 @@ pub fn contradiction(graph: &Graph, expected: Expected) -> Option<Contradiction>
         [_, _, _, channels @ (1 | 3)] => (Layout::Hwc, channels),
         _ => (Layout::Chw, expected.channels),
     };
-    let steps = before_first_layer(graph, &input.name);
+    let (functions, mut steps) = (Vec::from_iter(&model.functions), Vec::new());
+    follow(&graph.nodes, &functions, HashSet::from([&input.name]), &mut steps);
     let step = |kinds: &[&str]| steps.iter().find(|it| kinds.contains(it));
     let whole = if layout != expected.layout {
         let place = if layout == Layout::Hwc { "last" } else { "first" };
@@ -92,10 +96,15 @@ pub fn contradiction(graph: &Graph, expected: Expected) -> Option<Contradiction>
     Some(Contradiction::Whole(whole))
 }
 
-/// The operators that pixels go through before any other kind reads them.
-fn before_first_layer<'a>(graph: &'a Graph, input: &'a String) -> Vec<&'a str> {
-    let (mut pixels, mut steps) = (HashSet::from([input]), Vec::new());
-    for node in &graph.nodes {
+/// Adds the operators that `pixels` go through before any other kind reads them, in functions,
+/// branches and loops too. Returns every tensor that holds pixels by then.
+fn follow<'a>(
+    nodes: &'a [Node],
+    functions: &[&'a Function],
+    mut pixels: HashSet<&'a String>,
+    steps: &mut Vec<&'a str>,
+) -> HashSet<&'a String> {
+    for node in nodes {
         let operator = &*node.operator;
         // `CastLike` takes only a type from its second input.
         let read = if SCALING.contains(&operator) { usize::MAX } else { 1 };
@@ -105,6 +114,30 @@ fn before_first_layer<'a>(graph: &'a Graph, input: &'a String) -> Vec<&'a str> {
             pixels.extend(&node.outputs);
             steps.push(operator);
         }
+        let is_called = |it: &&Function| it.name == operator && it.domain == node.domain;
+        if let Some(function) = functions.iter().copied().find(is_called) {
+            // A file whose function calls itself is refused later, and must not fill the stack now.
+            let others = Vec::from_iter(functions.iter().copied().filter(|it| !is_called(it)));
+            let given = passed(&pixels, node.inputs.iter().zip(&function.inputs));
+            let inside = follow(&function.nodes, &others, given, steps);
+            pixels.extend(passed(&inside, function.outputs.iter().zip(&node.outputs)));
+        }
+        for graph in node.attributes.iter().flat_map(|it| &it.graph) {
+            let inputs = graph.inputs.iter().map(|it| &it.name);
+            let given = &pixels | &passed(&pixels, node.inputs.iter().zip(inputs));
+            let inside = follow(&graph.nodes, functions, given, steps);
+            // A loop's body gives its condition before the node's outputs.
+            let outputs = graph.outputs.iter().rev().map(|it| &it.name);
+            pixels.extend(passed(&inside, outputs.zip(node.outputs.iter().rev())));
+        }
     }
-    steps
+    pixels
+}
+
+/// The second name of each pair whose first holds pixels.
+fn passed<'a>(
+    pixels: &HashSet<&String>,
+    pairs: impl Iterator<Item = (&'a String, &'a String)>,
+) -> HashSet<&'a String> {
+    pairs.filter(|it| pixels.contains(it.0)).map(|it| it.1).collect()
 }

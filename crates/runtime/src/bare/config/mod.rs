@@ -119,7 +119,7 @@ impl Config {
             }
         };
         if !folder.parent().is_some_and(|it| it.ends_with(OWN_EXPORTS)) {
-            config = config.held_against(&onnx.graph.unwrap_or_default());
+            config = config.held_against(&onnx);
         }
         let field = ["label_names", "id2label"].into_iter().find(|field| model.has(field));
         let names = field.map(|field| &model.values[field]);
@@ -143,10 +143,10 @@ impl Config {
     }
 
     /// Without the parts of its recipe that the graph contradicts.
-    fn held_against(self, graph: &onnx::Graph) -> Self {
+    fn held_against(self, onnx: &onnx::Model) -> Self {
         let why =
             |fact| format!("the model {fact}, so `{}` was not written for it", self.path.display());
-        match self.expected.and_then(|it| graph::contradiction(graph, it)) {
+        match self.expected.and_then(|it| graph::contradiction(onnx, it)) {
             Some(Contradiction::Scale(fact)) => Self { scale: Some(Err(why(fact))), ..self },
             Some(Contradiction::Whole(fact)) => {
                 let why = format!("{}. For photos it needs {RECIPE_FLAGS}", why(fact));
