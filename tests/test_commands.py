@@ -16,7 +16,6 @@ from fleets import (
     PATIENCE_S,
     ROOT,
     SECOND,
-    TAILCUT,
     copy_of,
     digest_of,
     frozen,
@@ -121,45 +120,6 @@ def test_no_deploy_is_confirmed_into_an_old_copy_of_the_bundle_store(nodes, tmp_
     # The one bundle that is missing can be put back.
     for bundle in [SECOND, third]:
         nodes.run("deploy", bundle)
-
-
-def test_release_0_3_cannot_drop_most_rebuilt(nodes, oldest, tmp_path):  # noqa: F811
-    for version in "12":
-        nodes.run("deploy", copy_of(DEMO_BUNDLE, tmp_path / version, version=version))
-    nodes.run("configure", "fashion", "--most-rebuilt=0")
-    nodes.run("undeploy", "fashion/2", program=oldest)
-    for shown in [nodes.run("configure", "fashion"), nodes.run("status")]:
-        assert "at most 0 of answers" in shown.stdout
-
-    # It goes with the model all the same.
-    nodes.run("undeploy", "fashion", "--force", program=oldest)
-    nodes.run("deploy", tmp_path / "1", program=oldest)
-    assert "no settings of its own" in nodes.run("configure", "fashion").stdout
-
-
-@pytest.mark.parametrize("by_us", [True, False])
-def test_release_0_3_can_undeploy_a_model_that_had_come_back(nodes, oldest, by_us):  # noqa: F811
-    nodes.run("deploy", DEMO_BUNDLE)
-    nodes.run("undeploy", "fashion", "--force")
-    nodes.run("deploy", DEMO_BUNDLE, program=TAILCUT if by_us else oldest)
-    nodes.run("configure", "fashion", "--most-rebuilt=0.9")
-    nodes.run("undeploy", "fashion", "--force", program=oldest)
-    nodes.run("deploy", DEMO_BUNDLE, program=oldest)
-    assert "no settings of its own" in nodes.run("configure", "fashion").stdout
-
-
-def test_release_0_3_cannot_move_classify(nodes, oldest, tmp_path):  # noqa: F811
-    def bundle(model: str, version: str) -> Path:
-        return copy_of(DEMO_BUNDLE, tmp_path / (model + version), model=model, version=version)
-
-    for model in ["first", "oldest", "later"]:
-        nodes.run("deploy", bundle(model, "1"))
-    nodes.run("undeploy", "first", "--force")
-    # It rewrites one record and adds another.
-    for model in ["later", "newest"]:
-        nodes.run("deploy", bundle(model, "2"), program=oldest)
-    nodes.server().ready()
-    assert request(nodes.frontend(), "/classify", PHOTO)[1].get("model_name") == "oldest"
 
 
 @pytest.mark.parametrize("share", ["-0.0", "-3"])

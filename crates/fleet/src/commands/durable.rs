@@ -61,7 +61,11 @@ pub async fn run<T>(
     if if_down != IfDown::Refuse {
         reconciler.patience = URGENT_PATIENCE;
     }
-    let result = match catch_up(&reconciler).await {
+    let at_first = catch_up(&reconciler).await;
+    let ledger = at_first.as_ref().ok().and_then(|it| it.ledger.clone());
+    // etcd may be wiped while the command runs.
+    reconciler.location = ledger.as_ref().map(|it| &*it.location).or(reconciler.location);
+    let result = match at_first {
         Ok(_) => {
             reconciler.patience = usual_patience;
             recording_steps(store, command).await

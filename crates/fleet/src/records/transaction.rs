@@ -6,7 +6,7 @@
 //! On etcd each write is an [`Order`], which builds on any that etcd has lost, and is in the ledger before
 //! the write returns.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::checksum::Checksum;
 use super::contents::{Contents, settings_of};
@@ -43,13 +43,15 @@ pub(crate) struct Transaction<'a> {
     blocked: Option<String>,
     election: Option<Election>,
     serials: Serials,
+    /// As in [`Contents::is_blank`].
+    is_blank: bool,
 }
 
 impl<'a> Transaction<'a> {
     pub async fn of(store: &'a dyn Store, name: &'a str) -> Result<Self> {
         let mut stored = store.snapshot().await?;
         let contents = Contents::of(&stored);
-        let serials = contents.serials_of(name);
+        let (serials, is_blank) = (contents.serials_of(name), contents.is_blank());
         let Contents { mut models, mut settings, mut metadata, blocked, election, .. } = contents;
         // An `undeploy` that is killed on a folder may leave this behind.
         if !stored.models.contains_key(name) && settings.get(name).is_some_and(|it| it.undeployed) {
@@ -68,6 +70,7 @@ impl<'a> Transaction<'a> {
             blocked,
             election,
             serials,
+            is_blank,
         })
     }
 
@@ -132,6 +135,8 @@ impl<'a> Transaction<'a> {
     }
 
     async fn store_model(mut self, mut model: Model) -> Result<Option<Model>> {
+        // `deploy` has named the ledger by now, and a model here would hide all that it holds.
+        ensure!(!self.is_blank, "etcd has lost its data just now\nhint: run this again");
         let mut settings = self.settings().unwrap_or_default();
         let is_back = !self.exists() && std::mem::take(&mut settings.undeployed);
         if is_back {

@@ -40,8 +40,9 @@ impl Election {
     /// Counts its restores, given the election of the `last` order that the store has.
     pub(crate) fn counted_from(self, last: Self) -> Self {
         let then = last.position.unwrap_or_default();
-        let is_restored =
-            self.term < last.term || self.position.is_some_and(|it| it.shows_restore_since(then));
+        let is_restored = ![0, self.cluster].contains(&last.cluster)
+            || self.term < last.term
+            || self.position.is_some_and(|it| it.shows_restore_since(then));
         Self { restores: last.restores + u64::from(is_restored), ..self }
     }
 
@@ -60,6 +61,14 @@ impl Election {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_restore_under_a_new_token_counts_once_however_long_ago_it_was() {
+        let at = |cluster, term| Election { cluster, term, ..Election::default() };
+        let (in_backup, old_disk) = (at(1, 5), at(2, 3));
+        let later_order = at(2, 9).counted_from(in_backup);
+        assert!(old_disk.counted_from(in_backup).follows(later_order));
+    }
 
     #[test]
     fn where_etcd_hides_its_log_only_a_term_below_a_stored_orders_shows_a_restore() {
