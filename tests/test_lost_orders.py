@@ -1,5 +1,6 @@
 """etcd loses orders that it confirmed, and the bundle store has them."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -396,7 +397,8 @@ def test_a_wiped_etcd_gets_its_orders_back(nodes, images, by):
         nodes.run("deploy", DEMO_BUNDLE, "--if-new", place)
     elif by == "sync on another etcd":
         nodes.environment["TAILCUT_STORE"] = nodes.enter_context(Etcd(nodes.folder / "b")).address
-        advice = nodes.run("sync", place, check=False).stderr.split("`tailcut ")[1].split("`")[0]
+        refused = nodes.run("deploy", DEMO_BUNDLE, place, check=False)
+        advice = refused.stderr.split("`tailcut ")[1].split("`")[0]
         nodes.run(*advice.split())
     nodes.server(*[place] * (by == "a new node")).ready()
     wait_until(lambda: len(models(nodes)) == 2, "the models")
@@ -406,6 +408,37 @@ def test_a_wiped_etcd_gets_its_orders_back(nodes, images, by):
     ]
     new = nodes.frontend()
     wait_until(lambda: classifier(new) == "fashion", "the oldest model")
+
+
+def test_the_previous_release_does_not_hide_the_orders_of_a_wiped_etcd(nodes, previous):  # noqa: F811
+    on_empty_etcd(nodes)
+    place = f"--bundle-store={nodes.folder}/bundles"
+    nodes.run("deploy", SECOND, place)
+    nodes.etcd.lose_data()
+    nodes.run("deploy", DEMO_BUNDLE, place, program=previous)
+    assert "that this etcd had before" in nodes.run("sync", check=False).stderr
+
+
+def test_a_rollback_waits_for_no_write_to_the_bundle_store(nodes, images):
+    _, fleet = on_etcd(nodes)
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    with (nodes.folder / "bundles/.orders.lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        assert "not yet durable" in nodes.run("rollout", "rollback").stderr
+        assert answer(fleet, images[:1]) == "1"
+
+
+def test_a_damaged_ledger_does_not_pass_for_an_empty_one(nodes):
+    lose_an_order(nodes, ["rollout", "rollback"], killed)
+    [ledger] = nodes.folder.glob("bundles/orders.tailcut." + "?" * 32)
+    whole = ledger.read_bytes()
+    for damaged in [whole[:-5], whole.replace(b"fashion", b"fashioN")]:
+        ledger.write_bytes(damaged)
+        assert "is damaged" in nodes.run("sync", check=False).stderr
+    (server := nodes.server()).wait_for_log("is damaged")
+    ledger.write_bytes(whole)
+    server.ready()
+    assert "loaded version 2" not in server.log.read_text()
 
 
 def test_orders_follow_a_bundle_store_that_moves(nodes):

@@ -198,3 +198,17 @@ def test_one_server_that_follows_a_refilled_store_stops_no_other(nodes, images):
     for _ in range(30):
         assert answer(fleet, images[:1]) == "1"
         time.sleep(0.1)
+
+
+def test_the_disk_from_before_a_restore_does_not_pass_for_another_restore(nodes, images):
+    _, fleet = on_etcd(nodes)
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    nodes.etcd.back_up()
+    keep_disk(nodes)
+    nodes.etcd.lose_data("--initial-cluster-token=new")
+    nodes.run("rollout", "rollback")
+    put_disk_back(nodes)
+    wait_until_noticed(nodes)
+    assert answer(fleet, images[:1]) == "1"
+    nodes.run("sync")
+    assert models(nodes)[0]["current"] == "1"

@@ -12,7 +12,8 @@ use tracing_subscriber::fmt::writer::BoxMakeWriter;
 /// A process that `serves_queries` drops lines rather than wait for stderr. Any other command keeps
 /// its lines in order with the rest of its output.
 pub fn start(serves_queries: bool) -> Result<()> {
-    let filter = EnvFilter::try_from_env("TAILCUT_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let filter = EnvFilter::try_from_env("TAILCUT_LOG")
+        .unwrap_or_else(|_| EnvFilter::new("info,object_store=warn"));
     let writer = if serves_queries {
         BoxMakeWriter::new(|| BackgroundStderr)
     } else {

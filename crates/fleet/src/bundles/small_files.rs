@@ -10,7 +10,7 @@ use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::task::spawn_blocking;
 
 use super::storage::BundleStore;
-use crate::files::replace_file;
+use crate::files::draft_in;
 
 /// Whoever can write there may have put anything in such a file's place.
 const LARGEST_FILE: u64 = 64 << 20;
@@ -71,6 +71,9 @@ impl BundleStore {
 }
 
 fn swap_in_folder(dir: &Path, name: &str, old: Option<Vec<u8>>, new: &[u8]) -> Result<bool> {
+    // A process that freezes with the lock holds the others up, so no sync is done under it.
+    let mut draft = draft_in(dir)?;
+    draft.write_all(new).and_then(|()| draft.as_file().sync_all())?;
     // NFS grants an exclusive lock only to a writer, and the next one may be another user.
     let lock = File::options().append(true).create(true).open(dir.join(LOCK_FILE))?;
     let _ = lock.set_permissions(Permissions::from_mode(0o666));
@@ -82,7 +85,8 @@ fn swap_in_folder(dir: &Path, name: &str, old: Option<Vec<u8>>, new: &[u8]) -> R
     if now != old {
         return Ok(false);
     }
-    replace_file(&dir.join(name), |file| file.write_all(new).and_then(|()| file.sync_all()))?;
+    draft.persist(dir.join(name))?;
+    drop(lock);
     File::open(dir)?.sync_all()?;
     Ok(true)
 }

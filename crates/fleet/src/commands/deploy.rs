@@ -9,7 +9,7 @@ use tailcut_core::frontend::Config;
 
 use super::common::{block_on, wait_for_nodes};
 use super::durable::{catch_up, refusal};
-use super::{interface, refill, sync};
+use super::{interface, refill};
 use crate::bundles::BundleStore;
 use crate::files::create_dir_durably;
 use crate::records::{
@@ -259,9 +259,6 @@ async fn place_ledger(
         if !now.is_blank() && (!is_elsewhere || is_in_use) {
             return Ok(());
         }
-    }
-    if let Some(other) = sync::other_store(store, Some(location).filter(|_| now.is_blank())).await {
-        eprintln!("warning: this begins a new store, though {other}");
     }
     reconciler.move_to(location).await
 }

@@ -5,11 +5,13 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use tokio::time::sleep;
 
-use crate::records::{LedgerError, Reconciled, Reconciler, without_ledger};
+use crate::records::{Ledger, LedgerError, Reconciled, Reconciler, without_ledger};
 use crate::store::{Store, StoreArgs};
 
-/// How long a withdrawal waits for each answer of the bundle store.
+/// How long a withdrawal waits to read the ledger, which is all that it needs of the bundle store before it acts.
 const URGENT_PATIENCE: Duration = Duration::from_secs(2);
+/// How long it waits afterwards, before it says that it is not yet durable.
+const TIME_TO_RECORD: Duration = Duration::from_secs(10);
 const RECORD_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// What a command does while the bundle store is down.
@@ -57,24 +59,27 @@ pub async fn run<T>(
     }
     let location = args.bundle_store()?;
     let mut reconciler = Reconciler::new(store, location.as_deref());
-    let usual_patience = reconciler.patience;
-    if if_down != IfDown::Refuse {
-        reconciler.patience = URGENT_PATIENCE;
+    let is_withdrawal = if_down != IfDown::Refuse;
+    if is_withdrawal {
+        (reconciler.patience, reconciler.records) = (URGENT_PATIENCE, false);
     }
-    let at_first = catch_up(&reconciler).await;
-    let ledger = at_first.as_ref().ok().and_then(|it| it.ledger.clone());
-    // etcd may be wiped while the command runs.
-    reconciler.location = ledger.as_ref().map(|it| &*it.location).or(reconciler.location);
-    let result = match at_first {
-        Ok(_) => {
-            reconciler.patience = usual_patience;
-            recording_steps(store, command).await
-        }
-        Err(error) if error.is::<LedgerError>() && if_down != IfDown::Refuse => {
-            recording_steps(store, without_ledger(command)).await
-        }
+    let ledger = match catch_up(&reconciler).await {
+        Ok(done) => done.ledger,
+        Err(error) if is_withdrawal && error.is::<LedgerError>() => None,
         Err(error) => return Err(refusal(error)),
     };
+    if let Some(ledger) = &ledger {
+        let patience = if is_withdrawal { TIME_TO_RECORD } else { Ledger::PATIENCE };
+        // etcd may be wiped while the command runs.
+        (reconciler.location, reconciler.patience) = (Some(&*ledger.location), patience);
+    }
+    let result;
+    (result, reconciler.remembered) = if is_withdrawal {
+        recording_steps(store, without_ledger(command)).await
+    } else {
+        (recording_steps(store, command).await, Vec::new())
+    };
+    reconciler.records = true;
     match (reconciler.run().await, result) {
         (Ok(Reconciled { ledger: None, .. }), result) => {
             eprintln!(

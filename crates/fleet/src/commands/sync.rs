@@ -5,8 +5,8 @@ use hex::FromHex;
 
 use super::common::block_on;
 use super::durable::catch_up;
-use crate::records::{Alias, Contents, Ledger, Reconciler, StoreId};
-use crate::store::{Store, StoreArgs};
+use crate::records::{Contents, Reconciler, StoreId};
+use crate::store::StoreArgs;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -30,12 +30,9 @@ pub fn run(args: Args) -> Result<()> {
         let ledger = catch_up(&reconciler).await?.ledger;
         let key = Contents::read(&*store).await?.key;
         let Some((ledger, key)) = ledger.zip(key) else {
-            let other = other_store(&*store, location.as_deref()).await;
-            let hint =
-                "name the bundle store with `--bundle-store`, and check the `/NAME` in `--store`";
             bail!(
-                "etcd is empty, and no orders of its own were found\nhint: {}",
-                other.as_deref().unwrap_or(hint)
+                "etcd is empty, and no orders of its own were found\n\
+                 hint: name the bundle store with `--bundle-store`, and check the `/NAME` in `--store`"
             );
         };
         ensure!(
@@ -49,15 +46,4 @@ pub fn run(args: Args) -> Result<()> {
         println!("etcd and `{}` hold the same orders", ledger.path(key.id()));
         Ok(())
     })
-}
-
-/// Says how to get the orders that this bundle store has from another cluster of etcd, if it has any.
-pub async fn other_store(store: &dyn Store, location: Option<&str>) -> Option<String> {
-    let ledger = Ledger::new(location?, store.fleet_name()?, Ledger::PATIENCE);
-    let id = hex::encode(ledger.find(Alias::Latest).await.ok()??);
-    Some(format!(
-        "`{0}` has the orders of a store on another cluster of etcd; if this one replaces it, run \
-         `tailcut sync --bundle-store {0} --from {id}` while it is empty",
-        ledger.location
-    ))
 }

@@ -63,8 +63,6 @@ pub struct Corrected {
     pub unrecorded: BTreeSet<String>,
     /// `None` if etcd lacks nothing.
     pub recovery: Option<Recovery>,
-    /// etcd may lack orders, and the ledger has not been read yet.
-    pub is_in_doubt: bool,
 }
 
 impl Orders {
@@ -88,14 +86,20 @@ impl Orders {
         std::mem::replace(&mut self.connection, now) != now
     }
 
-    pub fn correct(&mut self, session: &Arc<Session>, snapshot: &Snapshot) -> Corrected {
+    /// `None` until the ledger has been read, if that matters. It does to a node that `has_no_model` yet.
+    pub fn correct(
+        &mut self,
+        session: &Arc<Session>,
+        snapshot: &Snapshot,
+        has_no_model: bool,
+    ) -> Option<Corrected> {
         let mut contents = Contents::of(snapshot);
         let home = contents.key.clone().zip(contents.ledger_location().map(str::to_owned));
         let Some((key, location)) = home.filter(|_| contents.election.is_some()) else {
             let remembered = Vec::from_iter(self.remembered.values().cloned());
             let recovery =
                 contents.is_blank().then(|| Recovery { home: self.home.clone(), remembered });
-            return Corrected { contents, unrecorded: [].into(), recovery, is_in_doubt: false };
+            return Some(Corrected { contents, unrecorded: [].into(), recovery });
         };
         let asked_for = Some((self.connection, key.id(), location.clone()));
         if std::mem::replace(&mut self.asked_for, asked_for) != self.asked_for {
@@ -106,6 +110,11 @@ impl Orders {
             self.fetch = if is_needed { Fetch::UnderWay } else { Fetch::Done };
         }
         self.home = Some((key.clone(), location));
+        // Only the ledger knows whether this is a restore, or a cluster that the store has been on before.
+        let seems_undone = |it: &Order| contents.lacks(it) && !contents.has_lost(it);
+        if matches!(self.fetch, Fetch::UnderWay) && self.remembered.values().any(seems_undone) {
+            return None;
+        }
 
         // Once the ledger has been read, only its word can add to an order that came later than ours.
         let is_done = matches!(self.fetch, Fetch::Done);
@@ -139,7 +148,7 @@ impl Orders {
             .then(|| Recovery { home: self.home.clone(), remembered: ahead });
         // A store that names no ledger may have none, in a bundle store that this node never needs.
         let is_in_doubt = if contents.ledger.is_some() { !is_done } else { !has_tried };
-        Corrected { contents, unrecorded, recovery, is_in_doubt }
+        (!(is_in_doubt && has_no_model)).then_some(Corrected { contents, unrecorded, recovery })
     }
 }
 

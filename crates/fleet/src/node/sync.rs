@@ -39,12 +39,11 @@ pub async fn follow_store(
         next.asked_at = Some(asked_at);
         let pushed = std::mem::take(&mut next.pushed);
         if is_new {
-            let Corrected { contents, unrecorded, recovery, is_in_doubt } =
-                orders.correct(session, &replica.snapshot);
-            if is_in_doubt && next.models.is_empty() {
+            let corrected = orders.correct(session, &replica.snapshot, next.models.is_empty());
+            let Some(Corrected { contents, unrecorded, recovery }) = corrected else {
                 replica.wait().await;
                 continue;
-            }
+            };
             (next.unrecorded, next.recovery) = (unrecorded, recovery);
             next.adopt(&contents);
         }

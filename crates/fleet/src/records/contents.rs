@@ -115,6 +115,7 @@ impl Contents {
         let order = Order {
             store: self.key.as_ref()?.id(),
             election: self.election?,
+            clusters: [].into(),
             name: name.into(),
             serials: self.serials_of(name),
             model: self.models.get(name).cloned(),
@@ -143,7 +144,7 @@ impl Contents {
         self.lacks(order)
             && (self.is_being_refilled()
                 || is_deleted && order.serials.latest() > 0
-                || self.election.is_some_and(|now| now.follows(order.election)))
+                || self.election.is_some_and(|now| order.should_be_in(now)))
     }
 
     /// Takes in those of the `orders` that etcd has lost. Their signatures must have been checked.

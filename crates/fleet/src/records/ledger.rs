@@ -10,11 +10,13 @@ use anyhow::{Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::checksum::Checksum;
 use super::contents::Contents;
-use super::order::Order;
+use super::order::{Clusters, Order};
 use super::store_key::{Signed, StoreId, StoreKey};
 use crate::backoff::jittered;
 use crate::bundles::{self, BundleStore};
+use crate::store::Election;
 
 const MOST_SWAPS: u32 = 20;
 const SWAP_AGAIN_AFTER: Duration = Duration::from_millis(30);
@@ -24,7 +26,7 @@ const SWAP_AGAIN_AFTER: Duration = Duration::from_millis(30);
 pub enum LedgerError {
     #[error("{0}")]
     Outage(String),
-    /// It holds orders that we cannot verify.
+    /// It is damaged, or holds orders that we cannot verify.
     #[error("{0}")]
     Untrusted(String),
 }
@@ -99,6 +101,17 @@ impl Recorded {
         self.as_of > key.order && self.orders.iter().any(|(_, signed)| !signed.is_by(key))
     }
 
+    /// The clusters of etcd that the store has been on until `now`, by the orders that the `keys` have signed.
+    pub fn clusters(&self, keys: &[StoreKey], now: Election) -> Clusters {
+        let mut all = Clusters::from([(now.cluster, now.restores)]);
+        for (order, _) in self.orders.iter().filter(|it| keys.iter().any(|key| it.1.is_by(key))) {
+            for (&cluster, &restores) in &order.clusters {
+                all.entry(cluster).and_modify(|it| *it = restores.max(*it)).or_insert(restores);
+            }
+        }
+        all
+    }
+
     pub fn has_any_by(&self, key: &StoreKey) -> bool {
         self.orders.iter().any(|(_, signed)| signed.is_by(key))
     }
@@ -119,7 +132,7 @@ impl Ledger {
         format!("{}/{}", self.location, self.file_name(store))
     }
 
-    fn alias_name(&self, alias: Alias) -> String {
+    pub fn alias_name(&self, alias: Alias) -> String {
         match alias {
             Alias::OnEtcd(cluster) => format!("orders.{}.etcd-{cluster:x}", self.fleet),
             Alias::Latest => format!("orders.{}.latest", self.fleet),
@@ -129,6 +142,9 @@ impl Ledger {
     async fn call<T>(&self, verb: &str, call: impl Future<Output = Result<T>>) -> Result<T> {
         let ended = timeout(self.patience, call).await;
         ended.unwrap_or_else(|_| Err(anyhow!("it does not answer"))).map_err(|error| {
+            if error.is::<LedgerError>() {
+                return error;
+            }
             let why = format!("{error:#}");
             let why = why.lines().next().unwrap_or_default();
             LedgerError::Outage(format!("cannot {verb} the orders in `{}`: {why}", self.location))
@@ -153,7 +169,7 @@ impl Ledger {
         if let Some(file) =
             BundleStore::open(&self.location)?.get_small(&self.file_name(store)).await?
         {
-            return Ok(parse(&file.content));
+            return self.parse(store, &file.content);
         }
         // An empty mount point lacks the file too, and so does a bucket that refuses our keys.
         let versions = contents.models.values().flat_map(|it| it.versions.values());
@@ -169,20 +185,44 @@ impl Ledger {
         Ok(File::default())
     }
 
+    fn parse(&self, store: StoreId, content: &[u8]) -> Result<File> {
+        let file = str::from_utf8(content).ok().and_then(|it| Checksum::FIELD.read(it));
+        file.ok_or_else(|| self.damaged(&self.file_name(store)))
+    }
+
+    fn damaged(&self, name: &str) -> anyhow::Error {
+        anyhow!(LedgerError::Untrusted(format!(
+            "`{}/{name}` is damaged, so nothing shows whether etcd has lost orders\n\
+             hint: put it back from a backup, or delete it if `tailcut status` shows what you ordered; \
+             then run `tailcut sync`",
+            self.location
+        )))
+    }
+
     /// Adds each of these, unless a later order on its model is there.
     pub async fn record(&self, key: &StoreKey, orders: &[Signed]) -> Result<()> {
         self.update(key.id(), |file| {
             let slot = |order: &Order| (order.name.clone(), order.is_whole());
+            let rank = |order: &Order| {
+                (
+                    order.position(),
+                    order
+                        .clusters
+                        .values()
+                        .map(|it| it.saturating_add(1))
+                        .fold(0, u64::saturating_add),
+                )
+            };
             let mut slots = BTreeMap::new();
             for (order, signed) in Recorded::of(file, key.id()).orders {
                 // One that this key did not sign may be from after the admin token was replaced.
                 if signed.is_by(key) || file.as_of > key.order {
-                    slots.insert(slot(&order), (order.position(), signed));
+                    slots.insert(slot(&order), (rank(&order), signed));
                 }
             }
             for (order, signed) in orders.iter().filter_map(|it| Some((Order::read(it)?, it))) {
-                if slots.get(&slot(&order)).is_none_or(|(old, _)| *old < order.position()) {
-                    slots.insert(slot(&order), (order.position(), signed.clone()));
+                if slots.get(&slot(&order)).is_none_or(|(old, _)| *old < rank(&order)) {
+                    slots.insert(slot(&order), (rank(&order), signed.clone()));
                 }
             }
             let is_needed = |((name, is_whole), (position, _)): &(&(String, bool), &(_, _))| {
@@ -204,9 +244,10 @@ impl Ledger {
             let (files, name) = (BundleStore::open(&self.location)?, self.file_name(store));
             for tries in 0..MOST_SWAPS {
                 let old = files.get_small(&name).await?;
-                let mut file = old.as_ref().map(|it| parse(&it.content)).unwrap_or_default();
+                let file = old.as_ref().map(|it| self.parse(store, &it.content));
+                let mut file = file.transpose()?.unwrap_or_default();
                 change(&mut file);
-                let new = serde_json::to_vec(&file)?;
+                let new = Checksum::FIELD.write(&file)?.into_bytes();
                 if old.as_ref().is_some_and(|it| it.content == new)
                     || files.swap_small(&name, old, new).await?
                 {
@@ -226,7 +267,8 @@ impl Ledger {
         let read =
             async { BundleStore::open(&self.location)?.get_small(&self.alias_name(alias)).await };
         let file = self.call("read", read).await?;
-        Ok(file.and_then(|it| hex::FromHex::from_hex(it.content).ok()))
+        let id = file.map(|it| hex::FromHex::from_hex(it.content)).transpose();
+        id.map_err(|_| self.damaged(&self.alias_name(alias)))
     }
 
     /// Lets the store be [found](Self::find) after a wipe. That also shows that we may write here.
@@ -240,9 +282,4 @@ impl Ledger {
         })
         .await
     }
-}
-
-/// A damaged file is written afresh from etcd.
-fn parse(content: &[u8]) -> File {
-    serde_json::from_slice(content).unwrap_or_default()
 }

@@ -31,7 +31,7 @@ pub use heard::HeardTerms;
 pub(crate) use layout::{CELL_KEYS, FleetSize};
 pub use layout::{Layout, SHORTEST_LEASE};
 pub(crate) use lease::LeaseEnd;
-pub(crate) use ledger::{Alias, Ledger, LedgerError, Recorded};
+pub(crate) use ledger::{Ledger, LedgerError, Recorded};
 pub use member::{Kind, Member};
 pub use model::{Model, Outcome, Phase, Plan, Rollout, Version};
 pub(crate) use order::Order;

@@ -1,5 +1,7 @@
 //! One model's whole state, as a command has left it.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,9 @@ use super::store_key::{Signed, Signer, StoreId};
 use crate::store::Election;
 
 const MOST_SERIALS: usize = 32;
+
+/// By the id of a cluster of etcd, the most [`Election::restores`] that it has been seen with.
+pub type Clusters = BTreeMap<u64, u64>;
 
 /// Which orders a model's state is built on. A serial is an order's [`StoreKey::order`](super::StoreKey::order).
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -51,6 +56,9 @@ pub struct Order {
     pub store: StoreId,
     /// Of the etcd in which this was the model's state.
     pub election: Election,
+    /// The clusters of etcd that the store has been on. Only the ledger's orders have them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub clusters: Clusters,
     pub name: String,
     #[serde(rename = "history")]
     pub serials: Serials,
@@ -80,8 +88,22 @@ impl Order {
             Model { versions: live.collect(), earlier: Vec::new(), ..it.clone() }
         });
         let settings = Settings { retired: [].into(), ..self.settings.clone() };
-        let summary = Self { model, settings, metadata: None, ..self.clone() };
+        let summary = Self { model, settings, metadata: None, clusters: [].into(), ..self.clone() };
         Checksum::FIELD.write(&Signed::new(&summary, signer)?)
+    }
+
+    /// Whether an etcd that lacks this has lost it. Otherwise it was restored since: a restore makes a
+    /// cluster that the store has never been on, or else shows in its count.
+    pub fn should_be_in(&self, now: Election) -> bool {
+        let others =
+            self.clusters.iter().map(|(&cluster, &restores)| Election { cluster, restores, ..now });
+        others.chain([self.election]).any(|then| now.follows(then))
+    }
+
+    /// As the ledger holds it, once the store has been on these `clusters`.
+    pub fn signed(mut self, clusters: &Clusters, signer: &Signer) -> Result<Signed> {
+        self.clusters.clone_from(clusters);
+        Signed::new(&self, signer)
     }
 
     pub fn is_whole(&self) -> bool {

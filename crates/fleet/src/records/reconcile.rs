@@ -12,7 +12,7 @@ use super::checksum::Checksum;
 use super::contents::{Contents, LedgerKey};
 use super::ledger::{Alias, Ledger, LedgerError, Recorded};
 use super::metadata::Metadata;
-use super::order::Order;
+use super::order::{Clusters, Order};
 use super::store_key::{Signed, StoreId, StoreKey};
 use crate::files::create_dir_durably;
 use crate::store::{Entry, Section, Snapshot, Store};
@@ -27,10 +27,12 @@ pub struct Reconciler<'a> {
     /// Where the ledger is, and whose, if etcd is too empty to say.
     pub location: Option<&'a str>,
     pub store_id: Option<StoreId>,
-    /// What a node has read from etcd before, which the ledger may lack.
+    /// What was read from etcd or written there before, which the ledger may lack.
     pub remembered: Vec<Order>,
     /// A node begins no ledger in a place that etcd does not name, and need not prove that it can write.
     pub is_command: bool,
+    /// Whether it also writes to the ledger.
+    pub records: bool,
 }
 
 /// What a [`Reconciler`] has done.
@@ -40,6 +42,7 @@ pub struct Reconciled {
     pub recovered: BTreeSet<String>,
     /// `None` for a folder, and until the store has a bundle store.
     pub ledger: Option<Ledger>,
+    pub clusters: Clusters,
 }
 
 /// One reading of etcd, on which a write may depend.
@@ -51,7 +54,15 @@ struct Reading {
 impl<'a> Reconciler<'a> {
     pub fn new(store: &'a dyn Store, location: Option<&'a str>) -> Self {
         let (store_id, remembered) = Default::default();
-        Self { store, patience: Ledger::PATIENCE, location, store_id, remembered, is_command: true }
+        Self {
+            store,
+            patience: Ledger::PATIENCE,
+            location,
+            store_id,
+            remembered,
+            is_command: true,
+            records: true,
+        }
     }
 
     pub async fn run(&self) -> Result<Reconciled> {
@@ -63,11 +74,16 @@ impl<'a> Reconciler<'a> {
                 return Ok(done);
             };
             let mut ledger = Ledger::new(location, fleet, self.patience);
+            if now.contents.is_blank()
+                && let Some(key) = self.key_before_wipe(&mut ledger, &now.contents).await?
+            {
+                self.write_keys(&now, key, Some((&ledger.location, true))).await?;
+                continue;
+            }
+            if now.contents.ledger.is_none() {
+                self.check_for_another_store(&ledger, &now.contents).await?;
+            }
             if now.contents.is_blank() {
-                if let Some(key) = self.key_before_wipe(&mut ledger, &now.contents).await? {
-                    self.write_keys(&now, key, Some((&ledger.location, true))).await?;
-                    continue;
-                }
                 if now.contents.settings.is_empty() || !self.is_command {
                     return Ok(done);
                 }
@@ -103,7 +119,8 @@ impl<'a> Reconciler<'a> {
                 done.recovered.insert(name);
             }
         };
-        if self.record(&now, &ledger).await? {
+        done.clusters = recorded.clusters(keys, now.contents.election.unwrap_or_default());
+        if !self.records || self.record(&now, &ledger, &done.clusters).await? {
             done.ledger = Some(ledger);
             return Ok(done);
         }
@@ -171,6 +188,28 @@ impl<'a> Reconciler<'a> {
             ledger.path(id)
         );
         Ok(Some(key))
+    }
+
+    /// Before a store begins its ledger. It may have taken the place of one whose orders are there.
+    async fn check_for_another_store(&self, ledger: &Ledger, now: &Contents) -> Result<()> {
+        let on_this_etcd = Alias::OnEtcd(now.election.unwrap_or_default().cluster);
+        let alias = if now.is_blank() { Alias::Latest } else { on_this_etcd };
+        let is_other = |id: &StoreId| now.key.as_ref().is_none_or(|it| it.id() != *id);
+        let Some(id) = ledger.find(alias).await?.filter(is_other) else { return Ok(()) };
+        if ledger.clone().read(&StoreKey::of_store(id, None), now).await?.is_empty() {
+            return Ok(());
+        }
+        let (place, id) = (&ledger.location, hex::encode(id));
+        let (whose, first) = match alias {
+            Alias::Latest => ("a store on another cluster of etcd", ""),
+            Alias::OnEtcd(_) => ("a store that this etcd had before", "wipe etcd and "),
+        };
+        bail!(LedgerError::Untrusted(format!(
+            "`{place}` has the orders of {whose}\n\
+             hint: to get them back, {first}run `tailcut sync --bundle-store {place} --from {id}`; if \
+             they are another fleet's or are not wanted, delete `{}` there",
+            ledger.alias_name(alias)
+        )))
     }
 
     /// The next state to write to etcd, and whether that is one which it had lost.
@@ -253,7 +292,7 @@ impl<'a> Reconciler<'a> {
     }
 
     /// Copies etcd's state to the ledger. False if etcd had to change first, or has changed meanwhile.
-    async fn record(&self, now: &Reading, ledger: &Ledger) -> Result<bool> {
+    async fn record(&self, now: &Reading, ledger: &Ledger, clusters: &Clusters) -> Result<bool> {
         let (Contents { key, election, .. }, token) = (&now.contents, self.store.admin_token());
         let (key, etcd) = (key.clone().unwrap_or_default(), election.unwrap_or_default().cluster);
         if !key.can_sign(token) {
@@ -270,7 +309,7 @@ impl<'a> Reconciler<'a> {
         }
         let signer = key.signer(token)?;
         let orders: Result<Vec<_>> =
-            now.contents.orders().map(|it| Signed::new(&it, &signer)).collect();
+            now.contents.orders().map(|it| it.signed(clusters, &signer)).collect();
         let stored = async {
             ledger.record(&key, &orders?).await?;
             if self.is_command || now.contents.ledger.as_ref().is_none_or(|it| it.refills) {

@@ -6,6 +6,8 @@
 //! On etcd each write is an [`Order`], which builds on any that etcd has lost, and is in the ledger before
 //! the write returns.
 
+use std::cell::RefCell;
+
 use anyhow::{Context, Result, bail, ensure};
 
 use super::checksum::Checksum;
@@ -13,19 +15,22 @@ use super::contents::{Contents, settings_of};
 use super::metadata::Metadata;
 use super::model::Model;
 use super::order::{Order, Serials};
-use super::reconcile::Reconciler;
+use super::reconcile::{Reconciled, Reconciler};
 use super::report::Report;
 use super::settings::Settings;
-use super::store_key::{Signed, StoreKey};
+use super::store_key::StoreKey;
 use crate::store::{Election, Entry, Section, Store};
 
 tokio::task_local! {
-    static SKIPS_LEDGER: ();
+    static UNRECORDED: RefCell<Vec<Order>>;
 }
 
-/// Has a command's writes go to etcd alone, for a withdrawal that cannot wait for the bundle store.
-pub async fn without_ledger<T>(command: impl Future<Output = T>) -> T {
-    SKIPS_LEDGER.scope((), command).await
+/// Has a command's writes go to etcd alone, for a withdrawal that cannot wait for the bundle store. It
+/// also returns their orders, for the caller to record.
+pub async fn without_ledger<T>(command: impl Future<Output = T>) -> (T, Vec<Order>) {
+    UNRECORDED
+        .scope(RefCell::default(), async { (command.await, UNRECORDED.with(RefCell::take)) })
+        .await
 }
 
 pub(crate) struct Transaction<'a> {
@@ -191,9 +196,9 @@ impl<'a> Transaction<'a> {
             bail!("{why}");
         }
         // If this puts lost orders back, the write below loses its race, and is decided afresh.
-        let ledger = match SKIPS_LEDGER.try_get() {
-            Ok(()) => None,
-            Err(_) => Reconciler::new(self.store, None).run().await?.ledger,
+        let Reconciled { ledger, clusters, .. } = match UNRECORDED.try_with(|_| ()) {
+            Ok(()) => Reconciled::default(),
+            Err(_) => Reconciler::new(self.store, None).run().await?,
         };
         let read = [
             (Section::Models, self.name, self.stored_model.as_deref()),
@@ -208,6 +213,7 @@ impl<'a> Transaction<'a> {
         let order = self.election.map(|election| Order {
             store: key.id(),
             election,
+            clusters: [].into(),
             name: self.name.into(),
             serials: self.serials.clone().then(key.order),
             model: model.cloned(),
@@ -232,9 +238,14 @@ impl<'a> Transaction<'a> {
         // Settings that etcd has lost must not be recorded as none.
         let writes_settings = writes.iter().any(|(section, ..)| *section == Section::Settings);
         let is_sound = writes_settings || self.settings().is_ok();
-        if let Some((ledger, order)) = ledger.zip(order).filter(|_| is_written && is_sound) {
-            let recorded = ledger.record(&key, &[Signed::new(&order, &signer)?]).await;
-            recorded.context("the order is in effect, but is not yet durable; run this again")?;
+        let Some(order) = order.filter(|_| is_written && is_sound) else { return Ok(is_written) };
+        match ledger {
+            Some(ledger) => {
+                let recorded = ledger.record(&key, &[order.signed(&clusters, &signer)?]).await;
+                recorded
+                    .context("the order is in effect, but is not yet durable; run this again")?;
+            }
+            None => _ = UNRECORDED.try_with(|all| all.borrow_mut().push(order)),
         }
         Ok(is_written)
     }
