@@ -251,10 +251,12 @@ def test_a_version_of_0_5_has_one_arithmetic_though_a_server_cannot_give_its_ans
     deploy_from(nodes, processors.AVX2, model, program=built(PREVIOUS))
     if older == "comes late":
         server_on(nodes, processors.AVX2).ready()
-        wait_until(lambda: status(nodes)["models"][0]["loaded_on"] == {"1": 1}, "its report")
-        return server_on(nodes, processors.SSE).wait_for_log("other bits here than on its other")
+        return server_on(nodes, processors.SSE).wait_for_log("the same bits here as on its other")
     leaving = start(nodes, "old", program=PREVIOUS, **on(nodes, processors.SSE))
     servers = [start(nodes, "first", **on(nodes, processors.AVX2))]
-    stop(leaving)
-    servers += [server_on(nodes, it) for it in [processors.AVX2, processors.SSE]]
-    assert one_answer(nodes.frontend(), servers, images)
+    before = one_answer(frontend := nodes.frontend(), [leaving, *servers], images)
+    stop(leaving, *servers)
+    # The choice outlasts every server that knew of it.
+    servers = [start(nodes, "second", **on(nodes, processors.AVX2))]
+    servers += [server_on(nodes, processors.SSE)]
+    assert one_answer(frontend, servers, images) == before

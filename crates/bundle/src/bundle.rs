@@ -13,7 +13,7 @@ use prost::Message;
 use sha2::{Digest as _, Sha256};
 use tailcut_core::{Digest, ParitySize, Role};
 
-use crate::answers::{KnownAnswers, Peers};
+use crate::answers::{KnownAnswers, Precedent};
 use crate::code::Query;
 use crate::form::{self, Meaning};
 use crate::manifest::{Form, MANIFEST_FILE, MODEL_FILE, Manifest, PARITY_FILE, SizeSpec};
@@ -46,7 +46,7 @@ pub struct Bundle {
     held: Held,
     answers: Option<Arc<KnownAnswers>>,
     own_answers: Option<Arc<KnownAnswers>>,
-    peers: Peers,
+    precedent: Option<Precedent>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -104,7 +104,7 @@ impl Bundle {
             held,
             answers: None,
             own_answers: None,
-            peers: Peers::default(),
+            precedent: None,
             manifest,
         };
         for file in bundle.manifest.files.clone().keys() {
@@ -174,17 +174,17 @@ impl Bundle {
     }
 
     /// Whether its servers need one arithmetic, and no known answers say which.
-    pub fn goes_by_peers(&self) -> bool {
+    pub fn needs_a_precedent(&self) -> bool {
         let Graph { has_steps, is_random, .. } = *self.graph(Role::Model);
         has_steps && !is_random && self.answers().is_none_or(|it| !it.are_binding)
     }
 
-    pub fn peers(&self) -> &Peers {
-        &self.peers
+    pub fn precedent(&self) -> Option<&Precedent> {
+        self.precedent.as_ref()
     }
 
-    pub fn with_peers(self, peers: Peers) -> Self {
-        Self { peers, ..self }
+    pub fn with_precedent(self, precedent: Precedent) -> Self {
+        Self { precedent: Some(precedent), ..self }
     }
 
     pub fn dir(&self) -> &Path {

@@ -5,7 +5,7 @@
 //! that recorded them. Every load is then held to the recording that passed (journal 3040).
 //!
 //! Answers from before release 0.6 may be ones that no server can give. For a model with steps, the
-//! servers then follow the first of them that loaded it (journal 3043).
+//! servers then follow a precedent, which the first of them sets (journal 3043).
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -50,7 +50,7 @@ impl Arithmetic {
 
     /// The bundle with this server's [own answers](Bundle::own_answers), unless it may not serve it.
     pub fn choose(&self, bundle: Bundle, priority: Priority) -> Result<Bundle> {
-        let standard = (bundle.answers().cloned(), bundle.peers().precedent.clone());
+        let standard = (bundle.answers().cloned(), bundle.precedent().cloned());
         let refused = self.refused.lock().unwrap().get(&bundle.digest()).cloned();
         if let Some((_, refusal)) = refused.filter(|it| it.0 == standard) {
             bail!(refusal);
@@ -58,26 +58,25 @@ impl Arithmetic {
         let record = &|processor: &Processor| {
             record_answers(&bundle, (self.device, processor), &self.settings, priority)
         };
-        let chosen = match bundle.answers() {
-            _ if bundle.goes_by_peers() && self.settings.tolerance.is_none() => {
-                self.follow_peers(&bundle, record).map(|(own, it)| (Some(own), Some(it)))
-            }
-            Some(known) => self.reproduce(&bundle, known, record).map(|own| (Some(own), None)),
+        let chosen = match (bundle.precedent(), bundle.answers()) {
+            (Some(precedent), _) => self.follow(&bundle, precedent, record),
+            (None, Some(known)) => self.reproduce(&bundle, known, record),
             // Its workers must at least agree with another process.
-            None => record(&processor()).map(|own| (Some(own), None)),
+            (None, None) => record(&processor()),
         };
-        let (own, precedent) = match chosen {
+        let is_native = bundle.precedent().is_none_or(|it| it.processor == processor());
+        let own = match chosen {
             Err(error) if error.is::<Refusal>() => {
                 let refusal = Refusal(error.to_string());
                 self.refused.lock().unwrap().insert(bundle.digest(), (standard, refusal));
                 return Err(error);
             }
             // A model that crashes on a probe may still serve. If not, its load will say why.
-            Err(_) if bundle.answers().is_none() => (None, None),
-            chosen => chosen?,
+            Err(_) if bundle.answers().is_none() && is_native => None,
+            chosen => Some(chosen?),
         };
         let bundle = own.into_iter().fold(bundle, Bundle::with_own_answers);
-        self.report(&bundle, precedent);
+        self.report(&bundle);
         Ok(bundle)
     }
 
@@ -109,13 +108,14 @@ impl Arithmetic {
         }
     }
 
-    /// The first server to load it computes as all of them can.
-    fn follow_peers(&self, bundle: &Bundle, record: Record) -> Result<(KnownAnswers, Precedent)> {
-        let (peers, ours) = (bundle.peers(), processor());
-        let mut target = match &peers.precedent {
-            Some(precedent) => ours.shared_with([&precedent.processor]),
-            None => ours.shared_with(&peers.processors),
-        };
+    fn follow(
+        &self,
+        bundle: &Bundle,
+        precedent: &Precedent,
+        record: Record,
+    ) -> Result<KnownAnswers> {
+        let ours = processor();
+        let mut target = ours.shared_with([&precedent.processor]);
         let mut own = match bundle.answers() {
             Some(known) if known.are_from(bundle, &self.platform) && target == ours => {
                 known.clone()
@@ -130,17 +130,14 @@ impl Arithmetic {
         }
         let rough = bundle.answers().map(|known| known.check_roughly(bundle, &own));
         rough.transpose().map_err(|miss| faulty(&miss))?;
-        let outputs = own.hash_of_outputs();
-        match &peers.precedent {
-            // On the same processor one of the two is faulty, and a vote will show which.
-            Some(it) if it.processor != target && it.outputs != outputs => {
-                let miss = anyhow!("its model gives other bits here than on its other servers");
-                Err(self.unlike(bundle, &miss, &it.processor))
-            }
-            precedent => {
-                Ok((own, precedent.clone().unwrap_or(Precedent { processor: target, outputs })))
-            }
+        // If two that compute as one processor differ, one is faulty, and a vote will show which.
+        if target != precedent.processor && precedent.outputs != Some(own.hash_of_outputs()) {
+            let miss = anyhow!(
+                "its model is not known to give the same bits here as on its other servers"
+            );
+            return Err(self.unlike(bundle, &miss, &precedent.processor));
         }
+        Ok(own)
     }
 
     fn unlike(&self, bundle: &Bundle, miss: &Error, theirs: &Processor) -> Error {
@@ -155,7 +152,9 @@ impl Arithmetic {
         )))
     }
 
-    fn report(&self, bundle: &Bundle, precedent: Option<Precedent>) {
+    fn report(&self, bundle: &Bundle) {
+        let outputs = bundle.own_answers().map(KnownAnswers::hash_of_outputs);
+        let precedent = bundle.precedent().map(|it| Precedent { outputs, ..it.clone() });
         let (manifest, digest, note) = (bundle.manifest(), bundle.digest_hex(), self.note(bundle));
         if let Some(note) = &note {
             tracing::warn!("version {} of {} {note}", manifest.version, manifest.model);

@@ -5,7 +5,7 @@
 //! record other bits for the same files.
 
 mod comparing;
-mod peers;
+mod precedent;
 mod stored;
 
 use std::time::Duration;
@@ -16,7 +16,7 @@ use rand_pcg::Pcg64;
 use tailcut_core::{Code, Role};
 
 pub use self::comparing::Bound;
-pub use self::peers::{Peers, Precedent};
+pub use self::precedent::Precedent;
 pub use self::stored::{Known, KnownAnswers};
 use crate::{Bundle, Output};
 

@@ -1,5 +1,7 @@
 //! Getting one version from the bundle store into a node.
 
+mod precedent;
+
 use std::collections::BTreeSet;
 use std::future::pending;
 use std::path::Path;
@@ -7,17 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tailcut_bundle::answers::Peers;
 use tailcut_bundle::{Bundle, BundleError};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::context::Context;
 use crate::backoff::{Backoff, jittered};
 use crate::bundles;
 use crate::bundles::{BadBundle, BundleStore, Cache, Pin};
-use crate::records::{Kind, Problem, Report, Version};
+use crate::records::{Kind, Problem, Version};
 use crate::session::Session;
 use crate::store::Address;
 use crate::validation::check_name;
@@ -27,9 +28,6 @@ use crate::validation::check_name;
 const SPREAD: Duration = Duration::from_secs(2);
 /// A bad bundle stays bad until someone deploys it again.
 const RETRY_BAD_BUNDLE: Duration = Duration::from_secs(10);
-/// A load must not wait for a store that is down.
-const LIST_WITHIN: Duration = Duration::from_secs(2);
-const WAIT_FOR_NEWER: Duration = Duration::from_secs(20);
 const FIRST_REASON_STANDS: Duration = Duration::from_secs(4);
 const LONGEST_REASON_STANDS: Duration = Duration::from_secs(900);
 /// A fetch that gives way still gets a tenth of a full core. At the lowest priority it could starve.
@@ -125,34 +123,13 @@ impl Loader {
         self.context.session.me.kind == Kind::Server
     }
 
-    /// Servers that start together must not each set a precedent, so newer processors go first.
-    async fn with_peers(&self, bundle: Bundle) -> Bundle {
+    async fn with_precedent(&self, bundle: Bundle) -> Result<Bundle> {
         let Session { store, me, .. } = &*self.context.session;
-        let Some(ours) = me.processor().filter(|_| bundle.goes_by_peers()) else { return bundle };
-        let (model, digest, began) =
-            (&bundle.manifest().model, bundle.digest_hex(), Instant::now());
-        let goes_first = |it: &Report| {
-            let is_newer = it.member.processor().is_some_and(|it| it != ours && it.covers(&ours));
-            is_newer
-                && it.is_server_of(model)
-                && !it.loaded.contains(digest)
-                && !it.problems.contains_key(digest)
+        let Some(ours) = me.processor().filter(|_| bundle.needs_a_precedent()) else {
+            return Ok(bundle);
         };
-        loop {
-            let nodes = timeout(LIST_WITHIN, Report::list(&**store)).await;
-            let nodes = nodes.into_iter().flatten().next().unwrap_or_default();
-            let others = nodes.iter().filter(|it| it.member.name != me.name);
-            let precedent =
-                others.clone().find_map(|it| it.findings.precedents.get(digest)).cloned();
-            if precedent.is_some()
-                || began.elapsed() > WAIT_FOR_NEWER
-                || !{ others }.any(goes_first)
-            {
-                let peers = Peers { processors: Report::processors_of(model, &nodes), precedent };
-                return bundle.with_peers(peers);
-            }
-            sleep(LIST_WITHIN / 4).await;
-        }
+        let precedent = precedent::find(&**store, &bundle, &ours).await?;
+        Ok(bundle.with_precedent(precedent))
     }
 
     /// The version's bundle, with its known answers if we need them.
@@ -183,7 +160,7 @@ impl Loader {
         let context = self.context.clone();
         let gives_way = spawn_blocking(move || context.host.gives_way(urgent)).await?;
         let bundle = self.fetch(version, gives_way).await?;
-        let (bundle, dir) = (Arc::new(self.with_peers(bundle).await), self.cache.dir(digest));
+        let (bundle, dir) = (Arc::new(self.with_precedent(bundle).await?), self.cache.dir(digest));
         let (context, loading) = (self.context.clone(), bundle.clone());
         if let Err(error) = spawn_blocking(move || context.host.load(&loading, gives_way)).await? {
             // The cache may be deleted at any time, and another node may have filled it again since.
