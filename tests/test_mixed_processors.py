@@ -152,7 +152,10 @@ def test_a_frontend_of_0_5_fences_no_new_server_for_its_exact_sums(nodes, images
     steps = [node("Flatten", ["image"], ["row"]), node("MatMulInteger", ["row", "w"], ["whole"])]
     steps += [node("Cast", ["whole"], ["sum"], to=TensorProto.FLOAT)]
     weights = np.resize(np.int8([127, 127, -100, 0, -100, 0]), (784, 1))
-    ports = [port("image", TensorProto.UINT8, [1, 1, 28, 28])], [port("sum", TensorProto.FLOAT, [1, 1])]
+    ports = (
+        [port("image", TensorProto.UINT8, [1, 1, 28, 28])],
+        [port("sum", TensorProto.FLOAT, [1, 1])],
+    )
     graph = helper.make_graph(steps, "sum", *ports, [numpy_helper.from_array(weights, "w")])
     (model := nodes.folder / "fashion.onnx").write_bytes(export(graph, {}))
     deploy_from(nodes, processors.AVX2, model, program=built(PREVIOUS))
