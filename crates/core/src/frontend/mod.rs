@@ -113,6 +113,9 @@ impl<C: Code, T> Frontend<C, T> {
                 tasks.checks.rechecks.review(&mut tasks.cx, now);
                 let crashed = suspects.iter().filter(|it| it.struck.is_none());
                 tasks.quarantine.hear(crashed.filter_map(|it| it.crashed), now);
+                tasks
+                    .quarantine
+                    .hear_failures(suspects.iter().filter_map(|it| it.failed).collect());
                 let struck = |it: &Suspect| it.struck.or(it.crashed.map(StruckInput::from_blame));
                 tasks.cx.cpu_only.hear(suspects.iter().filter_map(struck), now);
             }
@@ -135,10 +138,12 @@ impl<C: Code, T> Frontend<C, T> {
         let struck = |&it: &StruckInput| Suspect {
             struck: Some(it),
             crashed: Some(it.to_blame()),
-            culprit: None,
+            ..Suspect::default()
         };
+        let failed = |&it| Suspect { failed: Some(it), ..Suspect::default() };
         let culprit = |it| Suspect { culprit: Some(it), ..Suspect::default() };
         let mut suspects = Vec::from_iter(quarantine.to_share().iter().map(crashed));
+        suspects.extend(quarantine.failures_to_share().iter().map(failed));
         suspects.extend(cx.cpu_only.to_share().iter().map(struck));
         suspects.extend(checks.rechecks.to_share(cx.servers.fences()).map(culprit));
         if suspects != self.shared {

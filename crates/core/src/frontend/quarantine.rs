@@ -7,7 +7,7 @@
 //! Inputs are passed as functions, so that none is hashed while there is none to compare it with.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -31,6 +31,8 @@ const MEMORY: Duration = Duration::from_secs(300);
 const HEARSAY: Duration = Duration::from_secs(10);
 /// Every frontend reads every other's list.
 const MOST_SHARED: usize = 32;
+/// However many inputs fail, the list of them is written no more often than this.
+const SHARE_FAILED_EVERY: Duration = Duration::from_secs(1);
 const MOST_CRASHED: usize = 4096;
 /// At least this many of the latest are remembered.
 const MOST_FAILED: usize = 32_768;
@@ -60,6 +62,11 @@ pub struct Quarantine {
     crashed: FxHashMap<Fingerprint, Record>,
     /// The newer and the older. Neither expires, since they refuse no exact answer.
     failed: [FxHashSet<Fingerprint>; 2],
+    /// The latest that our own jobs failed on.
+    failed_here: VecDeque<Fingerprint>,
+    shared_failed: Vec<Fingerprint>,
+    may_share_failed_at: Time,
+    heard_failed: FxHashSet<Fingerprint>,
     hanging: BTreeMap<Fingerprint, u32>,
     heard: FxHashMap<Fingerprint, Heard>,
     /// Those that we have had an answer for, and another frontend still blames.
@@ -164,10 +171,27 @@ impl Quarantine {
     }
 
     pub fn report_failure(&mut self, input: Fingerprint) {
+        if !input.is_in_parity() {
+            self.remember_failure(input);
+            if !self.failed_here.contains(&input) {
+                self.failed_here.push_front(input);
+                self.failed_here.truncate(MOST_SHARED);
+            }
+        }
+    }
+
+    /// Replaces the failures that the others share. One counts once, so that our answer outlasts it.
+    pub fn hear_failures(&mut self, inputs: FxHashSet<Fingerprint>) {
+        let before = std::mem::take(&mut self.heard_failed);
+        inputs.difference(&before).for_each(|&input| self.remember_failure(input));
+        self.heard_failed = inputs;
+    }
+
+    fn remember_failure(&mut self, input: Fingerprint) {
         if self.failed[0].len() >= MOST_FAILED {
             self.failed[1] = std::mem::take(&mut self.failed[0]);
         }
-        self.failed[0].extend(Some(input).filter(|it| !it.is_in_parity()));
+        self.failed[0].insert(input);
     }
 
     /// For a job that was sent at this time.
@@ -189,6 +213,7 @@ impl Quarantine {
             self.has_news |= self.answered.insert(input);
         }
         self.failed.iter_mut().for_each(|failed| _ = failed.remove(&input));
+        self.failed_here.retain(|&it| it != input);
     }
 
     /// Replaces what the other frontends have shared. Each adds its own reports to the most that it
@@ -231,7 +256,7 @@ impl Quarantine {
 
     /// Whether a [`review`](Self::review) would change nothing for the other frontends.
     pub fn is_settled(&self) -> bool {
-        !self.has_news && self.shared.is_empty()
+        !self.has_news && self.shared.is_empty() && self.failed_here == self.shared_failed
     }
 
     /// What other frontends should know, as of the last review.
@@ -239,8 +264,16 @@ impl Quarantine {
         &self.shared
     }
 
+    pub fn failures_to_share(&self) -> &[Fingerprint] {
+        &self.shared_failed
+    }
+
     /// Forgets what no longer matters, and draws up the list to share.
     pub fn review(&mut self, now: Time) {
+        if now >= self.may_share_failed_at && self.failed_here != self.shared_failed {
+            let failed = self.failed_here.clone().into();
+            (self.shared_failed, self.may_share_failed_at) = (failed, now + SHARE_FAILED_EVERY);
+        }
         self.crashed.retain(|_, record| now - record.until < MEMORY - QUARANTINE);
         let mut ranked = Vec::from_iter(self.crashed.iter().map(|(&input, &it)| (input, it)));
         ranked.sort_unstable_by_key(|(input, it)| (Reverse((it.is_barred(now), it.until)), *input));

@@ -302,6 +302,37 @@ fn an_input_that_the_model_has_failed_on_is_not_rebuilt_until_it_has_been_answer
 }
 
 #[test]
+fn an_input_that_has_failed_at_another_frontend_is_not_rebuilt_until_it_has_been_answered() {
+    let (first, second) = (&mut timed(), &mut timed());
+    for Sent { link, job, .. } in hurry(first, 5, 1.0, 0) {
+        first.tell(link, Update::Dropped { job: job.id, why: DropReason::Failed });
+    }
+    first.run_until(first.now_ms() + 200, &[]);
+    let is_rebuilt = [(); 2].map(|()| {
+        second.handle(Event::Suspects(first.shared.clone()));
+        hurry(second, 5, 1.0, 0).iter().for_each(|sent| second.complete(sent));
+        matches!(second.outcomes.remove(&5), Some((Outcome::Rebuilt(_), _)))
+    });
+    assert_eq!(is_rebuilt, [false, true]);
+}
+
+#[test]
+fn a_flood_of_failing_inputs_changes_a_short_list_once_a_second() {
+    let (h, mut lists) = (&mut Harness::new(Policy::Plain, 4, 4), Vec::new());
+    for input in 0..300 {
+        h.query(input);
+        while let Some(Sent { link, job, .. }) = h.sent.pop() {
+            h.tell(link, Update::Dropped { job: job.id, why: DropReason::Failed });
+        }
+        h.run_until(h.now_ms() + 10, &[]);
+        lists.push(h.shared.clone());
+    }
+    lists.dedup();
+    assert!(lists.len() <= 4, "{} lists in three seconds", lists.len());
+    assert_eq!(h.shared.len(), 32);
+}
+
+#[test]
 fn a_rare_class_that_reconstructions_lose_stops_them() {
     for is_lost in [false, true] {
         let h = &mut Harness::new(Policy::Coded, 12, 6);
