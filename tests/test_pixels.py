@@ -206,3 +206,35 @@ def test_a_png_is_refused_if_the_part_that_turns_it_is_damaged_or_cut_off(fleet)
         for file in [whole[:at], whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :]]:
             status, body = request(fleet, "/classify?timeout=60000000", file)
             assert status == 400 and "damaged" in body["error"], at - start
+
+
+@pytest.mark.parametrize("segment", [exif(6), b"http://ns.adobe.com/xap/1.0/\0" + XMP])
+def test_a_jpeg_is_refused_if_a_broken_marker_or_length_hides_which_way_up_it_is(fleet, segment):
+    route, file = "/classify?timeout=60000000", saved("JPEG")
+    whole = file[:20] + jpeg_with(segment)[2 : 6 + len(segment)] + file[20:]
+    # The length of the segment before it, and both bytes of its own marker.
+    for at, bit in [(5, 8), (20, 8), (21, 64)]:
+        status, body = request(
+            fleet, route, whole[:at] + bytes([whole[at] ^ bit]) + whole[at + 1 :]
+        )
+        assert status == 400 and "damaged" in body["error"], at
+    assert request(fleet, route, whole[:20] + b"stray" + whole[20:])[0] == 200
+
+
+def test_a_webp_that_runs_past_its_end_is_refused_as_pillow_refuses_it(fleet):
+    whole, refusals = saved("WEBP", picture((48, 48))), 0
+    for at in range(len(whole) - 200, len(whole) - 1):
+        file = whole[:at] + bytes([whole[at] ^ 4]) + whole[at + 1 :]
+        try:
+            expected = Image.open(io.BytesIO(file)).load() and 200
+        except OSError:
+            expected, refusals = 400, refusals + 1
+        assert request(fleet, "/classify?timeout=60000000", file)[0] == expected, at
+    assert refusals
+
+
+def test_a_png_may_have_unknown_chunks_and_trailing_bytes_and_apples_own_format_is_named(fleet):
+    route, clean = "/classify?timeout=60000000", saved("PNG")
+    assert request(fleet, route, png_ending_with(b"iDOT", bytes(28)) + b"trailer")[0] == 200
+    status, body = request(fleet, route, clean[:8] + b"\0\0\0\4CgBI" + bytes(8) + clean[8:])
+    assert status == 400 and "iOS" in body["error"]

@@ -15,6 +15,8 @@ pub const MOST_PARTS: usize = 10_000;
 pub const ARITHMETIC_FRAME: u8 = 0xC9;
 pub const END_OF_IMAGE: u8 = 0xD9;
 pub const START_OF_SCAN: u8 = 0xDA;
+pub const EXIF: &[u8] = b"Exif\0\0";
+pub const XMP: &[u8] = b"http://ns.adobe.com/xap/1.0/\0";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Encoding {
@@ -73,6 +75,11 @@ impl Header {
                 // Pillow makes all but the darkest 256 of their 65,536 greys white.
                 return Err(Unsupported(
                     "programs disagree on the pixels of a 16-bit grey PNG; send it with 8 bits",
+                ));
+            }
+            if has(12, b"CgBI") {
+                return Err(Unsupported(
+                    "this PNG is in the private format of iOS apps (CgBI); save it again",
                 ));
             }
             Self::of_png(file)
@@ -219,6 +226,20 @@ pub fn jpeg_segments(file: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
         };
         Some(segment)
     })
+}
+
+/// Whether a damaged marker or length hides a segment that says which way up a JPEG is, or what its
+/// colours are. Stray bytes alone prove nothing, since cameras write those.
+pub fn jpeg_hides_a_segment(file: &[u8], is_cmyk: bool) -> bool {
+    let has_stray_bytes = jpeg_segments(file).any(|it| it.0 == 0);
+    let is_hidden = |start: &[u8]| {
+        let scan = jpeg_segments(file).find(|it| it.0 == START_OF_SCAN).map_or(0, |it| it.1.len());
+        memchr::memmem::find(&file[..file.len() - scan], start).is_some()
+            && !jpeg_segments(file).any(|it| it.1.starts_with(start))
+    };
+    // Only CMYK needs Adobe's segment, and other files often have one in a thumbnail.
+    has_stray_bytes
+        && [EXIF, XMP].into_iter().chain(is_cmyk.then_some(&b"Adobe\0d"[..])).any(is_hidden)
 }
 
 /// How much of a JPEG of one scan is the image. A motion photo has its video after that.

@@ -367,7 +367,7 @@ impl<'a> Photo<'a> {
         {
             return Err(damaged(CUT_OFF));
         }
-        decode(self.file)
+        decode(partitions::with_zero_as_padding(self.file).as_deref().unwrap_or(self.file))
     }
 
     fn decode_as(

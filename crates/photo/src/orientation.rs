@@ -5,10 +5,11 @@ use std::io::Read;
 use flate2::read::ZlibDecoder;
 use image::metadata::Orientation;
 
-use super::file::{Encoding, bytes_at, jpeg_segments, png_chunks, png_is_whole, webp_chunks};
+use super::file::{
+    EXIF, Encoding, XMP, bytes_at, jpeg_segments, png_chunks, png_is_whole, webp_chunks,
+};
 use super::{PhotoError, damaged};
 
-const EXIF: &[u8] = b"Exif\0\0";
 /// Pillow refuses a PNG with a longer text.
 const MOST_TEXT_BYTES: u64 = 1 << 20;
 
@@ -33,7 +34,7 @@ fn in_jpeg(file: &[u8]) -> Metadata {
         let segments = jpeg_segments(file).filter(|&(marker, _)| marker == 0xE1);
         segments.filter_map(move |(_, segment)| segment.strip_prefix(start))
     };
-    let xmp = after(b"http://ns.adobe.com/xap/1.0/\0".as_slice()).last();
+    let xmp = after(XMP).last();
     // A second EXIF segment continues the first, and does not replace it.
     (after(EXIF).collect::<Vec<_>>().concat(), xmp.unwrap_or_default().into())
 }

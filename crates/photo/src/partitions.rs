@@ -10,6 +10,17 @@ pub fn are_there(file: &[u8]) -> bool {
     webp_chunks(file).filter(|(name, _)| name == b"VP8 ").all(|(_, frame)| rest_of(frame).is_some())
 }
 
+/// The file with a last byte of zero counted as padding, if it has no other. Our decoder makes up one
+/// such byte at the end. So it reads the same picture, but refuses data that runs on past its end.
+pub fn with_zero_as_padding(file: &[u8]) -> Option<Vec<u8>> {
+    let (_, frame) = webp_chunks(file).find(|(name, _)| name == b"VP8 ")?;
+    (frame.len() % 2 == 0 && rest_of(frame)?.ends_with(&[0])).then(|| {
+        let (mut copy, start) = (file.to_vec(), frame.as_ptr().addr() - file.as_ptr().addr());
+        copy[start - 4..start].copy_from_slice(&(frame.len() as u32 - 1).to_le_bytes());
+        copy
+    })
+}
+
 /// The last partition, which has whatever the others leave.
 fn rest_of(frame: &[u8]) -> Option<&[u8]> {
     let number = |[low, middle, high]: [u8; 3]| u32::from_le_bytes([low, middle, high, 0]) as usize;

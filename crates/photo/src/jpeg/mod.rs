@@ -19,7 +19,7 @@ use zune_jpeg::zune_core::options::DecoderOptions;
 use zune_jpeg::{JpegDecoder, JpegScale};
 
 use self::scans::Scan;
-use super::file::{END_OF_IMAGE, Encoding, Header, bytes_at, jpeg_segments};
+use super::file::{END_OF_IMAGE, Encoding, Header, bytes_at, jpeg_hides_a_segment, jpeg_segments};
 use super::fit::image_of;
 use super::meter::Allowance;
 use super::{CUT_OFF, PhotoError, damaged};
@@ -53,6 +53,9 @@ pub fn decode(
     let Some(scans) = scans::find(file).filter(|_| !is_too_short) else {
         return Err(damaged(format!("{CUT_OFF}, or its parts are out of order")));
     };
+    if jpeg_hides_a_segment(file, header.is_cmyk) {
+        return Err(damaged("a broken marker or length hides its EXIF, XMP or Adobe segment"));
+    }
     let reduction = wanted.reduction;
     let [width, height] = [header.width, header.height].map(|side| side.div_ceil(reduction));
 
