@@ -21,7 +21,8 @@ pub(crate) struct Ticker {
     fast: AtomicUsize,
     has_sped_up: Notify,
     has_read: AtomicBool,
-    is_slow: AtomicBool,
+    /// When a slow tick is due.
+    sleeps_until: Mutex<Option<Instant>>,
 }
 
 /// Keeps the ticker fast.
@@ -38,9 +39,9 @@ impl Ticker {
     pub fn shared() -> Arc<Self> {
         CURRENT.with_borrow_mut(|current| {
             current.upgrade().unwrap_or_else(|| {
-                let (fast, has_sped_up, has_read, is_slow) = Default::default();
+                let (fast, has_sped_up, has_read, sleeps_until) = Default::default();
                 let tick = Mutex::new(Instant::now());
-                let ticker = Arc::new(Self { tick, fast, has_sped_up, has_read, is_slow });
+                let ticker = Arc::new(Self { tick, fast, has_sped_up, has_read, sleeps_until });
                 *current = Arc::downgrade(&ticker);
                 tokio::spawn(tailcut_wire::vital(Self::tick(current.clone())));
                 ticker
@@ -51,14 +52,14 @@ impl Ticker {
     async fn tick(ticker: Weak<Self>) {
         let mut idle_ticks = 0;
         while let Some(ticker) = ticker.upgrade() {
-            let is_fast = ticker.fast.load(Relaxed) > 0;
-            ticker.is_slow.store(!is_fast, Relaxed);
-            if is_fast {
+            if ticker.fast.load(Relaxed) > 0 {
+                *ticker.sleeps_until.lock().unwrap() = None;
                 tokio::time::sleep(TICK).await;
             } else {
                 idle_ticks = if ticker.has_read.swap(false, Relaxed) { 0 } else { idle_ticks + 1 };
                 idle_ticks = idle_ticks.min(IDLE_TICKS);
                 let tick = if idle_ticks < IDLE_TICKS { SLOW_TICK.0 } else { SLOW_TICK.1 };
+                *ticker.sleeps_until.lock().unwrap() = Some(Instant::now() + tick);
                 _ = tokio::time::timeout(tick, ticker.has_sped_up.notified()).await;
             }
             let now = Instant::now();
@@ -72,9 +73,9 @@ impl Ticker {
         self.has_read.store(true, Relaxed);
     }
 
-    /// Whether a long time since the [`last`](Self::last) tick may be sleep, and no pause.
-    pub fn is_slow(&self) -> bool {
-        self.is_slow.load(Relaxed)
+    /// Up to when a long time since the [`last`](Self::last) tick may be sleep, and no pause.
+    pub fn sleeps_until(&self) -> Option<Instant> {
+        *self.sleeps_until.lock().unwrap()
     }
 
     /// Whoever was waiting for bytes that came before this has been to read them.

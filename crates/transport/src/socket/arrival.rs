@@ -84,7 +84,7 @@ pub(crate) struct ArrivalLog {
     marks: VecDeque<(u64, Instant)>,
     /// Since then, bytes would have woken a task that reads them.
     awaited_since: Option<Instant>,
-    /// No fast ticker ran through the last wait, so only a late read can show a pause in it.
+    /// The ticker slept through the last wait and is not late, so only a late read can show a pause in it.
     was_unwatched: bool,
     /// The stamp of the last bytes that ended such a wait, and were read at once.
     awake_at: Instant,
@@ -113,7 +113,7 @@ impl ArrivalLog {
     pub fn stop_awaiting(&mut self) {
         let heard = AWAY_SINCE.get().unwrap_or_else(|| self.ticker.last());
         let Some(since) = self.awaited_since.take() else { return };
-        self.was_unwatched = self.ticker.is_slow();
+        self.was_unwatched = self.ticker.sleeps_until().is_some_and(|due| due.elapsed() <= PAUSE);
         if since < heard {
             self.mark(0, heard);
         }
