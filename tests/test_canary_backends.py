@@ -90,6 +90,8 @@ def test_a_canary_that_has_crashed_its_backend_is_not_promoted_on_the_cpus_answe
     backend.sessions[new] = Fatal(backend.sessions[new])
     with repeating(lambda: reason(fleet, next(rows), timeout=500_000)):
         wait_until(lambda: "paused, to see" in nodes.run("status").stdout, "a pause")
+        wait_until(lambda: "servers 0/1" in nodes.run("status").stdout, "the server's report")
+        assert {answered_by(fleet, image[None]) for image in images[100:200]} == {"1"}
         start = ["rollout", "start", "2", "--canary=0.5", "--hold-s=0", "--load-timeout-s=2"]
         assert "rolled back 2 -> 1" in nodes.run(*start, check=False).stderr
     assert request(fleet, INFER, json_request(images[100:101]))[1]["model_version"] == "1"

@@ -21,8 +21,6 @@ const TOLERATED_HARM: f64 = 2.0;
 const ENDED_FOR_EACH_OPEN: u64 = 4;
 /// With a larger share, the old version has too few requests to compare the two.
 const MOST_NEW_FOR_EACH_OLD: u64 = 4;
-/// Frontends that each miss too few to raise the alarm do so together, with so many unusual misses.
-const FLEET_ALARM_AT: f64 = 32.0;
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
@@ -48,6 +46,9 @@ pub struct Counts {
     pub draining: Period,
     #[serde(skip_serializing_if = "is_default")]
     pub paused: Period,
+    /// Those of the `running` period's requests that came before its latest spell of misses.
+    #[serde(skip_serializing_if = "is_default")]
+    pub before_trouble: u64,
     /// A frontend has missed so much in this round that it has paused the canary.
     #[serde(skip_serializing_if = "is_default")]
     pub is_alarmed: bool,
@@ -88,16 +89,6 @@ impl Counts {
         }
     }
 
-    /// Whether this round has had losses that the new version might be the cause of.
-    pub(crate) fn shows_losses(&self) -> bool {
-        self.running.lost_backends > 0 && self.new.all + self.open + self.mirrored.all > 0
-    }
-
-    /// Whether this round has had enough misses for a pause.
-    pub(crate) fn shows_misses(&self) -> bool {
-        self.is_alarmed || self.running.has_unusual_misses(FLEET_ALARM_AT)
-    }
-
     /// Whether the new version does worse than the old one beside it, beyond doubt.
     pub fn is_worse(&self) -> bool {
         self.is_worse_in_bunches_of(Self::BUNCH)
@@ -114,6 +105,14 @@ impl Counts {
         let can_compare = self.new.all <= MOST_NEW_FOR_EACH_OLD * self.old.all;
         can_compare && (self.misses_more(bunch) || self.answers_fewer(bunch))
             || self.harms_servers()
+    }
+
+    /// Whether it has missed most of its requests, and the old version has done better if it could.
+    pub(crate) fn is_unproven(&self) -> bool {
+        let Self { old, new, .. } = *self;
+        let old_share = (old.all - old.missed + 1) as f64 / (old.all + 2) as f64;
+        let answered = (new.all - new.missed) as f64;
+        new.is_mostly_missed() && TOLERATED_RATIO * answered < old_share * new.all as f64
     }
 
     /// Whether enough of the canary's requests have ended. Those that will fail often end last.
@@ -177,6 +176,7 @@ impl Sum for Counts {
             running: sum.running + next.running,
             draining: sum.draining + next.draining,
             paused: sum.paused + next.paused,
+            before_trouble: sum.before_trouble + next.before_trouble,
             is_alarmed: sum.is_alarmed || next.is_alarmed,
             is_still_missing: sum.is_still_missing || next.is_still_missing,
         })
@@ -184,6 +184,10 @@ impl Sum for Counts {
 }
 
 impl Tally {
+    pub(crate) fn is_mostly_missed(&self) -> bool {
+        2 * self.missed > self.all
+    }
+
     pub(crate) fn is_all_missed(&self) -> bool {
         self.missed == self.all && self.all > 0
     }

@@ -15,6 +15,8 @@ pub struct Pauses {
     pub suspicion: Option<Suspicion>,
     /// The last pause had backends crash or hang too, so they bring no other while it is excused.
     pub loses_backends: bool,
+    /// Its promotion was due when this round began, so an excuse is fresh enough for that.
+    pub was_due: bool,
     /// How often it has been cleared.
     pub cleared: u32,
     /// The seconds of its [hold](super::Plan::hold_s) that it had run before this stage.

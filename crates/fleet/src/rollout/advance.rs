@@ -137,7 +137,7 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
     let due = if rollout.phase == Phase::Canary { held_for } else { Duration::ZERO };
     let timed_out = waited.saturating_sub(due) > Duration::from_secs(rollout.plan.load_timeout_s);
     let ran = rollout.pauses.ran(waited);
-    let is_due = ran >= held_for;
+    let is_due = held_for.is_zero() || ran >= held_for && !has_answered_none;
     let has_given_up = rollout.is_held() && waited.as_secs() >= rollout.plan.load_timeout_s;
     let (is_fleet_ready, jitter) = (loaded || has_given_up, jitter(rollout));
     let judge =
@@ -167,9 +167,8 @@ pub fn advance(model: &Model, fleet: &[Report], waited: Duration) -> Option<Mode
                 store(Rollout { witnesses: witnesses(model, fleet), ..rollout.clone() })
             } else if may_go_on && held_for.is_zero() {
                 enter(Phase::Promoting).filter(|_| is_settled)
-            } else if may_go_on && has_answered_none {
-                let reason = counts.summary().filter(|_| ran - held_for >= TIME_TO_ANSWER)?;
-                enter(Phase::RollingBack { reason })
+            } else if !is_due && ran.saturating_sub(held_for) >= TIME_TO_ANSWER {
+                enter(Phase::RollingBack { reason: counts.summary()? })
             } else if may_go_on {
                 // This is a new epoch, to which every frontend answers with its latest counts.
                 store(Rollout { plan: Plan { hold_s: Some(0), ..rollout.plan }, ..rollout.clone() })

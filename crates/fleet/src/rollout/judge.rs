@@ -14,6 +14,10 @@ use std::time::Duration;
 
 use crate::records::{Counts, Pauses, Period, Stage, Suspicion};
 
+/// Frontends that each miss too few to raise the alarm do so together, with so many unusual misses.
+const FLEET_ALARM_AT: f64 = 32.0;
+/// So many call for another pause before an excused canary is promoted. The trouble may be its own by now.
+const LAST_LOOK_AT: f64 = 8.0;
 /// Time for every frontend to have reported from within the pause.
 const SHORTEST_DRAIN: Duration = Duration::from_secs(1);
 /// A job that hangs shows only at a server's inference timeout, which is 5 s by default.
@@ -21,6 +25,7 @@ const DRAIN_AFTER_LOSSES: Duration = Duration::from_secs(6);
 const LONGEST_DRAIN: Duration = Duration::from_secs(10);
 /// A first pause lasts from this to twice this. A later one goes on while it can tell more.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2500);
+const LONGEST_PAUSE_FOR_MISSES: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 /// No one pause gives longer odds. A burst may have begun just as the canary resumed.
 const ODDS_OF_ONE_PAUSE: f64 = 20.0;
@@ -31,8 +36,9 @@ const DROP: f64 = 2.0;
 const DAMNING_ODDS: f64 = 25.0;
 /// Backends are lost far less often than requests are missed, so that evidence weighs more.
 const WEIGHT_OF_LOSSES: f64 = 2.0;
-/// The least that a pause takes from the evidence if the trouble goes on. A burst may have fallen into it.
-const EVIDENCE_OF_INNOCENCE: f64 = 1.0;
+/// From its second pause on, a canary is excused unless each has on average given this much evidence.
+/// Or a fleet with frequent bursts would hold a rollout up for minutes.
+const EVIDENCE_PER_PAUSE: f32 = 1.0;
 /// A suspect canary is cleared if the trouble stays away for so long. Its promotion waits for less.
 const PROBATION: Duration = Duration::from_secs(30);
 const PROBATION_AFTER_MISSES: Duration = Duration::from_secs(5);
@@ -75,6 +81,8 @@ struct Trouble {
 struct Contrast {
     with: Trouble,
     without: Trouble,
+    /// The requests for which the canary ran before the trouble began.
+    onset: f64,
     weight: f64,
 }
 
@@ -86,12 +94,12 @@ impl Judge {
             (Stage::Draining, _) => self.has_drained().then(|| self.enter(Stage::Paused)),
             (Stage::Paused, _) if waited < self.stretch(SHORTEST_PAUSE) => None,
             (Stage::Paused, _) => self.end_pause(),
-            (Stage::Watching, _) if self.shows_trouble() => Some(self.enter(Stage::Draining)),
-            (Stage::Excused, _) if self.counts.shows_losses() && !pauses.loses_backends => {
-                Some(self.enter(Stage::Draining))
-            }
+            _ if self.needs_a_pause() => Some(self.enter(Stage::Draining)),
             (_, Some(suspicion)) => self.end_probation(suspicion),
             (Stage::Excused, None) if waited >= excuse => Some(self.resume(Stage::Watching, None)),
+            (Stage::Watching, None) if self.is_due && pauses.cleared == 0 => {
+                self.take_a_last_look()
+            }
             (_, None) => None,
         }
     }
@@ -101,8 +109,37 @@ impl Judge {
         !self.pauses.stage.is_pause() && self.pauses.suspicion.is_none()
     }
 
-    fn shows_trouble(&self) -> bool {
-        self.counts.shows_misses() || self.counts.shows_losses()
+    fn needs_a_pause(&self) -> bool {
+        let Pauses { stage, was_due, loses_backends, .. } = self.pauses;
+        let is_excused = stage == Stage::Excused;
+        self.shows_misses() && (!is_excused || self.is_due && !was_due)
+            || self.shows_losses() && !(is_excused && loses_backends)
+    }
+
+    /// A canary that has missed most of its requests is not promoted unless a pause has spoken for it.
+    fn take_a_last_look(&self) -> Option<Decision> {
+        let Counts { new, running, .. } = self.counts;
+        if new.all < WANTED_REQUESTS || !self.counts.is_unproven() {
+            return None;
+        }
+        // Frontends that count no periods, as in release 0.5, do not pause either.
+        let can_pause = running.missed >= new.missed;
+        Some(if can_pause {
+            self.enter(Stage::Draining)
+        } else {
+            Decision::RollBack(self.counts.summary()?)
+        })
+    }
+
+    fn shows_misses(&self) -> bool {
+        let bar = if self.pauses.stage == Stage::Watching { FLEET_ALARM_AT } else { LAST_LOOK_AT };
+        self.counts.is_alarmed || self.counts.running.has_unusual_misses(bar)
+    }
+
+    /// Whether backends were lost in this round, and the new version has had any work.
+    fn shows_losses(&self) -> bool {
+        let Counts { running, new, open, mirrored, .. } = self.counts;
+        running.lost_backends > 0 && new.all + open + mirrored.all > 0
     }
 
     fn has_drained(&self) -> bool {
@@ -127,11 +164,15 @@ impl Judge {
         };
         let mut suspicion = self.pauses.suspicion.unwrap_or_default();
         suspicion.lost_backends += running.lost_backends;
-        if without.all < FEWEST_REQUESTS || !self.shows_trouble() {
+        if without.all < FEWEST_REQUESTS || !self.shows_misses() && !self.shows_losses() {
+            // With nothing to say against it, an earlier finding in its favour stands.
+            if self.pauses.cleared > 0 && self.pauses.suspicion.is_none() && !self.shows_losses() {
+                return Some(self.resume(Stage::Excused, None));
+            }
             return (!may_wait).then(|| self.resume(Stage::Watching, Some(suspicion)));
         }
-        let contrast = self.stopped_trouble(without);
-        if let Some(contrast) = &contrast {
+        let stopped = self.stopped_trouble(without);
+        if let Some(contrast) = &stopped {
             suspicion.stops += 1;
             suspicion.evidence = (suspicion.evidence + contrast.evidence() as f32).max(0.0);
             let damning = DAMNING_ODDS * (f64::from(self.pauses.round) + 1.0).powi(2);
@@ -140,28 +181,21 @@ impl Judge {
             }
         }
         // A longer pause is more telling. One that ended with the next burst would resume the canary in it.
-        let could_tell_more = contrast.as_ref().is_none_or(|it| it.odds() < ODDS_OF_ONE_PAUSE);
-        match contrast {
-            _ if may_wait && could_tell_more && self.pauses.suspicion.is_some() => None,
-            Some(_) => Some(self.resume(Stage::Watching, Some(suspicion))),
-            None => Some(self.excuse(suspicion, without)),
+        let is_first = self.pauses.suspicion.is_none();
+        let longest =
+            if running.lost_backends > 0 { LONGEST_PAUSE } else { LONGEST_PAUSE_FOR_MISSES };
+        let has_told_all = stopped.as_ref().is_some_and(|it| it.odds() >= ODDS_OF_ONE_PAUSE);
+        if !is_first && !has_told_all && self.waited < longest {
+            return None;
         }
-    }
-
-    /// The trouble has gone on `without` the canary.
-    fn excuse(&self, mut suspicion: Suspicion, without: Period) -> Decision {
-        if suspicion.lost_backends > 0 && without.lost_backends == 0 {
-            // The fleet's misses say nothing of who crashed its backends.
-            return self.resume(Stage::Excused, Some(suspicion));
-        }
-        let contrast =
-            if self.counts.shows_misses() { Contrast::of_misses } else { Contrast::of_losses };
-        let evidence = contrast(self.counts.running, without).evidence();
-        suspicion.evidence += evidence.min(-EVIDENCE_OF_INNOCENCE) as f32;
-        match suspicion.evidence > 0.0 {
-            true => self.resume(Stage::Watching, Some(suspicion)),
-            false => self.resume(Stage::Excused, None),
-        }
+        // A burst may have fallen into this pause, so strong evidence from earlier ones outweighs it.
+        suspicion.evidence -= if stopped.is_some() { 0.0 } else { EVIDENCE_PER_PAUSE };
+        let is_suspect = is_first && stopped.is_some()
+            || suspicion.evidence >= EVIDENCE_PER_PAUSE * suspicion.stops.max(1) as f32;
+        // The fleet's misses say nothing of who crashed its backends.
+        let may_crash_backends = suspicion.lost_backends > 0 && without.lost_backends == 0;
+        let stage = if is_suspect { Stage::Watching } else { Stage::Excused };
+        Some(self.resume(stage, Some(suspicion).filter(|_| is_suspect || may_crash_backends)))
     }
 
     /// Of the kinds of trouble that brought the pause and stopped with it, the most telling.
@@ -169,8 +203,8 @@ impl Judge {
         let with = self.counts.running;
         // Before a first pause the canary may have run well for hours, which thins its misses out.
         let is_calm = self.pauses.suspicion.is_none() && !without.has_unusual_misses(0.0);
-        let misses = Some(Contrast::of_misses(with, without))
-            .filter(|_| self.counts.shows_misses() && 2 * without.missed <= without.all)
+        let misses = Some(Contrast::of_misses(with, without, self.counts.before_trouble))
+            .filter(|_| self.shows_misses() && 2 * without.missed <= without.all)
             .filter(|it| is_calm || it.has_stopped());
         let losses = Some(Contrast::of_losses(with, without)).filter(Contrast::has_stopped);
         misses.into_iter().chain(losses).max_by(|a, b| a.evidence().total_cmp(&b.evidence()))
@@ -191,7 +225,7 @@ impl Judge {
         let trouble = match lost_backends {
             _ if is_tried => None,
             2.. => Some(losses(lost_backends)),
-            _ => (2 * new.missed > new.all).then(|| format!("the canary missed {new}")),
+            _ => new.is_mostly_missed().then(|| format!("the canary missed {new}")),
         };
         Some(trouble.map_or_else(
             || self.resume(self.pauses.stage, None),
@@ -213,7 +247,8 @@ impl Judge {
         let is_cleared = suspicion.is_none() && !self.is_content();
         let (round, cleared) = (round.wrapping_add(1), cleared + u32::from(is_cleared));
         let (loses_backends, ran_s) = (self.counts.paused.lost_backends > 0, self.ran().as_secs());
-        Decision::Store(Pauses { stage, round, suspicion, loses_backends, cleared, ran_s })
+        let was_due = self.is_due;
+        Decision::Store(Pauses { stage, round, suspicion, loses_backends, was_due, cleared, ran_s })
     }
 
     fn ran(&self) -> Duration {
@@ -222,20 +257,20 @@ impl Judge {
 }
 
 impl Contrast {
-    /// Misses are set against answers, so that a burst weighs no more for being long.
-    fn of_misses(with: Period, without: Period) -> Self {
+    /// Misses are set against answers, so that a rise shows even where most are missed anyway.
+    fn of_misses(with: Period, without: Period, before_trouble: u64) -> Self {
         let [mut with, without] = [with, without].map(|it| Trouble {
             events: it.missed as f64,
             requests: it.all.saturating_sub(it.missed) as f64,
         });
         with.requests += 1.0;
-        Self { with, without, weight: 1.0 }
+        Self { with, without, onset: before_trouble as f64 + 1.0, weight: 1.0 }
     }
 
     fn of_losses(with: Period, without: Period) -> Self {
         let [with, without] = [with, without]
             .map(|it| Trouble { events: it.lost_backends as f64, requests: it.all.max(1) as f64 });
-        Self { with, without, weight: WEIGHT_OF_LOSSES }
+        Self { with, without, onset: with.requests, weight: WEIGHT_OF_LOSSES }
     }
 
     /// A few events in the pause could as well have been more.
@@ -245,12 +280,12 @@ impl Contrast {
         with.events * without.requests > DROP * at_most * with.requests
     }
 
-    /// The pause is charged with as much trouble again as brought it. Then chance makes the ratio of the
-    /// rates `n` or more about one time in `n`, and half of the ratio is on average no evidence.
+    /// Chance brings trouble `n` times sooner than a pause stays free of it, or makes it `n` times as
+    /// frequent, about one time in `n`. Half of that `n` is on average no evidence.
     fn odds(&self) -> f64 {
-        let Self { with, without, .. } = self;
-        let rate_without = (with.events + without.events) / without.requests;
-        with.events / with.requests / rate_without / 2.0
+        let Self { with, without, onset, .. } = self;
+        let chance = (onset + without.events * with.requests / with.events) / without.requests;
+        0.5 / chance
     }
 
     fn evidence(&self) -> f64 {

@@ -29,7 +29,7 @@ impl Rollout {
             return Ok(());
         }
         if std::mem::replace(&mut self.plan, plan) != plan {
-            self.pauses.ran_s = 0;
+            (self.pauses.ran_s, self.pauses.was_due) = (0, false);
         }
         Ok(())
     }
@@ -98,7 +98,14 @@ impl Model {
     pub fn forgo_lost_counts(mut self) -> Self {
         if let Some(Rollout { witnesses, pauses, .. }) = &mut self.rollout {
             witnesses.clear();
-            (pauses.stage, pauses.suspicion) = (Stage::Excused, None);
+            let (was_due, loses_backends) = (true, true);
+            *pauses = Pauses {
+                stage: Stage::Excused,
+                suspicion: None,
+                was_due,
+                loses_backends,
+                ..*pauses
+            };
         }
         self
     }

@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 
 use super::advance::{PATIENCE, advance};
 use crate::records::{
-    Counts, Member, Model, Outcome, Phase, Plan, Problem, Report, Stage, Tally, Version,
+    Counts, Member, Model, Outcome, Phase, Plan, Problem, Report, Rollout, Stage, Tally, Version,
 };
 
 const NOW: Duration = Duration::ZERO;
@@ -230,12 +230,10 @@ fn a_canary_is_rolled_back_only_if_it_clearly_misses_more_than_the_old_version()
     };
     assert!(is_rolled_back(&canary, [0, 90], [10, 10]), "it always fails");
     assert!(is_rolled_back(&canary, [300, 540_000], [200, 60_000]), "it misses six times as much");
+    assert!(is_rolled_back(&canary, [0, 0], [499, 500]), "it has all the traffic, and fails");
     assert!(!is_rolled_back(&canary, [0, 900], [4, 100]), "one group was lost");
     assert!(!is_rolled_back(&canary, [4500, 9000], [550, 1000]), "the whole fleet is in trouble");
-    assert!(
-        !is_rolled_back(&canary, [0, 0], [500, 500]),
-        "only a pause can tell whose fault it is"
-    );
+    assert!(!is_rolled_back(&canary, [0, 0], [50, 500]), "there is nothing to compare it with");
     canary.rollout.as_mut().unwrap().plan.keep_if_worse = true;
     assert!(!is_rolled_back(&canary, [0, 90], [10, 10]));
 }
@@ -363,17 +361,26 @@ fn one_lost_run_on_one_frontend_is_no_verdict_however_long_the_runs() {
 }
 
 #[test]
-fn a_canary_that_has_answered_nothing_is_not_promoted_unless_an_operator_says_so() {
-    let canary = stored(advance(&started(), &fleet(&started()), NOW).unwrap());
-    let next = |model: &Model, missed, waited| {
-        let (mut fleet, both) = (fleet(model), Tally { all: 445, missed, harmful: 0 });
-        fleet[10].trials.insert("m".into(), Counts { old: both, new: both, ..Counts::default() });
+fn a_canary_that_has_missed_most_requests_is_promoted_only_if_a_pause_has_excused_it() {
+    let next = |model: &Model, [old, new]: [u64; 2], waited| {
+        let [old, new] = [old, new].map(|missed| Tally { all: 445, missed, harmful: 0 });
+        let mut fleet = fleet(model);
+        fleet[10].trials.insert("m".into(), Counts { old, new, ..Counts::default() });
         advance(model, &fleet, waited).and_then(|it| it.rollout)
     };
-    assert_eq!(next(&canary, 445, PATIENCE), None);
-    assert!(matches!(next(&canary, 445, AGES).unwrap().phase, Phase::RollingBack { .. }));
-    assert_eq!(next(&canary, 300, HOLD).unwrap().plan.hold_s, Some(0));
-    assert_eq!(next(&canary.promote().unwrap(), 445, NOW).unwrap().phase, Phase::Promoting);
+    let goes = |next: Option<Rollout>| matches!(next.unwrap().phase, Phase::RollingBack { .. });
+    for missed in [[427, 445], [445, 445]] {
+        assert!(goes(next(&closing(), missed, NOW)));
+    }
+    let shared = next(&closing(), [300, 300], NOW).unwrap();
+    assert_eq!(shared.phase, Phase::Promoting, "the trouble is not its own");
+
+    let mut excused = stored(advance(&started(), &fleet(&started()), NOW).unwrap());
+    excused.rollout.as_mut().unwrap().pauses.cleared = 1;
+    assert_eq!(next(&excused, [427, 440], HOLD).unwrap().plan.hold_s, Some(0));
+    assert_eq!(next(&excused, [445, 445], PATIENCE), None, "it may yet answer");
+    assert!(goes(next(&excused, [445, 445], AGES)));
+    assert_eq!(next(&excused.promote().unwrap(), [445, 445], NOW).unwrap().phase, Phase::Promoting);
 }
 
 #[test]

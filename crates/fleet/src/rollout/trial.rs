@@ -104,9 +104,13 @@ impl Trial {
             state.answers_in_a_row = if missed > 0 { 0 } else { state.answers_in_a_row + 1 };
             state.counts.is_still_missing =
                 state.counts.draining.missed > 0 && state.answers_in_a_row < ANSWERS_FOR_CALM;
-        } else if state.stage() == Stage::Watching {
+        } else if !state.counts.is_alarmed {
             state.excess = (state.excess + missed as f64 - Period::USUAL_MISSES).max(0.0);
-            state.counts.is_alarmed = state.excess > state.alarm_at;
+            if state.excess == 0.0 {
+                state.counts.before_trouble = state.counts.running.all;
+            }
+            state.counts.is_alarmed =
+                state.stage() == Stage::Watching && state.excess > state.alarm_at;
         }
     }
 

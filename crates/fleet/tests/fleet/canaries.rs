@@ -26,6 +26,8 @@ struct Fleet {
     /// The mean time between bursts, their mean length, and the share that they miss.
     bursts: (f64, f64, f64),
     losses_per_s: f64,
+    /// It answers nothing for so long from the start.
+    outage_s: f64,
 }
 
 const QUIET: Fleet = Fleet {
@@ -34,8 +36,9 @@ const QUIET: Fleet = Fleet {
     misses: 0.0005,
     bursts: (f64::INFINITY, 1.0, 0.0),
     losses_per_s: 0.0,
+    outage_s: 0.0,
 };
-const FLEETS: [(&str, Fleet); 10] = [
+const FLEETS: [(&str, Fleet); 11] = [
     ("quiet", QUIET),
     ("noisy", Fleet { misses: 0.01, bursts: (1.0, 0.1, 0.5), ..QUIET }),
     ("short bursts", Fleet { bursts: (5.0, 0.3, 0.9), ..QUIET }),
@@ -44,6 +47,7 @@ const FLEETS: [(&str, Fleet); 10] = [
     ("many frontends", Fleet { frontends: 40, bursts: (5.0, 0.3, 0.9), ..QUIET }),
     ("overloaded", Fleet { misses: 0.3, bursts: (5.0, 5.0, 0.6), ..QUIET }),
     ("all slow down", Fleet { bursts: (2.0, f64::INFINITY, 0.85), ..QUIET }),
+    ("an outage at first", Fleet { outage_s: 17.0, ..QUIET }),
     ("a loss a minute", Fleet { losses_per_s: 1.0 / 60.0, ..QUIET }),
     ("a loss in 10 s", Fleet { losses_per_s: 0.1, ..QUIET }),
 ];
@@ -86,6 +90,7 @@ impl World {
         let lasts_s = if self.is_in_burst { length_s } else { gap_s };
         self.is_in_burst ^= self.random.random_bool(TICK_S / lasts_s);
         (self.starved_s, self.down_s) = (self.starved_s - TICK_S, self.down_s - TICK_S);
+        self.fleet.outage_s -= TICK_S;
         let runs = self.fleet.requests_per_s * TICK_S / GROUP_SIZE as f64;
         ((runs + self.random.random::<f64>()) as u64, self.crash(self.fleet.losses_per_s * TICK_S))
     }
@@ -109,6 +114,7 @@ impl World {
             _ => {}
         }
         let usual = if self.is_in_burst { self.fleet.bursts.2 } else { self.fleet.misses };
+        let usual = if self.fleet.outage_s > 0.0 { 1.0 } else { usual };
         (self.random.random_bool(usual) || self.random.random_bool(harm), is_lost)
     }
 }
@@ -199,6 +205,16 @@ fn a_canary_that_harms_both_versions_is_rolled_back_at_any_share() {
             let (wrong, _) = rate(100, canary, |it| roll_out(world(QUIET, canary, it), share, 10));
             assert!(wrong < 0.02, "{share}: {wrong}");
         }
+    }
+}
+
+#[test]
+fn a_canary_that_fails_now_and_then_goes_though_traffic_is_light_and_an_outage_came_first() {
+    for outage_s in [0.0, 17.0] {
+        let (fleet, canary) =
+            (Fleet { requests_per_s: 80.0, outage_s, ..QUIET }, Canary::Misses(0.2));
+        let (wrong, took_s) = rate(100, canary, |it| roll_out(world(fleet, canary, it), 1.0, 10));
+        assert!(wrong < 0.15 && took_s < 70.0, "{outage_s}: {wrong}, {took_s}");
     }
 }
 
