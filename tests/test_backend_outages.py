@@ -201,6 +201,30 @@ def test_a_backend_that_fails_now_and_then_costs_no_answer(nodes, images):
     assert metric(metrics, "tailcut_server_cpu_jobs_total", backend="failed") == 5
 
 
+def test_a_backend_that_fails_now_and_then_gets_no_more_queries(nodes, images):
+    class Unsteady(StandIn):
+        calls, queries = count(), 0
+
+        def scores(self, name, inputs):
+            is_query = any(is_in(inputs, image) for image in images[:20])
+            self.queries += is_query
+            if next(self.calls) % 10 == 9 or is_query and self.queries == 1:
+                raise Status(500)
+            return super().scores(name, inputs)
+
+    nodes.run("deploy", DEMO_BUNDLE)
+    [server] = start_behind(nodes, [backend := Unsteady(DEMO_BUNDLE)])
+    fleet = nodes.frontend()
+
+    def is_set_aside() -> bool:
+        request(fleet, INFER, json_request(images[:1]))
+        return "fails at random" in server.log.read_text()
+
+    wait_until(is_set_aside, "a verdict")
+    before = backend.queries
+    assert answered_by(fleet, images[1:20]) == "1" and backend.queries == before
+
+
 def test_a_server_whose_backend_was_wrong_stays_out_when_that_goes_down(nodes, images):
     class Wrong(StandIn):
         error, failures = 0, 0

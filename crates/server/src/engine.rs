@@ -26,8 +26,8 @@ pub trait Engine: Send + Sync {
     /// It waits for the output, so the serving loop must not call it.
     fn run(&self, role: Role, input: &[u8]) -> Result<Output, Mishap>;
 
-    /// Whether a job has timed out, and nothing has been answered since it began.
-    fn has_hung(&self) -> bool {
+    /// Whether it should get no jobs for now, though it has not failed a check.
+    fn is_set_aside(&self) -> bool {
         false
     }
 

@@ -92,7 +92,7 @@ impl Inference {
     /// Runs a backend's job from start to end, on this thread.
     pub(crate) fn run(self) -> Outcome {
         let Model { engine, examiner, .. } = &*self.model;
-        if self.cpu_only || examiner.trouble().is_some() || engine.has_hung() {
+        if self.cpu_only || examiner.trouble().is_some() || engine.is_set_aside() {
             return self.run_on_cpu();
         }
         let result = engine.run(self.role, &self.input);

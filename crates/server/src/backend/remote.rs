@@ -31,6 +31,7 @@ const TRIES: usize = 5;
 const KNOCK_EVERY: Duration = Duration::from_millis(5);
 /// For a model that keeps failing its probes: the first time, and then each later one.
 const UPLOAD_AGAIN_AFTER: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
+const SET_ASIDE_FOR: Duration = Duration::from_mins(1);
 const INTERNAL_ERROR: u16 = 500;
 const TOO_MANY_REQUESTS: u16 = 429;
 
@@ -47,6 +48,7 @@ pub struct Remote {
     /// Our uploads, and the times that nothing listened at the backend's port.
     fresh_starts: AtomicU64,
     upload_again_at: Mutex<Option<Instant>>,
+    set_aside_until: Mutex<Option<Instant>>,
 }
 
 struct Model {
@@ -95,6 +97,7 @@ impl Remote {
             is_known: false.into(),
             fresh_starts: 0.into(),
             upload_again_at: Mutex::default(),
+            set_aside_until: Mutex::default(),
         }
     }
 
@@ -260,9 +263,13 @@ impl Remote {
 
     /// To be told that the backend is full, or has loaded the model again, uses up no try.
     fn with_tries<T>(&self, mut ask: impl FnMut() -> Result<T>) -> Result<T> {
-        let (began, mut tries) = (Instant::now(), TRIES);
+        let (began, mut tries, mut has_erred) = (Instant::now(), TRIES, false);
         loop {
             let error = match ask() {
+                Ok(answer) if has_erred => {
+                    self.set_aside();
+                    return Ok(answer);
+                }
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
@@ -278,10 +285,23 @@ impl Remote {
                 continue;
             }
             tries -= 1;
+            has_erred |= status_of(&error) == Some(INTERNAL_ERROR);
             let is_timeout = error.downcast_ref().is_some_and(Unreachable::is_timeout);
             if tries == 0 || is_timeout || error.is::<Wrong>() {
                 return Err(error);
             }
+        }
+    }
+
+    /// For a backend that fails at random. It may be silent at random too, which costs queries time,
+    /// while the CPU costs nothing unless it is otherwise spared most jobs.
+    fn set_aside(&self) {
+        let (now, until) = (Instant::now(), &mut *self.set_aside_until.lock().unwrap());
+        if !self.backend.settings.samples() && until.replace(now + SET_ASIDE_FOR) < Some(now) {
+            tracing::warn!(
+                bundle = %self.bundle.digest(),
+                "the backend fails at random, so the CPU answers for a minute"
+            );
         }
     }
 
@@ -361,8 +381,9 @@ impl Engine for Remote {
         self.answer(role, input).map_err(|error| self.mishap(role, error))
     }
 
-    fn has_hung(&self) -> bool {
-        self.backend.client.connections.hung_at().is_some()
+    fn is_set_aside(&self) -> bool {
+        *self.set_aside_until.lock().unwrap() > Some(Instant::now())
+            || self.backend.client.connections.hung_at().is_some()
     }
 
     fn doubts(&self) -> u64 {
