@@ -41,10 +41,10 @@ Four expected failures pass. The product's source lost about 470 lines, where th
 
 **One server is kept from each request, and none from a tenant.** It is the least by a hash of the server and the request, which needs no memory and is the same for each of the request's models. Confining tenants protected capacity, which a crash no longer costs. With sampling it does, and there one tenant can now slow the others by crashing every backend. The only tenant, or the largest, always could.
 
-**An unsteady backend is no longer set aside.** Its errors now cost no answer. A backend that is silent at random holds a lane for 5 s each time.
-
 ## What failed
 
-**Two releases each counted for themselves.** With both among the frontends and among the servers, the input crashed six Tritons. Frontends now also write their counts as the older release's blame, and read its blame. Two more runs crashed three and four. With older frontends and newer servers it was two, and the other way round four.
+**Two releases each counted for themselves.** With both among the frontends and among the servers, the input crashed six Tritons. Frontends now also write their counts as the older release's blame, and read its blame. Two more runs crashed three and four. With older frontends and newer servers it was two, and the other way round four. An independent check still saw five, for an input that drew NaN from sampled backends in a fleet that was half 0.5.
+
+**We stopped setting an unsteady backend aside,** since its errors now cost no answer. But the drill's backends are also silent at random, and two runs of `flaky` then had 25 and 7 late queries in 28,000, beside none for release 0.5. A backend is set aside again, by its ordinary probes: one that draws a 500 and then passes. One more run had none late.
 
 **A fourth job had no server in a fleet of three.** A query that had tried every server was refused just as its input became `cpu_only`. It may now return to one.

@@ -26,4 +26,6 @@ A job that has just been sent again does not yet hang, so no other frontend know
 
 **Adding up had a cost that no test showed.** When all backends pause, a popular input loses three jobs at every frontend, and their sum put it on the CPU for five minutes. So jobs that left before the input's first strike count three at most, however many frontends had them. `one_pause_at_many_frontends_keeps_an_input_from_sampled_backends_only_briefly` covers that.
 
+**That cap let a fifth job through.** An independent check saw an input crash backends at 0.0, 0.0, 0.2, 1.0 and 3.0 s. Twelve more inputs did not repeat it. Our reading is that the fourth left another frontend before the first three were heard of, so that all four were early and counted three. The cap now holds only for hangs, for parity queries, and for an input that a backend has just answered. `a_new_inputs_four_crashes_count_in_full_though_their_reports_crossed` failed before that.
+
 **Not tried:** a real accelerator, or any backend that is much quicker than the CPU. The real Tritons ran the demo's model.

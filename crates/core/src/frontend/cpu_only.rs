@@ -49,7 +49,7 @@ impl StruckInput {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Strikes {
-    /// Of jobs that were sent before the first was lost. One outage may take any number of those.
+    /// Of jobs that one outage may have taken together, and so in any number.
     early: u8,
     late: u8,
 }
@@ -127,9 +127,11 @@ impl CpuOnly {
         self.accuse(input, Strikes { early: 0, late: FLAG }, now);
     }
 
-    /// A backend was lost under a job that was sent at this time.
-    pub fn strike(&mut self, input: Fingerprint, sent_at: Time, now: Time) {
-        let is_late = self.records.get(&input).is_some_and(|it| sent_at >= it.first_at);
+    /// For a job that was sent at this time. It `may_be_an_outage` if that could have taken the same
+    /// input's jobs at many frontends.
+    pub fn strike(&mut self, input: Fingerprint, sent_at: Time, may_be_an_outage: bool, now: Time) {
+        let is_late =
+            !may_be_an_outage || self.records.get(&input).is_some_and(|it| sent_at >= it.first_at);
         self.accuse(input, Strikes { early: (!is_late).into(), late: is_late.into() }, now);
     }
 

@@ -389,6 +389,19 @@ fn one_pause_at_many_frontends_keeps_an_input_from_sampled_backends_only_briefly
 }
 
 #[test]
+fn a_new_inputs_four_crashes_count_in_full_though_their_reports_crossed() {
+    let [first, second] = &mut [(); 2].map(|()| warm_fleet(Policy::Plain));
+    ask_copies(first, 0..3, 0);
+    assert_eq!(crash_all(first, 200, give_back).len(), 3);
+    ask_copies(second, 0..1, 0);
+    play(second, 1, give_back);
+    second.handle(Event::Suspects(first.shared.clone()));
+    play(second, 2000, stand_in);
+    ask_copies(second, 1..2, 0);
+    assert!(second.sent[0].job.cpu_only);
+}
+
+#[test]
 fn an_input_that_begins_to_hang_backends_after_an_answer_hangs_three() {
     for loss in LOSSES {
         let h = &mut just_after_an_answer(Policy::Resend);

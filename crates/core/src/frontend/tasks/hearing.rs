@@ -254,7 +254,11 @@ impl<C: Code, T> Tasks<C, T> {
                     self.quarantine.report_crashes(input, MOST_CRASHES, flight.sent_at, now)
                 }
                 _ => {
-                    self.cx.cpu_only.strike(input, flight.sent_at, now);
+                    let is_in_use = |it: &Task<C, T>| self.copies.was_answered(it.tenant, input);
+                    let may_be_an_outage = flight.role.is_parity()
+                        || now >= flight.hangs_at
+                        || self.any_task(flight.job).is_some_and(is_in_use);
+                    self.cx.cpu_only.strike(input, flight.sent_at, may_be_an_outage, now);
                     continue;
                 }
             }
