@@ -13,7 +13,14 @@ from open_bugs import final_check, open_bug
 from test_catching_up import wait_for_answers_of
 from test_commands import models
 from test_cut_off import island
-from test_lost_orders import keep_disk, on_etcd, put_disk_back, wait_until_noticed
+from test_lost_orders import (
+    keep_disk,
+    killed,
+    on_etcd,
+    put_disk_back,
+    wait_until_noticed,
+    without_bundle_store,
+)
 from test_lost_stores import classifier, wait_for_nodes_to_follow, wipe_unseen
 from test_withdrawals import answer, cut_off
 
@@ -200,15 +207,21 @@ def test_one_server_that_follows_a_refilled_store_stops_no_other(nodes, images):
         time.sleep(0.1)
 
 
-def test_the_disk_from_before_a_restore_does_not_pass_for_another_restore(nodes, images):
-    _, fleet = on_etcd(nodes)
+@pytest.mark.parametrize("known_to", ["nodes", "ledger"])
+def test_the_disk_from_before_a_restore_does_not_pass_for_another_restore(nodes, images, known_to):
+    server, fleet = on_etcd(nodes)
     nodes.run("rollout", "start", "2", "--hold-s=0")
     nodes.etcd.back_up()
     keep_disk(nodes)
     nodes.etcd.lose_data("--initial-cluster-token=new")
     nodes.run("rollout", "rollback")
-    put_disk_back(nodes)
-    wait_until_noticed(nodes)
-    assert answer(fleet, images[:1]) == "1"
+    if known_to == "nodes":
+        with without_bundle_store(nodes):
+            put_disk_back(nodes)
+            wait_until_noticed(nodes)
+            assert answer(fleet, images[:1]) == "1"
+    else:
+        with killed(server.process.pid, *fleet.pids("frontends")):
+            put_disk_back(nodes)
     nodes.run("sync")
     assert models(nodes)[0]["current"] == "1"

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::context::Context;
 use crate::backoff::Backoff;
-use crate::records::{Contents, Ledger, Order, Reconciler, Recorded, StoreId, StoreKey};
+use crate::records::{Clusters, Contents, Ledger, Order, Reconciler, Recorded, StoreId, StoreKey};
 use crate::session::Session;
 use crate::store::Snapshot;
 
@@ -47,6 +47,8 @@ pub struct Orders {
     /// By model, the furthest that we have seen etcd come.
     remembered: BTreeMap<String, Order>,
     home: Option<(StoreKey, String)>,
+    /// Those that we have been on, for when the ledger cannot say.
+    clusters: Clusters,
     connection: Connection,
     /// For which the ledger was last asked, with its store and its location.
     asked_for: Option<(Connection, StoreId, String)>,
@@ -123,7 +125,9 @@ impl Orders {
         };
         self.remembered.retain(|_, it| contents.has_lost(it) && (!is_done || is_ahead(it)));
         let ahead = Vec::from_iter(self.remembered.values().cloned());
+        contents.election.iter().for_each(|now| self.clusters.add(now.cluster, now.restores));
         for order in contents.orders() {
+            let order = Order { clusters: self.clusters.clone(), ..order };
             self.remembered.entry(order.name.clone()).or_insert(order);
         }
 

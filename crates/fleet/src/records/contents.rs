@@ -115,7 +115,7 @@ impl Contents {
         let order = Order {
             store: self.key.as_ref()?.id(),
             election: self.election?,
-            clusters: [].into(),
+            clusters: Default::default(),
             name: name.into(),
             serials: self.serials_of(name),
             model: self.models.get(name).cloned(),

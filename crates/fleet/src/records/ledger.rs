@@ -103,11 +103,10 @@ impl Recorded {
 
     /// The clusters of etcd that the store has been on until `now`, by the orders that the `keys` have signed.
     pub fn clusters(&self, keys: &[StoreKey], now: Election) -> Clusters {
-        let mut all = Clusters::from([(now.cluster, now.restores)]);
+        let mut all = Clusters::default();
+        all.add(now.cluster, now.restores);
         for (order, _) in self.orders.iter().filter(|it| keys.iter().any(|key| it.1.is_by(key))) {
-            for (&cluster, &restores) in &order.clusters {
-                all.entry(cluster).and_modify(|it| *it = restores.max(*it)).or_insert(restores);
-            }
+            all.add_all(&order.clusters);
         }
         all
     }
@@ -203,16 +202,7 @@ impl Ledger {
     pub async fn record(&self, key: &StoreKey, orders: &[Signed]) -> Result<()> {
         self.update(key.id(), |file| {
             let slot = |order: &Order| (order.name.clone(), order.is_whole());
-            let rank = |order: &Order| {
-                (
-                    order.position(),
-                    order
-                        .clusters
-                        .values()
-                        .map(|it| it.saturating_add(1))
-                        .fold(0, u64::saturating_add),
-                )
-            };
+            let rank = |order: &Order| (order.position(), order.clusters.extent());
             let mut slots = BTreeMap::new();
             for (order, signed) in Recorded::of(file, key.id()).orders {
                 // One that this key did not sign may be from after the admin token was replaced.

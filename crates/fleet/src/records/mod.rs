@@ -34,7 +34,7 @@ pub(crate) use lease::LeaseEnd;
 pub(crate) use ledger::{Ledger, LedgerError, Recorded};
 pub use member::{Kind, Member};
 pub use model::{Model, Outcome, Phase, Plan, Rollout, Version};
-pub(crate) use order::Order;
+pub(crate) use order::{Clusters, Order};
 pub use pauses::{Pauses, Stage, Suspicion};
 pub(crate) use reconcile::{Reconciled, Reconciler};
 pub use report::{Findings, ModelSummary, Problem, Report, Withdrawn};

@@ -15,7 +15,27 @@ use crate::store::Election;
 const MOST_SERIALS: usize = 32;
 
 /// By the id of a cluster of etcd, the most [`Election::restores`] that it has been seen with.
-pub type Clusters = BTreeMap<u64, u64>;
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Clusters(BTreeMap<u64, u64>);
+
+impl Clusters {
+    pub fn add(&mut self, cluster: u64, restores: u64) {
+        self.0.entry(cluster).and_modify(|it| *it = restores.max(*it)).or_insert(restores);
+    }
+
+    pub fn add_all(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&cluster, &restores)| self.add(cluster, restores));
+    }
+
+    /// Grows with whatever is added.
+    pub fn extent(&self) -> u64 {
+        self.0.values().map(|it| it.saturating_add(1)).fold(0, u64::saturating_add)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
 
 /// Which orders a model's state is built on. A serial is an order's [`StoreKey::order`](super::StoreKey::order).
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -56,8 +76,8 @@ pub struct Order {
     pub store: StoreId,
     /// Of the etcd in which this was the model's state.
     pub election: Election,
-    /// The clusters of etcd that the store has been on. Only the ledger's orders have them.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    /// The clusters of etcd that the store has been on. A summary has none.
+    #[serde(default, skip_serializing_if = "Clusters::is_empty")]
     pub clusters: Clusters,
     pub name: String,
     #[serde(rename = "history")]
@@ -88,15 +108,19 @@ impl Order {
             Model { versions: live.collect(), earlier: Vec::new(), ..it.clone() }
         });
         let settings = Settings { retired: [].into(), ..self.settings.clone() };
-        let summary = Self { model, settings, metadata: None, clusters: [].into(), ..self.clone() };
+        let summary =
+            Self { model, settings, metadata: None, clusters: Default::default(), ..self.clone() };
         Checksum::FIELD.write(&Signed::new(&summary, signer)?)
     }
 
     /// Whether an etcd that lacks this has lost it. Otherwise it was restored since: a restore makes a
     /// cluster that the store has never been on, or else shows in its count.
     pub fn should_be_in(&self, now: Election) -> bool {
-        let others =
-            self.clusters.iter().map(|(&cluster, &restores)| Election { cluster, restores, ..now });
+        let others = self.clusters.0.iter().map(|(&cluster, &restores)| Election {
+            cluster,
+            restores,
+            ..now
+        });
         others.chain([self.election]).any(|then| now.follows(then))
     }
 

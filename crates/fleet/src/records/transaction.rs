@@ -213,7 +213,7 @@ impl<'a> Transaction<'a> {
         let order = self.election.map(|election| Order {
             store: key.id(),
             election,
-            clusters: [].into(),
+            clusters: Default::default(),
             name: self.name.into(),
             serials: self.serials.clone().then(key.order),
             model: model.cloned(),

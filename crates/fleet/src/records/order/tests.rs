@@ -7,7 +7,7 @@ fn deployed() -> Order {
     Order {
         store: StoreId::default(),
         election: Election::default(),
-        clusters: Clusters::new(),
+        clusters: Clusters::default(),
         name: "m".into(),
         serials: Serials::default().then(1),
         model: Some(model),
