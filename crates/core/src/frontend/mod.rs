@@ -41,7 +41,7 @@ pub use api::{
 use checks::Case;
 pub use config::Config;
 use cpu_only::StruckInput;
-pub use plan::{MeanRun, Policy, UnknownPolicy};
+pub use plan::{Policy, UnknownPolicy};
 use servers::Witness;
 pub use servers::{
     Accused, Capacity, Culprit, Disconnect, FailedRecheck, FencedServer, Fences, Health, Ring,
@@ -55,7 +55,7 @@ use crate::collector::{self, Collector};
 pub use crate::point::ServerId;
 use crate::protocol::{JobId, ToServer, Update};
 pub use crate::protocol::{LinkId, Priority};
-use crate::{Code, Digest, Fingerprint, Role, Time};
+use crate::{Code, Digest, Role, Time};
 
 /// One frontend. Call [`handle`](Self::handle), drain [`poll_action`](Self::poll_action), and
 /// sleep until the next event or [`next_tick`](Self::next_tick).
@@ -231,11 +231,6 @@ impl<C: Code, T> Frontend<C, T> {
         self.tasks.cx.servers.holding(bundle) > 0
     }
 
-    /// Whether any of these inputs, whose queries have ended, may have crashed or hung the model.
-    pub fn may_be_harmful(&self, bundle: Digest, inputs: &[Fingerprint], now: Time) -> bool {
-        self.tasks.may_be_harmful(bundle, inputs, now)
-    }
-
     /// How long a query for this bundle usually takes, once that has been measured.
     pub fn service_time(&self, bundle: Digest) -> Option<Duration> {
         Some(self.tasks.cx.versions.get(bundle)?.latency.measured(Role::Model)?.median)
@@ -244,19 +239,6 @@ impl<C: Code, T> Frontend<C, T> {
     /// `None` until its queries have been timed.
     pub fn least_times(&self, bundle: Digest) -> Option<LeastTimes> {
         self.tasks.cx.versions.get(bundle)?.least_times(self.tasks.config.policy)
-    }
-
-    /// The same, or until that is known, the median of the times that servers report.
-    pub fn best_guess_of_times(&self, bundle: Digest) -> Option<LeastTimes> {
-        let median = self.tasks.cx.versions.get(bundle)?.latency.median_run();
-        self.least_times(bundle).or(median.map(|exact| LeastTimes { exact, any: exact }))
-    }
-
-    /// The mean of the times that servers have lately reported for its queries. To ask makes us watch
-    /// for the pauses that would spoil the next answer.
-    pub fn mean_run(&mut self, bundle: Digest) -> Option<MeanRun> {
-        self.tasks.pauses.watch();
-        self.tasks.cx.versions.get(bundle)?.latency.mean_run()
     }
 
     /// `None` if no healthy server holds this bundle.

@@ -8,7 +8,6 @@ use crate::Time;
 const PAUSE: Duration = Duration::from_millis(5);
 /// A busy machine has shorter ones all the time.
 const LONG_PAUSE: Duration = Duration::from_millis(100);
-const WATCH_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Pauses {
@@ -16,7 +15,6 @@ pub struct Pauses {
     pub woke_at: Time,
     /// Likewise, of the last that was long.
     woke_from_long_at: Option<Time>,
-    watch_until: Time,
     pub total: Duration,
     /// How late our ticks have been of late.
     pub lateness: Duration,
@@ -24,17 +22,8 @@ pub struct Pauses {
 }
 
 impl Pauses {
-    /// For a while, no long pause will go unseen for want of a timer.
-    pub fn watch(&mut self) {
-        self.watch_until = self.last_event + WATCH_FOR;
-    }
-
     pub fn was_long_within(&self, last: Duration, now: Time) -> bool {
         self.woke_from_long_at.is_some_and(|woke_at| now - woke_at < last)
-    }
-
-    pub fn next_look(&self) -> Option<Time> {
-        Some(self.last_event + LONG_PAUSE).filter(|it| *it < self.watch_until)
     }
 
     pub fn may_have_ended(&self, now: Time) -> bool {

@@ -122,7 +122,7 @@ impl<C: Code, T> Tasks<C, T> {
         }
         // The server may share our machine, and so our pause.
         if flight.role == Role::Model && !self.pauses.was_long_within(sample.ran, now) {
-            version.latency.note(sample, now);
+            version.latency.note(sample);
         }
         if flight.sent_at < self.pauses.woke_at {
             return;

@@ -42,7 +42,7 @@ use super::servers::{Disconnect, Flight, LinkAction, Place};
 use super::status::{JobStatus, Stats, Status};
 use super::versions::PlanInputs;
 use crate::protocol::{JobId, LinkId, ToServer};
-use crate::{Code, Digest, Fingerprint, Role, Time};
+use crate::{Code, Role, Time};
 
 /// The rows of one request come closer together than this.
 const BETWEEN_ROWS: Duration = Duration::from_millis(1);
@@ -169,18 +169,6 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// Whether the input has been reported, or has had no output though a job of it outlives its query.
-    pub fn may_be_harmful(&self, bundle: Digest, inputs: &[Fingerprint], now: Time) -> bool {
-        let is_open = |(&id, task): (&JobId, &Task<C, T>)| {
-            (task.code.digest(), task.role, task.is_harmless) == (bundle, Role::Model, false)
-                && self.flights_of_any(id).next().is_some()
-                && inputs.contains(&task.fingerprint())
-                && !self.copies.was_answered(task.tenant, task.fingerprint())
-        };
-        inputs.iter().any(|&it| self.quarantine.limit(|| it, now) >= Limit::OneServer)
-            || self.ended.iter().any(is_open)
-    }
-
     fn add(&mut self, task: Task<C, T>) -> JobId {
         let id = self.cx.fresh_id();
         self.timers.set(task.schedule.expires, Timer::Expire(id));
@@ -237,16 +225,10 @@ impl<C: Code, T> Tasks<C, T> {
             && self.copies.is_empty()
             && self.backlog.is_empty();
         let upkeep = (!is_settled).then(|| self.cx.servers.next_upkeep());
-        [
-            timer,
-            self.cx.servers.next_alarm(),
-            self.backlog.next_ping,
-            upkeep,
-            self.pauses.next_look(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        [timer, self.cx.servers.next_alarm(), self.backlog.next_ping, upkeep]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// With a long deadline the first timer is far off, and only an alarm shows a short pause.

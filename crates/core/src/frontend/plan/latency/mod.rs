@@ -11,12 +11,11 @@ mod shape;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub use runs::MeanRun;
 use runs::Runs;
 pub use schedule::{Schedule, Timing};
 use shape::{EXPECTED, Shape};
 
-use crate::{ParitySize, Role, SMALLER, Time};
+use crate::{ParitySize, Role, SMALLER};
 
 /// The samples that a median is taken from.
 const WINDOW: usize = 64;
@@ -218,9 +217,9 @@ impl Latency {
     }
 
     /// The run and the quickest trip hold even if a stall or a short pause of ours has spoilt the sample.
-    pub fn note(&mut self, sample: Sample, now: Time) {
+    pub fn note(&mut self, sample: Sample) {
         let trip = sample.service().saturating_sub(sample.ran);
-        self.runs.push(sample.ran, now);
+        self.runs.push(sample.ran);
         self.quickest_trip = Some(self.quickest_trip.map_or(trip, |it| trip.min(it + TRIP_AGEING)));
     }
 
@@ -237,11 +236,6 @@ impl Latency {
 
     pub fn median_run(&self) -> Option<Duration> {
         self.runs.median()
-    }
-
-    /// What a query has lately cost a server, and how many runs that is the mean of.
-    pub fn mean_run(&self) -> Option<MeanRun> {
-        self.runs.mean()
     }
 
     /// Whether enough has been seen to tell one plan's odds from another's.
@@ -392,7 +386,7 @@ mod tests {
         let mut latency = Latency::new(&[]);
         for ms in [500, 60, 900, 500] {
             let ran = Duration::from_millis(ms);
-            latency.note(Sample { total: ran, queued: Duration::ZERO, ran }, Time::default());
+            latency.note(Sample { total: ran, queued: Duration::ZERO, ran });
         }
         assert_eq!(latency.median_run(), Some(Duration::from_millis(500)));
     }
