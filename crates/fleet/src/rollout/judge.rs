@@ -31,9 +31,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 const ODDS_OF_ONE_PAUSE: f64 = 20.0;
 /// The trouble has stopped if it is this many times rarer.
 const DROP: f64 = 2.0;
-/// The odds against chance that roll a canary back. They grow with the square of its rounds, or chance
+/// The odds against chance that roll a canary back. They grow with the cube of its rounds, or chance
 /// would in the end condemn any canary that is held for days.
-const DAMNING_ODDS: f64 = 25.0;
+const DAMNING_ODDS: f64 = 12.5;
 /// Backends are lost far less often than requests are missed, so that evidence weighs more.
 const WEIGHT_OF_LOSSES: f64 = 2.0;
 /// From its second pause on, a canary is excused unless each has on average given this much evidence.
@@ -175,7 +175,7 @@ impl Judge {
         if let Some(contrast) = &stopped {
             suspicion.stops += 1;
             suspicion.evidence = (suspicion.evidence + contrast.evidence() as f32).max(0.0);
-            let damning = DAMNING_ODDS * (f64::from(self.pauses.round) + 1.0).powi(2);
+            let damning = DAMNING_ODDS * (f64::from(self.pauses.round) + 1.0).powi(3);
             if suspicion.stops >= 2 && f64::from(suspicion.evidence) >= damning.ln() {
                 return Some(Decision::RollBack(reason(suspicion, running, without)));
             }
