@@ -14,6 +14,7 @@ from backends.stand_in import StandIn
 from clients import json_request, request
 from fleets import DEMO_BUNDLE, Oracle, copy_of, wait_until
 from linear_bundle import random_pixels
+from monitoring import metric
 from nodes import Nodes
 from odd_models import INFER, Failing, Hanging, Odd, Quantised, Stuck, dim_pixels, odd_pixels
 from proxies import addresses, running_proxy
@@ -214,13 +215,13 @@ def test_an_input_that_crashes_backends_costs_four_at_most_through_any_frontend(
         assert code == 200
         if turn > 0:
             Oracle(bundle).check_exact(odd_pixels(), body["outputs"][0]["data"])
-        wait_until(lambda: has_flagged_an_input(nodes), "the store to have the flag")
+        wait_until(lambda: all(map(has_flagged_an_input, frontends)), "the others to hear")
     assert 1 <= sum(backend.crashed for backend in backends) <= 4
     assert ask(frontends[1], random_pixels(8))[0] == 200
 
 
-def has_flagged_an_input(nodes) -> bool:
-    return any("struck" in it.read_text() for it in nodes.folder.glob("store/**/suspects/*"))
+def has_flagged_an_input(fleet) -> bool:
+    return metric(fleet.description["frontends"][0]["metrics"], "tailcut_flagged_inputs") > 0
 
 
 @pytest.mark.parametrize("flags", [[], ["--backend-sampling"]], ids=str)

@@ -99,6 +99,11 @@ impl CpuOnly {
         self.records.is_empty()
     }
 
+    /// How many inputs have a flag or a strike.
+    pub fn count(&self) -> usize {
+        self.records.len()
+    }
+
     /// Whether a job with this input must stay off the backends.
     pub fn contains(&self, input: Fingerprint, now: Time) -> bool {
         let (strikes, last_at) = self.with_parity(input);

@@ -40,6 +40,9 @@ pub struct Stats {
     /// Inputs that are in quarantine now.
     #[serde(default)]
     pub quarantined: usize,
+    /// Inputs that were lately in a backend as it failed.
+    #[serde(default)]
+    pub flagged: usize,
     /// Answers that a smaller job gave, because no server had room for the query's own.
     #[serde(default)]
     pub rebuilt_for_room: u64,

@@ -278,6 +278,8 @@ impl FrontendSnapshot {
             "Inputs that are refused for now, having cost servers.",
         )
         .value(self.stats.quarantined);
+        text.gauge("tailcut_flagged_inputs", "Inputs that were lately in a backend as it failed.")
+            .value(self.stats.flagged);
     }
 
     fn write_servers(&self, text: &mut Text) {

@@ -346,6 +346,7 @@ impl<C: Code, T> Tasks<C, T> {
                 fenced,
                 suspended,
                 quarantined: self.quarantine.count(self.pauses.last_event),
+                flagged: self.cx.cpu_only.count(),
                 ..self.stats.clone()
             },
             cover: self.cx.versions.iter().map(|it| it.budget.cover()).fold(1.0, f32::min),
