@@ -31,7 +31,7 @@ In the audit's drills, an input is sent for five minutes to four frontends befor
 | Draws a 503 | 2 | 300 exact |
 | Hangs them | 3 | 294 exact, and 6 too late |
 
-Four expected failures pass. The product's source lost about 470 lines, where the estimate was 900. The difference is [sampling](3161-a-sampled-backend-gives-its-jobs-back.md), and the rule that copies of an input share three jobs. We expected to delete half of that, but workers need it too, and a flag comes too late for copies that leave together.
+Four expected failures pass. The product's source lost about 400 lines, where the estimate was 900. The difference is [sampling](3161-a-sampled-backend-gives-its-jobs-back.md), and the rule that copies of an input share three jobs. We expected to delete half of that, but workers need it too, and a flag comes too late for copies that leave together.
 
 ## The choices
 
