@@ -12,7 +12,8 @@
 | Each server computes as the sets that all share, or follows a peer's report | 3 of 12 cold starts split, since a server could look before another had registered. Answers were 0.1 apart, and a sound machine was fenced. |
 | **The first server writes that choice to the store, if none is there** | Chosen. Four cold starts of five servers under load gave one answer, on all five, with no fence. |
 
-The choice names a processor and no outputs, so a faulty first server cannot shut out sound ones of its kind. It is replaced only when no server has been able to follow it for 5 s.
+Servers that can compute as that processor are not held to the first one's outputs, so a faulty first server cannot shut out sound ones of its kind. Older ones are.
+At first the choice was replaced when no server had been able to follow it for 5 s. The check froze three servers for 25 s, and wiped etcd: each time two arithmetics served, and sound machines were fenced. So only `record-answers` ends it, and every server that has read it writes it back after a loss.
 
 **The upgrade itself** had two faults, found by the same check.
 A frontend of 0.5 compared the first new server with old ones that saturated, and fenced it. A server with a model in 8 or 16 bits now tells such frontends that it tolerates any distance, so they fence no such server until they are upgraded.

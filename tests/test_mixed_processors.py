@@ -254,7 +254,12 @@ def test_a_version_of_0_5_has_one_arithmetic_though_a_server_cannot_give_its_ans
     deploy_from(nodes, processors.AVX2, model, program=built(PREVIOUS))
     if older == "comes late":
         server_on(nodes, processors.AVX2).ready()
-        return server_on(nodes, processors.SSE).wait_for_log("the same bits here as on its other")
+        server_on(nodes, processors.SSE).wait_for_log("the same bits here as on its other")
+        [stored] = nodes.folder.glob("store/reports/*precedent*")
+        stored.unlink()
+        wait_until(stored.exists, "the choice to be written back")
+        assert "avx2" in stored.read_text()
+        return
     leaving = start(nodes, "old", program=PREVIOUS, **on(nodes, processors.SSE))
     servers = [start(nodes, "first", **on(nodes, processors.AVX2))]
     before = one_answer(frontend := nodes.frontend(), [leaving, *servers], images)

@@ -55,6 +55,7 @@ impl Arithmetic {
         if let Some((_, refusal)) = refused.filter(|it| it.0 == standard) {
             bail!(refusal);
         }
+        self.remember(&bundle, bundle.precedent().cloned());
         let record = &|processor: &Processor| {
             record_answers(&bundle, (self.device, processor), &self.settings, priority)
         };
@@ -154,7 +155,7 @@ impl Arithmetic {
 
     fn report(&self, bundle: &Bundle) {
         let outputs = bundle.own_answers().map(KnownAnswers::hash_of_outputs);
-        let precedent = bundle.precedent().map(|it| Precedent { outputs, ..it.clone() });
+        self.remember(bundle, bundle.precedent().map(|it| Precedent { outputs, ..it.clone() }));
         let (manifest, digest, note) = (bundle.manifest(), bundle.digest_hex(), self.note(bundle));
         if let Some(note) = &note {
             tracing::warn!("version {} of {} {note}", manifest.version, manifest.model);
@@ -162,8 +163,14 @@ impl Arithmetic {
         self.findings.send_modify(|it| {
             it.arithmetic.remove(digest);
             it.arithmetic.extend(note.map(|it| (digest.into(), it)));
-            it.precedents.remove(digest);
-            it.precedents.extend(precedent.map(|it| (digest.into(), it)));
+        });
+    }
+
+    /// Its node then keeps that in the store, whether or not this server can follow it.
+    fn remember(&self, bundle: &Bundle, precedent: Option<Precedent>) {
+        self.findings.send_modify(|it| {
+            it.precedents.remove(bundle.digest_hex());
+            it.precedents.extend(precedent.map(|it| (bundle.digest_hex().into(), it)));
         });
     }
 

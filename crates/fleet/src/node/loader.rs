@@ -19,7 +19,6 @@ use crate::backoff::{Backoff, jittered};
 use crate::bundles;
 use crate::bundles::{BadBundle, BundleStore, Cache, Pin};
 use crate::records::{Kind, Problem, Version};
-use crate::session::Session;
 use crate::store::Address;
 use crate::validation::check_name;
 
@@ -53,17 +52,27 @@ impl Loader {
         urgent: bool,
         attempts: watch::Sender<Attempt>,
     ) {
-        let _pin = self.pin(&version).await;
+        let keeping = precedent::keep(&self.context, &version.digest);
+        tokio::join!(self.try_until_loaded(&version, urgent, attempts), keeping);
+    }
+
+    async fn try_until_loaded(
+        &self,
+        version: &Version,
+        urgent: bool,
+        attempts: watch::Sender<Attempt>,
+    ) {
+        let _pin = self.pin(version).await;
         if !urgent {
             sleep(SPREAD.mul_f64(rand::random())).await;
         }
         let (mut backoff, mut reasons) = (Backoff::default(), None::<(Instant, Duration)>);
         loop {
-            let error = match self.try_once(&version, urgent).await {
+            let error = match self.try_once(version, urgent).await {
                 Ok(bundle) => {
                     attempts.send_replace(Some(Ok(bundle)));
                     self.tried.notify_one();
-                    return self.mend_cache(&version).await;
+                    return self.mend_cache(version).await;
                 }
                 Err(error) => error,
             };
@@ -124,11 +133,11 @@ impl Loader {
     }
 
     async fn with_precedent(&self, bundle: Bundle) -> Result<Bundle> {
-        let Session { store, me, .. } = &*self.context.session;
+        let me = &self.context.session.me;
         let Some(ours) = me.processor().filter(|_| bundle.needs_a_precedent()) else {
             return Ok(bundle);
         };
-        let precedent = precedent::find(&**store, &bundle, &ours).await?;
+        let precedent = precedent::find(&self.context, &bundle, &ours).await?;
         Ok(bundle.with_precedent(precedent))
     }
 

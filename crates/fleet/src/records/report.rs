@@ -119,7 +119,7 @@ pub struct Findings {
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub arithmetic: BTreeMap<String, String>,
     /// How a server computes each bundle that has no known answers to go by.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(skip)]
     pub precedents: BTreeMap<String, tailcut_bundle::answers::Precedent>,
     /// A frontend's recent dispute, after which a server that may be wrong stayed in service.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -1,45 +1,73 @@
-//! The processor that a version's servers compute it as, if no known answers say so.
+//! How a version's servers compute it, if no known answers say so.
 //!
 //! The first server to load it writes that to the store, so servers that start together cannot differ.
+//! Nothing but new known answers ends it, since a server that is out of sight may still follow it.
 
-use std::time::Duration;
+use std::future::pending;
 
 use anyhow::Result;
 use tailcut_bundle::answers::Precedent;
 use tailcut_bundle::{Bundle, Processor};
 use tokio::time::sleep;
 
+use crate::backoff::Backoff;
+use crate::node::context::Context;
 use crate::records::{Kind, Report};
 use crate::store::{Section, Store};
 
-/// The choice is given up once no server has been able to follow it for this long.
-const ABSENT_FOR: Duration = Duration::from_secs(5);
+pub async fn find(context: &Context, bundle: &Bundle, ours: &Processor) -> Result<Precedent> {
+    let (store, digest) = (&*context.session.store, bundle.digest_hex());
+    let known = context.host.findings().borrow().precedents.get(digest).cloned();
+    let proposal = match known {
+        Some(known) => known,
+        None => {
+            let peers =
+                Report::processors_of(&bundle.manifest().model, &Report::list(store).await?);
+            Precedent { processor: ours.shared_with(&peers), outputs: None }
+        }
+    };
+    propose(store, digest, &proposal).await
+}
 
-pub async fn find(store: &dyn Store, bundle: &Bundle, ours: &Processor) -> Result<Precedent> {
-    let (digest, mut has_waited) = (bundle.digest_hex(), false);
-    // In a secured store, servers may write only keys that start as theirs do.
-    let key = format!("{}[precedent]{digest}", Kind::Server.keys());
+/// Once our server knows of one, adds its outputs to that, and writes it back if the store loses it.
+pub async fn keep(context: &Context, digest: &str) {
+    let (store, mut findings) = (&*context.session.store, context.host.findings());
+    if findings.wait_for(|it| it.precedents.contains_key(digest)).await.is_err() {
+        return pending().await;
+    }
+    let (mut stored, mut backoff) =
+        (store.watch(Section::Reports, &key(digest)), Backoff::default());
+    loop {
+        let known = findings.borrow_and_update().precedents.get(digest).cloned();
+        let Some(known) = known else { return pending().await };
+        if propose(store, digest, &known).await.is_err() {
+            sleep(backoff.next()).await;
+            continue;
+        }
+        tokio::select! {
+            Ok(()) = stored.changed() => {}
+            Ok(()) = findings.changed() => {}
+            else => return pending().await,
+        }
+    }
+}
+
+/// Returns the one that holds, which is ours if the store had none.
+async fn propose(store: &dyn Store, digest: &str, ours: &Precedent) -> Result<Precedent> {
+    let (key, json) = (key(digest), serde_json::to_string(ours)?);
     loop {
         let stored = store.get(Section::Reports, &key).await?;
-        let nodes = Report::list(store).await?;
-        let peers = Report::processors_of(&bundle.manifest().model, &nodes);
-        let mut followed = nodes.iter().filter_map(|it| it.findings.precedents.get(digest));
-        let next = match stored.as_ref().and_then(|it| serde_json::from_str(it).ok()) {
-            Some(processor) if peers.iter().chain([ours]).any(|it| it.covers(&processor)) => {
-                let outputs =
-                    followed.find(|it| it.processor == processor).and_then(|it| it.outputs.clone());
-                return Ok(Precedent { processor, outputs });
-            }
-            Some(_) if !std::mem::replace(&mut has_waited, true) => {
-                sleep(ABSENT_FOR).await;
-                continue;
-            }
-            // If the store has lost it, running servers still know it.
-            None if let Some(it) = followed.next() => it.processor.clone(),
-            _ => ours.shared_with(&peers),
+        let gains_outputs = |it: &Precedent| {
+            it.processor == ours.processor && it.outputs.is_none() && ours.outputs.is_some()
         };
-        store
-            .swap(Section::Reports, &key, stored.as_deref(), &serde_json::to_string(&next)?)
-            .await?;
+        match stored.as_ref().and_then(|it| serde_json::from_str(it).ok()) {
+            Some(theirs) if !gains_outputs(&theirs) => return Ok(theirs),
+            _ => store.swap(Section::Reports, &key, stored.as_deref(), &json).await?,
+        };
     }
+}
+
+/// In a secured store, servers may write only keys that start as theirs do.
+fn key(digest: &str) -> String {
+    format!("{}[precedent]{digest}", Kind::Server.keys())
 }
