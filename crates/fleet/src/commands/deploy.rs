@@ -228,7 +228,9 @@ pub async fn deploy_to(
 
 /// The bundle store may be out of reach because it has moved or was lost, and this deploy be what mends that.
 async fn catch_up_if_possible(store: &dyn Store, location: Option<&str>) -> Result<()> {
-    match catch_up(&Reconciler::new(store, location)).await {
+    let mut reconciler = Reconciler::new(store, location);
+    reconciler.records = false;
+    match catch_up(&reconciler).await {
         Err(error) if !error.is::<LedgerError>() => Err(error),
         _ => Ok(()),
     }

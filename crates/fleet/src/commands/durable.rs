@@ -114,7 +114,7 @@ pub async fn recording_steps<T>(store: &dyn Store, work: impl Future<Output = T>
     let record = async {
         let mut changes = store.changes();
         while changes.changed().await.is_ok() {
-            while Reconciler::new(store, None).run().await.is_err() {
+            while Reconciler::again(store).run().await.is_err() {
                 sleep(RECORD_AGAIN_AFTER).await;
             }
         }

@@ -65,6 +65,11 @@ impl<'a> Reconciler<'a> {
         }
     }
 
+    /// For use within a command, which has named the ledger and shown that it can write there.
+    pub fn again(store: &'a dyn Store) -> Self {
+        Self { is_command: false, ..Self::new(store, None) }
+    }
+
     pub async fn run(&self) -> Result<Reconciled> {
         let mut done = Reconciled::default();
         let Some(fleet) = self.store.fleet_name() else { return Ok(done) };
@@ -134,13 +139,15 @@ impl<'a> Reconciler<'a> {
         loop {
             let now = self.read().await?;
             let key = self.next_key(now.contents.key.clone())?;
-            Ledger::new(location, fleet, self.patience).record(&key, &[]).await?;
+            let ledger = Ledger::new(location, fleet, self.patience);
+            ledger.record(&key, &[]).await?;
             if !self
                 .write_keys(&now, key.clone(), Some((location, now.contents.is_being_refilled())))
                 .await?
             {
                 continue;
             }
+            ledger.name(key.id(), now.contents.election.unwrap_or_default().cluster).await?;
             if let Some(old) = now.contents.ledger_location().filter(|it| *it != location) {
                 let signed = Signed::new(&location, &key.signer(self.store.admin_token())?)?;
                 let _ = Ledger::new(old, fleet, TIME_TO_FORWARD).forward(key.id(), signed).await;

@@ -198,7 +198,7 @@ impl<'a> Transaction<'a> {
         // If this puts lost orders back, the write below loses its race, and is decided afresh.
         let Reconciled { ledger, clusters, .. } = match UNRECORDED.try_with(|_| ()) {
             Ok(()) => Reconciled::default(),
-            Err(_) => Reconciler::new(self.store, None).run().await?,
+            Err(_) => Reconciler::again(self.store).run().await?,
         };
         let read = [
             (Section::Models, self.name, self.stored_model.as_deref()),
