@@ -12,7 +12,7 @@
 | After a wipe, a deploy by release 0.5 hid the old orders | `sync` began a second ledger | No store begins one over another's of the same name |
 | So did a deploy to an etcd with a new token | It only warned, with advice that could no longer be followed | The same rule |
 | With the bundle store down too, running nodes followed the disk from before a restore | Only the ledger had the list of clusters | A node also keeps those that it has been on |
-| After two restores, the disk from between them undid a rollback | The recipe copied the backup's ledger over the newer one, which then forgot a cluster | The recipe copies only the bundles. With the old recipe this can still happen, if no node that saw that cluster is left to put the orders back. |
+| After two restores, the disk from between them undid a rollback | The recipe copied the backup's ledger over the newer one, which then forgot a cluster | The recipe copies only the bundles. For scripts that keep the old one, each cluster's own file is signed and dated, and survives such a copy. A cluster on which no command ran, and no node could write, is known to running nodes alone. |
 
 The check proposed to drop the inference from Raft's log, and call only a new cluster id a restore. That is simpler, but release 0.5's recipe has no token, and such restores would then bring the later orders back every time.
 

@@ -16,6 +16,7 @@ from test_cut_off import island
 from test_lost_orders import (
     keep_disk,
     killed,
+    on_empty_etcd,
     on_etcd,
     put_disk_back,
     wait_until_noticed,
@@ -225,3 +226,41 @@ def test_the_disk_from_before_a_restore_does_not_pass_for_another_restore(nodes,
             put_disk_back(nodes)
     nodes.run("sync")
     assert models(nodes)[0]["current"] == "1"
+
+
+def test_the_disk_from_between_two_restores_is_known_though_an_old_ledger_was_copied_back(nodes):
+    on_empty_etcd(nodes)
+    bundles, backup = nodes.folder / "bundles", nodes.folder / "backup"
+    nodes.run("deploy", DEMO_BUNDLE, f"--bundle-store={bundles}")
+    nodes.etcd.back_up()
+    copy(bundles, backup)
+    nodes.etcd.lose_data("--initial-cluster-token=first")
+    nodes.run("sync")
+    keep_disk(nodes)
+    copy(backup, bundles)
+    nodes.etcd.lose_data("--initial-cluster-token=second")
+    nodes.run("deploy", SECOND)
+    put_disk_back(nodes)
+    nodes.run("sync")
+    assert list(models(nodes)[0]["versions"]) == ["1", "2"]
+
+
+@pytest.mark.parametrize("undone_by", ["rollback", "restore"])
+def test_an_old_ledger_that_is_put_back_makes_no_version_serve(nodes, images, undone_by):
+    _, fleet = on_etcd(nodes)
+    nodes.etcd.back_up()
+    nodes.run("rollout", "start", "2", "--hold-s=0")
+    [ledger] = nodes.folder.glob("bundles/orders.tailcut." + "?" * 32)
+    with_version_2 = ledger.read_bytes()
+    if undone_by == "restore":
+        nodes.etcd.lose_data("--initial-cluster-token=new")
+        nodes.run("sync")
+    else:
+        nodes.run("rollout", "rollback")
+    wait_until(lambda: answer(fleet, images[:1]) == "1", "the first version")
+    with frozen(*fleet.pids("frontends")):
+        ledger.write_bytes(with_version_2)
+        restart(nodes.etcd)
+        (server := nodes.server()).ready()
+    nodes.run("sync")
+    assert "loaded version 2" not in server.log.read_text() and models(nodes)[0]["current"] == "1"

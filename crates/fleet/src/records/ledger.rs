@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::checksum::Checksum;
 use super::contents::Contents;
 use super::order::{Clusters, Order};
-use super::store_key::{Signed, StoreId, StoreKey};
+use super::store_key::{Signed, Signer, StoreId, StoreKey};
 use crate::backoff::jittered;
 use crate::bundles::{self, BundleStore};
 use crate::store::Election;
@@ -54,6 +54,15 @@ pub enum Alias {
     /// By etcd's cluster id, which is the same after a wipe if its flags are.
     OnEtcd(u64),
     Latest,
+}
+
+/// What the file of an [`Alias`] holds, signed.
+#[derive(Serialize, Deserialize)]
+struct Sighting {
+    store: StoreId,
+    election: Election,
+    /// The serial that an order would have had then.
+    at: u64,
 }
 
 #[derive(Clone)]
@@ -111,6 +120,10 @@ impl Recorded {
         all
     }
 
+    pub fn knows(&self, cluster: u64) -> bool {
+        self.orders.iter().any(|(order, _)| order.clusters.contains(cluster))
+    }
+
     pub fn has_any_by(&self, key: &StoreKey) -> bool {
         self.orders.iter().any(|(_, signed)| signed.is_by(key))
     }
@@ -160,6 +173,17 @@ impl Ledger {
             all.as_of = all.as_of.max(file.as_of);
             let moved_to = file.moved_to.filter(|it| it.is_by(key)).and_then(|it| it.read());
             self.location = moved_to.unwrap_or(self.location.clone());
+        }
+        // A backup's file may have been copied over one that knew this cluster, whose alias is left.
+        if let Some(now) = contents.election
+            && all.orders.iter().any(|(it, _)| contents.lacks(it) && !contents.has_lost(it))
+            && let Some((seen, signed)) = self.sighting(Alias::OnEtcd(now.cluster)).await?
+            && seen.store == key.id()
+            && signed.is_by(key)
+        {
+            for (order, _) in all.orders.iter_mut().filter(|it| it.0.serials.latest() > seen.at) {
+                order.clusters.add(seen.election.cluster, seen.election.restores);
+            }
         }
         Ok(all)
     }
@@ -251,22 +275,32 @@ impl Ledger {
     }
 
     pub async fn find(&self, alias: Alias) -> Result<Option<StoreId>> {
+        Ok(self.sighting(alias).await?.map(|it| it.0.store))
+    }
+
+    async fn sighting(&self, alias: Alias) -> Result<Option<(Sighting, Signed)>> {
         if !self.location.contains("://") && !std::fs::exists(&self.location).unwrap_or(true) {
             return Ok(None);
         }
         let read =
             async { BundleStore::open(&self.location)?.get_small(&self.alias_name(alias)).await };
         let file = self.call("read", read).await?;
-        let id = file.map(|it| hex::FromHex::from_hex(it.content)).transpose();
-        id.map_err(|_| self.damaged(&self.alias_name(alias)))
+        let parse = |content: &[u8]| {
+            let signed: Signed = Checksum::FIELD.read(str::from_utf8(content).ok()?)?;
+            Some((signed.read()?, signed))
+        };
+        file.map(|it| parse(&it.content).ok_or_else(|| self.damaged(&self.alias_name(alias))))
+            .transpose()
     }
 
     /// Lets the store be [found](Self::find) after a wipe. That also shows that we may write here.
-    pub async fn name(&self, store: StoreId, etcd: u64) -> Result<()> {
+    pub async fn name(&self, key: &StoreKey, signer: &Signer, election: Election) -> Result<()> {
+        let sighting = Sighting { store: key.id(), election, at: key.clone().after(0).order - 1 };
+        let json = Checksum::FIELD.write(&Signed::new(&sighting, signer)?)?;
         self.call("write", async {
             let files = BundleStore::open(&self.location)?;
-            for alias in [Alias::OnEtcd(etcd), Alias::Latest] {
-                files.put_small(&self.alias_name(alias), hex::encode(store).into()).await?;
+            for alias in [Alias::OnEtcd(election.cluster), Alias::Latest] {
+                files.put_small(&self.alias_name(alias), json.clone().into()).await?;
             }
             Ok(())
         })

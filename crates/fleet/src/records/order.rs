@@ -27,6 +27,10 @@ impl Clusters {
         other.0.iter().for_each(|(&cluster, &restores)| self.add(cluster, restores));
     }
 
+    pub fn contains(&self, cluster: u64) -> bool {
+        self.0.contains_key(&cluster)
+    }
+
     /// Grows with whatever is added.
     pub fn extent(&self) -> u64 {
         self.0.values().map(|it| it.saturating_add(1)).fold(0, u64::saturating_add)

@@ -125,7 +125,8 @@ impl<'a> Reconciler<'a> {
             }
         };
         done.clusters = recorded.clusters(keys, now.contents.election.unwrap_or_default());
-        if !self.records || self.record(&now, &ledger, &done.clusters).await? {
+        let is_new = now.contents.election.is_some_and(|it| !recorded.knows(it.cluster));
+        if !self.records || self.record(&now, &ledger, &done.clusters, is_new).await? {
             done.ledger = Some(ledger);
             return Ok(done);
         }
@@ -147,9 +148,10 @@ impl<'a> Reconciler<'a> {
             {
                 continue;
             }
-            ledger.name(key.id(), now.contents.election.unwrap_or_default().cluster).await?;
+            let signer = key.signer(self.store.admin_token())?;
+            ledger.name(&key, &signer, now.contents.election.unwrap_or_default()).await?;
             if let Some(old) = now.contents.ledger_location().filter(|it| *it != location) {
-                let signed = Signed::new(&location, &key.signer(self.store.admin_token())?)?;
+                let signed = Signed::new(&location, &signer)?;
                 let _ = Ledger::new(old, fleet, TIME_TO_FORWARD).forward(key.id(), signed).await;
             }
             return Ok(());
@@ -299,9 +301,16 @@ impl<'a> Reconciler<'a> {
     }
 
     /// Copies etcd's state to the ledger. False if etcd had to change first, or has changed meanwhile.
-    async fn record(&self, now: &Reading, ledger: &Ledger, clusters: &Clusters) -> Result<bool> {
+    /// It `is_new` to the ledger if that does not list its cluster yet.
+    async fn record(
+        &self,
+        now: &Reading,
+        ledger: &Ledger,
+        clusters: &Clusters,
+        is_new: bool,
+    ) -> Result<bool> {
         let (Contents { key, election, .. }, token) = (&now.contents, self.store.admin_token());
-        let (key, etcd) = (key.clone().unwrap_or_default(), election.unwrap_or_default().cluster);
+        let (key, etcd) = (key.clone().unwrap_or_default(), election.unwrap_or_default());
         if !key.can_sign(token) {
             if token.is_some() {
                 self.write_keys(now, self.next_key(Some(key))?, None).await?;
@@ -319,8 +328,9 @@ impl<'a> Reconciler<'a> {
             now.contents.orders().map(|it| it.signed(clusters, &signer)).collect();
         let stored = async {
             ledger.record(&key, &orders?).await?;
-            if self.is_command || now.contents.ledger.as_ref().is_none_or(|it| it.refills) {
-                ledger.name(key.id(), etcd).await?;
+            if self.is_command || is_new || now.contents.ledger.as_ref().is_none_or(|it| it.refills)
+            {
+                ledger.name(&key, &signer, etcd).await?;
             }
             anyhow::Ok(())
         };
