@@ -82,6 +82,6 @@ Sound and bad canaries' wrong verdicts, from runs of 100 to 1,000:
 
 ## What is left
 
-- A slow canary is promoted if requests that *name* it keep the servers full, since a pause leaves it those. Release 0.5 rolled it back, by its jobs' times. `test_a_slow_canary_goes_though_requests_that_name_it_fill_the_servers` is expected to fail.
+- Requests that *name* a canary go on in a pause, so a slow one whose own clients filled the servers was excused and promoted, where 0.5 rolled it back by its jobs' times. Now it goes if it has missed every other request, and its quickest named answer took longer than any of those allowed. One that answers some of them is still excused.
 - While some frontends run 0.5, a pause is partial, and may excuse a canary that harms both versions.
 - A held canary that has crashed its backends for good is paused, and is rolled back only once its promotion times out. One outage looks the same.

@@ -14,7 +14,7 @@ import pytest
 
 from clients import INFER, connect, json_request, request
 from fleets import DEMO_BUNDLE, SECOND, frozen, wait_until
-from open_bugs import final_check, open_bug
+from open_bugs import final_check
 from processes import named, with_descendants
 from test_commands import models
 from test_gone_clients import post
@@ -316,7 +316,6 @@ def test_a_canary_that_fills_the_servers_goes_though_the_old_version_has_little_
     assert "rolled back 2 -> 1" in nodes.run("status").stdout
 
 
-@open_bug("a pause leaves it those requests, so the trouble goes on")
 def test_a_slow_canary_goes_though_requests_that_name_it_fill_the_servers(nodes, images, tmp_path):
     deploy_a_quick_and_a_slow_version(nodes, tmp_path, is_alike=True)
     nodes.server("--inject-median-ms=100", lanes=1).ready()
@@ -336,7 +335,7 @@ def test_a_slow_canary_goes_though_requests_that_name_it_fill_the_servers(nodes,
             request(fleet, INFER, json_request(image[None], {"timeout": 190_000}))
         has_ended.set()
     nodes.run("rollout", "promote", check=False)
-    final_check("rolled back 2 -> 1" in (status := nodes.run("status").stdout), status)
+    assert "rolled back 2 -> 1" in nodes.run("status").stdout
 
 
 @contextmanager

@@ -16,6 +16,7 @@ from test_backends import answered_by
 from test_canary_pauses import STOPPED, repeating
 from test_commands import models
 from test_self_checks import is_in
+from test_withdrawals import answer
 
 
 def reason(fleet, image, version=None, **parameters) -> str | None:
@@ -91,7 +92,7 @@ def test_a_canary_that_has_crashed_its_backend_is_not_promoted_on_the_cpus_answe
     with repeating(lambda: reason(fleet, next(rows), timeout=500_000)):
         wait_until(lambda: "paused, to see" in nodes.run("status").stdout, "a pause")
         wait_until(lambda: "servers 0/1" in nodes.run("status").stdout, "the server's report")
-        assert {answered_by(fleet, image[None]) for image in images[100:200]} == {"1"}
+        assert {answer(fleet, image[None]) for image in images[100:200]} == {"1"}
         start = ["rollout", "start", "2", "--canary=0.5", "--hold-s=0", "--load-timeout-s=2"]
         assert "rolled back 2 -> 1" in nodes.run(*start, check=False).stderr
     assert request(fleet, INFER, json_request(images[100:101]))[1]["model_version"] == "1"

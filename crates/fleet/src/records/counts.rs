@@ -46,6 +46,9 @@ pub struct Counts {
     pub draining: Period,
     #[serde(skip_serializing_if = "is_default")]
     pub paused: Period,
+    /// The canary has answered requests that named it, but none within the time that its misses had.
+    #[serde(skip_serializing_if = "is_default")]
+    pub is_too_slow: bool,
     /// Those of the `running` period's requests that came before its latest spell of misses.
     #[serde(skip_serializing_if = "is_default")]
     pub before_trouble: u64,
@@ -177,6 +180,7 @@ impl Sum for Counts {
             draining: sum.draining + next.draining,
             paused: sum.paused + next.paused,
             before_trouble: sum.before_trouble + next.before_trouble,
+            is_too_slow: sum.is_too_slow || next.is_too_slow,
             is_alarmed: sum.is_alarmed || next.is_alarmed,
             is_still_missing: sum.is_still_missing || next.is_still_missing,
         })

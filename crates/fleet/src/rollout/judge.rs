@@ -91,6 +91,10 @@ impl Judge {
         let Self { pauses, waited, .. } = *self;
         let excuse = self.stretch(SHORTEST_EXCUSE) * pauses.cleared.clamp(1, MOST_EXCUSES);
         match (pauses.stage, pauses.suspicion) {
+            _ if self.is_due && self.is_too_slow() => Some(Decision::RollBack(format!(
+                "the canary missed {}, and never answered as quickly as they asked",
+                self.counts.new
+            ))),
             (Stage::Draining, _) => self.has_drained().then(|| self.enter(Stage::Paused)),
             (Stage::Paused, _) if waited < self.stretch(SHORTEST_PAUSE) => None,
             (Stage::Paused, _) => self.end_pause(),
@@ -107,6 +111,12 @@ impl Judge {
     /// Whether nothing stands in the way of a promotion, once there is no decision to take.
     pub fn is_content(&self) -> bool {
         !self.pauses.stage.is_pause() && self.pauses.suspicion.is_none()
+    }
+
+    /// No pause excuses this, since the requests that name the canary go on filling the servers in it.
+    fn is_too_slow(&self) -> bool {
+        let Counts { new, is_too_slow, .. } = self.counts;
+        is_too_slow && new.all >= FEWEST_REQUESTS && new.is_all_missed()
     }
 
     fn needs_a_pause(&self) -> bool {

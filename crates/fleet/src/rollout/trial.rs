@@ -28,6 +28,9 @@ struct State {
     alarm_at: f64,
     answers_in_a_row: u64,
     quickest_old_answer: Option<Duration>,
+    quickest_named_answer: Option<Duration>,
+    /// The most time that any of the canary's misses had.
+    longest_miss: Option<Duration>,
 }
 
 /// A request that has been given its version, and has not been counted yet.
@@ -89,7 +92,10 @@ impl Trial {
             }
             // A client can see which version it is given, and could aim such requests at the canary.
             Ending::Missed { allowed, .. } if Some(allowed) < state.quickest_old_answer => return,
-            Ending::Missed { refusal, .. } => Some(refusal),
+            Ending::Missed { refusal, allowed } => {
+                state.longest_miss = state.longest_miss.max(is_canary.then_some(allowed));
+                Some(refusal)
+            }
             Ending::Void => return,
         };
         if !stage.is_pause() {
@@ -114,6 +120,12 @@ impl Trial {
         }
     }
 
+    /// For a request that named the new version.
+    pub fn note_named_answer(&self, took: Duration) {
+        let quickest = &mut self.0.lock().unwrap().quickest_named_answer;
+        *quickest = Some(quickest.map_or(took, |it| it.min(took)));
+    }
+
     pub fn count_lost_backends(&self, lost: u64) {
         let state = &mut *self.0.lock().unwrap();
         state.counts.period(state.stage()).lost_backends += lost;
@@ -126,7 +138,11 @@ impl Trial {
     }
 
     pub fn counts(&self) -> Counts {
-        self.0.lock().unwrap().counts
+        let State { counts, longest_miss, quickest_named_answer, .. } = *self.0.lock().unwrap();
+        Counts {
+            is_too_slow: longest_miss.is_some() && longest_miss < quickest_named_answer,
+            ..counts
+        }
     }
 }
 

@@ -35,7 +35,7 @@ pub struct Target {
 
 impl Target {
     /// A request that has been to another frontend keeps its `earlier` version, or its output could not
-    /// be collected. One that chooses in that way or by name is no part of a trial: it says nothing of
+    /// be collected. One that chooses in that way or by name is not counted in a trial: it says nothing of
     /// the other version, and would let any tenant have a canary rolled back.
     pub fn new(
         model: &Model,
@@ -43,8 +43,9 @@ impl Target {
         earlier: Option<Digest>,
     ) -> Result<Self, Error> {
         let (served, bundle) = (&model.served, model.resolve(version, earlier)?);
-        let is_on_trial = served.trial.is_some() && version.is_none() && earlier.is_none();
-        let on_trial = is_on_trial.then(|| TrialEntry::new(served, &bundle)).flatten();
+        let is_on_trial = served.trial.is_some() && earlier.is_none();
+        let on_trial =
+            is_on_trial.then(|| TrialEntry::new(served, &bundle, version.is_some())).flatten();
         Ok(Self {
             bundle,
             defaults: served.defaults,

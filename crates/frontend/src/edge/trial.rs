@@ -22,7 +22,8 @@ pub struct TrialEntry {
     /// No version could have answered in its time.
     pub is_hopeless: bool,
     trial: Arc<Trial>,
-    ticket: Ticket,
+    /// `None` if the request named the new version. Then only the time of its answer is noted.
+    ticket: Option<Ticket>,
     old: Arc<Bundle>,
     new: Arc<Bundle>,
     mirror_share: f64,
@@ -34,12 +35,16 @@ pub struct TrialEntry {
 }
 
 impl TrialEntry {
-    pub fn new(served: &Served, bundle: &Bundle) -> Option<Box<Self>> {
+    pub fn new(served: &Served, bundle: &Bundle, is_named: bool) -> Option<Box<Self>> {
         let (trial, new) = served.trial.clone().zip(served.other.clone())?;
+        let is_canary = bundle.digest() == new.digest();
+        if is_named && !is_canary {
+            return None;
+        }
         Some(Box::new(Self {
             is_hopeless: false,
-            ticket: trial.open_request(bundle.digest() == new.digest()),
-            mirror_share: if trial.is_paused() { 0.0 } else { served.mirror_share },
+            ticket: (!is_named).then(|| trial.open_request(is_canary)),
+            mirror_share: if is_named || trial.is_paused() { 0.0 } else { served.mirror_share },
             trial,
             old: served.default.clone(),
             new,
@@ -79,7 +84,11 @@ impl Drop for TrialEntry {
             (None, None) if self.is_hopeless || is_alike() => Ending::Void,
             (None, None) => missed(Duration::MAX),
         };
-        self.trial.end_request(self.ticket, ending);
+        match (self.ticket, ending) {
+            (Some(ticket), _) => self.trial.end_request(ticket, ending),
+            (None, Ending::Answered { took }) => self.trial.note_named_answer(took),
+            (None, _) => {}
+        }
     }
 }
 
