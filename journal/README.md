@@ -27,8 +27,12 @@ If you read only three, take 1, 72 and 1440.
 | A bundle is named by its digest | [2](002-bundles-and-runtime.md) |
 | There is a store and no controller, and a rollout is data | [10](010-a-store-and-no-controller.md), [11](011-rollouts-are-data.md) |
 | The end of a link with the later epoch decides what may answer | [1240](1240-one-rule-withdraws-a-version.md) |
+| Each order is also written to the bundle store | [3000](3000-orders-in-the-bundle-store.md) |
+| A canary is judged by pausing it | [3200](3200-a-canary-is-judged-by-pausing-it.md) |
 | A large fleet is divided into cells | [1520](1520-ten-thousand-nodes.md) |
 | A server checks itself, and a machine that stays wrong is fenced | [150](150-a-server-judges-itself.md), [1220](1220-known-answers.md), [1200](1200-fences-in-place-of-verdicts.md) |
+| Each version has one arithmetic | [3040](3040-one-arithmetic-for-each-version.md) |
+| An input that may have crashed a backend runs on the CPU | [3160](3160-a-suspect-input-runs-on-the-cpu.md) |
 | Models run in worker processes, and only a reported crash counts against an input | [1620](1620-worker-processes.md), [1640](1640-quarantine-on-reports.md) |
 | Convolutions run on our own kernels, with the runtime's bits | [1600](1600-kernels-of-our-own.md) |
 | The simulator runs the real core, and the checker trusts only clients | [24](024-the-simulator.md), [9](009-a-checker-that-trusts-only-clients.md) |
@@ -374,6 +378,31 @@ Entries from 1800 go here, in order.
 - [2710](2710-a-share-refuses-the-last-of-several-models.md) A share refuses the last of several models
 - [2711](2711-an-unreachable-frontends-model-is-called-unknown.md) An unreachable frontend's model is called unknown
 - [2712](2712-a-hang-is-waited-out-beside-a-canary.md) Beside a canary, a hang is still waited out several times
+- [2900](2900-where-the-lanes-time-goes.md) Where the lanes' time goes on a slow network
+- [3000](3000-orders-in-the-bundle-store.md) Each order is also written to the bundle store
+- [3001](3001-what-an-independent-check-of-the-ledger-found.md) What an independent check of the ledger found
+- [3040](3040-one-arithmetic-for-each-version.md) One arithmetic for each version
+- [3041](3041-computing-as-an-older-processor.md) Computing as an older processor
+- [3042](3042-no-sum-saturates.md) No sum saturates
+- [3043](3043-versions-from-before-the-rule.md) Versions from before the rule
+- [3080](3080-a-failed-hub-passed-off-old-weights.md) A failed hub passed off old weights as new
+- [3081](3081-labels-keep-their-order-and-spelling.md) Labels keep their order and spelling
+- [3082](3082-a-configuration-that-the-graph-contradicts.md) A configuration that the graph contradicts
+- [3120](3120-filters-that-do-not-antialias.md) Filters that do not antialias
+- [3121](3121-colours-from-planes.md) A HEIC's and an AVIF's colours come from its planes
+- [3122](3122-limits-of-a-decoders-process.md) A decoder's stacks, its clock and its CPU time
+- [3160](3160-a-suspect-input-runs-on-the-cpu.md) A suspect input runs on the CPU
+- [3161](3161-a-sampled-backend-gives-its-jobs-back.md) A sampled backend gives its jobs back
+- [3200](3200-a-canary-is-judged-by-pausing-it.md) A canary is judged by pausing it
+- [3240](3240-a-switch-for-real-packets.md) A switch for real packets
+- [3241](3241-counting-retries-and-kinds.md) Counting retries, kinds of upload and slowed models
+- [3280](3280-a-spot-check-has-a-live-querys-rights.md) A spot check has a live query's rights
+- [3281](3281-etcd-roles-floor.md) The floor for etcd's roles was out of date
+- [3282](3282-five-limits-checked.md) Five limits, checked against the code
+- [3283](3283-three-faults-under-load.md) Three faults from a test under load
+- [3320](3320-the-new-designs-checked-from-outside.md) The new designs, checked from outside
+- [3340](3340-orders-and-canaries-checked-from-outside.md) Orders and canaries, checked from outside
+- [3360](3360-what-five-limits-left.md) What five limits left
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
