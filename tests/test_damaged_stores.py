@@ -56,7 +56,7 @@ def test_a_frontend_does_not_start_on_a_damaged_list_of_fences(nodes):
     late.ready()
 
 
-@pytest.mark.parametrize("key, place", [("models", b'"answers":{"'), ("recalls", b'"order":1')])
+@pytest.mark.parametrize("key, place", [("models", b'"rank":'), ("recalls", b'"order":1')])
 def test_no_order_writes_over_damaged_metadata(nodes, key, place):
     nodes.run("deploy", DEMO_BUNDLE)
     flip_after(path := nodes.folder / "store/lasting" / key, place)

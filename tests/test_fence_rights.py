@@ -13,7 +13,7 @@ from monitoring import metric
 from open_bugs import final_check, open_bug
 from secured import Secured
 
-FENCE, GREETING = 54, b"tailcut\x05"
+FENCE, GREETING = 54, b"tailcut\x06"
 
 
 @pytest.fixture
