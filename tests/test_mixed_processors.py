@@ -1,5 +1,6 @@
 """One version gives one exact answer, though the fleet's processors round differently."""
 
+import signal
 from functools import partial
 
 import numpy as np
@@ -11,9 +12,9 @@ from onnxruntime.quantization import QuantFormat, QuantType
 import processors
 from fleets import DEMO_BUNDLE, wait_until
 from handmade import export
-from open_bugs import final_check
+from open_bugs import final_check, open_bug
 from test_known_answers import MISSES, in_int8, on, scores, server_on
-from test_upgrade import PREVIOUS, RELEASE_0_4, built, old_frontend
+from test_upgrade import OLDEST, PREVIOUS, RELEASE_0_4, built, old_frontend
 from variants import bare_ending_in, constant, ending_in, node
 from wrong_servers import checks, fences, runs, start, status, stop, wait_for_links
 
@@ -184,8 +185,7 @@ def test_servers_of_0_5_that_saturate_stay_idle_behind_a_new_frontend(nodes, ima
 
 
 def test_a_smooth_model_with_large_scores_has_one_answer_within_the_promise(nodes, images):
-    steps = [constant("side", np.float32(640)), node("Mul", ["raw", "side"], ["scores"])]
-    deploy_from(nodes, processors.SSE, ending_in(nodes.folder / "fashion.onnx", steps, ["scores"]))
+    deploy_from(nodes, processors.SSE, with_large_scores(nodes.folder / "fashion.onnx"))
     servers = [server_on(nodes, it) for it in [processors.SSE, processors.AVX2]]
     assert one_answer(nodes.frontend(), servers, images)
 
@@ -268,3 +268,60 @@ def test_a_version_of_0_5_has_one_arithmetic_though_a_server_cannot_give_its_ans
     servers = [start(nodes, "second", **on(nodes, processors.AVX2))]
     servers += [server_on(nodes, processors.SSE)]
     assert one_answer(frontend, servers, images) == before
+
+
+def with_large_scores(path):
+    steps = [constant("side", np.float32(640)), node("Mul", ["raw", "side"], ["scores"])]
+    return ending_in(path, steps, ["scores"])
+
+
+@pytest.mark.parametrize("release", [PREVIOUS, OLDEST], ids=["0.5", "0.3"])
+def test_an_old_smooth_version_with_large_scores_has_one_answer(nodes, images, release):
+    model = with_large_scores(nodes.folder / "fashion.onnx")
+    deploy_from(nodes, processors.AVX2, model, program=built(release))
+    leaving = start(nodes, "old", program=PREVIOUS, **on(nodes, processors.SSE))
+    servers = [start(nodes, "newer", **on(nodes, processors.AVX2))]
+    stop(leaving)
+    servers += [start(nodes, "older", **on(nodes, processors.SSE))]
+    assert one_answer(nodes.frontend(), servers, images)
+
+
+@pytest.mark.parametrize("is_large", [False, True], ids=["small scores", "large scores"])
+def test_an_older_server_joins_an_old_smooth_version_only_if_it_is_close(nodes, is_large):
+    model = with_large_scores(nodes.folder / "fashion.onnx") if is_large else DEMO_BUNDLE
+    nodes.run("deploy", model, program=OLDEST)
+    server_on(nodes, processors.AVX2).ready()
+    log = server_on(nodes, processors.SSE).log.read_text
+    wait_until(lambda: "cannot load" in log() or "loaded version" in log(), "its load to end")
+    assert ("same bits here as on its other" if is_large else "loaded version") in log()
+
+
+def test_a_running_server_changes_to_the_precedent_that_a_restored_store_holds(nodes, images):
+    steps = [node("Floor", ["raw"], ["whole"]), node("Max", ["raw", "whole"], ["scores"])]
+    model = ending_in(nodes.folder / "fashion.onnx", steps, ["scores"])
+    deploy_from(nodes, processors.AVX2, model, program=built(PREVIOUS))
+    newer = start(nodes, "newer", **on(nodes, processors.AVX2))
+    [stored] = nodes.folder.glob("store/reports/*precedent*")
+    wait_until(lambda: '"outputs":"' in stored.read_text(), "its outputs")
+    # It is frozen so that it cannot write its own back first.
+    newer.process.send_signal(signal.SIGSTOP)
+    stored.unlink()
+    older = start(nodes, "older", **on(nodes, processors.SSE))
+    newer.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: newer.log.read_text().count("loaded version") == 2, "a second load")
+    assert one_answer(nodes.frontend(), [newer, older], images)
+
+
+@open_bug("no probe shows that a model is steep on other inputs")
+def test_a_model_that_is_steep_only_on_inputs_unlike_the_probes_has_one_answer(nodes, images):
+    # The gate opens for dark images alone, and no probe is dark.
+    steps = [node("Cast", ["image"], ["pixels"], to=1), node("Flatten", ["pixels"], ["row"])]
+    steps += [constant("shares", np.full((784, 1), 2**-10, "f")), constant("dark", np.float32(8))]
+    steps += [node("MatMul", ["row", "shares"], ["light"])]
+    steps += [node("Sub", ["dark", "light"], ["lack"]), node("Relu", ["lack"], ["gate"])]
+    steps += [constant("gain", np.float32(100)), node("Mul", ["raw", "gain"], ["large"])]
+    steps += [node("Mul", ["large", "gate"], ["more"]), node("Add", ["raw", "more"], ["scores"])]
+    model = ending_in(nodes.folder / "fashion.onnx", steps, ["scores"])
+    kinds = processors.SSE, processors.AVX2
+    before, after = scores_around_a_move(nodes, model, images // 32, *kinds)
+    final_check(np.allclose(before, after, 0, 1e-4), np.abs(np.subtract(before, after)).max())

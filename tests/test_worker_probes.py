@@ -4,17 +4,19 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
-from fleets import wait_until
+from fleets import DEMO_BUNDLE, wait_until
 from open_bugs import final_check
 from processes import cpu_s, named
 from test_known_answers import MISSES, scores, server_on
 from test_seals import LIGHT
 from test_self_checks import deploy, status
-from test_upgrade import OLDEST
+from test_upgrade import OLDEST, PREVIOUS
 from variants import SLOW, ending_in, node, run
+from wrong_servers import start, stop
 
 PROMISED_S = 4
 SLOW_ARC_TANGENT = [*SLOW[:-1], node("Min", ["raw", "high"], ["late"]), *LIGHT]
@@ -112,3 +114,16 @@ def test_a_version_of_0_3_is_kept_from_a_wrong_machine_once_its_answers_are_reco
     wrong.wait_for_log(MISSES)
     wait_until(lambda: status(nodes)[0] == 0, "it to let go")
     assert "keeps its known answers" in nodes.run("record-answers").stdout
+
+
+def test_a_check_fails_after_the_upgrade_while_a_version_has_no_known_answers(nodes):
+    nodes.run("deploy", DEMO_BUNDLE, program=OLDEST)
+    old = start(nodes, "old", program=PREVIOUS)
+    start(nodes, "new")
+    nodes.frontend()
+    check = partial(nodes.run, "status", "--check", check=False)
+    wait_until(lambda: check().returncode == 0, "a fleet that serves")
+    stop(old)
+    wait_until(lambda: "no known answers; run `tailcut record" in check().stderr, "a failure")
+    nodes.run("deploy", DEMO_BUNDLE, "--no-known-answers")
+    wait_until(lambda: check().returncode == 0, "it to be excused")

@@ -175,8 +175,7 @@ impl Bundle {
 
     /// Whether its servers need one arithmetic, and no known answers say which.
     pub fn needs_a_precedent(&self) -> bool {
-        let Graph { has_steps, is_random, .. } = *self.graph(Role::Model);
-        has_steps && !is_random && self.answers().is_none_or(|it| !it.are_binding)
+        !self.graph(Role::Model).is_random && self.answers().is_none_or(|it| !it.are_binding)
     }
 
     pub fn precedent(&self) -> Option<&Precedent> {

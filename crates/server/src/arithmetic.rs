@@ -4,14 +4,14 @@
 //! records answers of its own and compares the two. If they differ, it tries again as the processor
 //! that recorded them. Every load is then held to the recording that passed (journal 3040).
 //!
-//! Answers from before release 0.6 may be ones that no server can give. For a model with steps, the
-//! servers then follow a precedent, which the first of them sets (journal 3043).
+//! Answers from before release 0.6 may be ones that no server can give, and a version may have none.
+//! Its servers then follow a precedent, which the first of them sets (journals 3043 and 3580).
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Error, Result, anyhow, bail};
-use tailcut_bundle::answers::{Bound, KnownAnswers, Precedent};
+use tailcut_bundle::answers::{Bound, KnownAnswers, Outputs, Precedent};
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_core::{Code, Digest, Role};
 use tailcut_fleet::Findings;
@@ -55,28 +55,30 @@ impl Arithmetic {
         if let Some((_, refusal)) = refused.filter(|it| it.0 == standard) {
             bail!(refusal);
         }
-        self.remember(&bundle, bundle.precedent().cloned());
+        self.remember(&bundle);
         let record = &|processor: &Processor| {
             record_answers(&bundle, (self.device, processor), &self.settings, priority)
         };
         let chosen = match (bundle.precedent(), bundle.answers()) {
             (Some(precedent), _) => self.follow(&bundle, precedent, record),
-            (None, Some(known)) => self.reproduce(&bundle, known, record),
+            (None, Some(known)) => self.reproduce(&bundle, known, record).map(|it| (it, None)),
             // Its workers must at least agree with another process.
-            (None, None) => record(&processor()),
+            (None, None) => record(&processor()).map(|it| (it, None)),
         };
         let is_native = bundle.precedent().is_none_or(|it| it.processor == processor());
-        let own = match chosen {
+        let bundle = match chosen {
             Err(error) if error.is::<Refusal>() => {
                 let refusal = Refusal(error.to_string());
                 self.refused.lock().unwrap().insert(bundle.digest(), (standard, refusal));
                 return Err(error);
             }
             // A model that crashes on a probe may still serve. If not, its load will say why.
-            Err(_) if bundle.answers().is_none() && is_native => None,
-            chosen => Some(chosen?),
+            Err(_) if bundle.answers().is_none() && is_native => bundle,
+            Err(error) => return Err(error),
+            Ok((own, set)) => {
+                set.into_iter().fold(bundle.with_own_answers(own), Bundle::with_precedent)
+            }
         };
-        let bundle = own.into_iter().fold(bundle, Bundle::with_own_answers);
         self.report(&bundle);
         Ok(bundle)
     }
@@ -109,12 +111,13 @@ impl Arithmetic {
         }
     }
 
+    /// Also returns the precedent that this server sets, if it is the first to have outputs.
     fn follow(
         &self,
         bundle: &Bundle,
         precedent: &Precedent,
         record: Record,
-    ) -> Result<KnownAnswers> {
+    ) -> Result<(KnownAnswers, Option<Precedent>)> {
         let ours = processor();
         let mut target = ours.shared_with([&precedent.processor]);
         let mut own = match bundle.answers() {
@@ -132,13 +135,21 @@ impl Arithmetic {
         let rough = bundle.answers().map(|known| known.check_roughly(bundle, &own));
         rough.transpose().map_err(|miss| faulty(&miss))?;
         // If two that compute as one processor differ, one is faulty, and a vote will show which.
-        if target != precedent.processor && precedent.outputs != Some(own.hash_of_outputs()) {
-            let miss = anyhow!(
-                "its model is not known to give the same bits here as on its other servers"
-            );
-            return Err(self.unlike(bundle, &miss, &precedent.processor));
+        let (is_alike, outputs) = (target == precedent.processor, Outputs::of(bundle, &own));
+        let may_differ = is_alike || self.settings.tolerance().between_servers().is_some();
+        match &precedent.outputs {
+            Some(theirs) if may_differ || theirs.agree_with(&outputs) => Ok((own, None)),
+            // Most smooth models agree on every processor, so none waits for a server of another.
+            None if is_alike || !bundle.has_steps(Role::Model) => {
+                Ok((own, Some(Precedent { processor: target, outputs: Some(outputs) })))
+            }
+            _ => {
+                let miss = anyhow!(
+                    "its model is not known to give the same bits here as on its other servers"
+                );
+                Err(self.unlike(bundle, &miss, &precedent.processor))
+            }
         }
-        Ok(own)
     }
 
     fn unlike(&self, bundle: &Bundle, miss: &Error, theirs: &Processor) -> Error {
@@ -154,8 +165,7 @@ impl Arithmetic {
     }
 
     fn report(&self, bundle: &Bundle) {
-        let outputs = bundle.own_answers().map(KnownAnswers::hash_of_outputs);
-        self.remember(bundle, bundle.precedent().map(|it| Precedent { outputs, ..it.clone() }));
+        self.remember(bundle);
         let (manifest, digest, note) = (bundle.manifest(), bundle.digest_hex(), self.note(bundle));
         if let Some(note) = &note {
             tracing::warn!("version {} of {} {note}", manifest.version, manifest.model);
@@ -166,8 +176,9 @@ impl Arithmetic {
         });
     }
 
-    /// Its node then keeps that in the store, whether or not this server can follow it.
-    fn remember(&self, bundle: &Bundle, precedent: Option<Precedent>) {
+    /// Its node then keeps the precedent in the store, whether or not this server can follow it.
+    fn remember(&self, bundle: &Bundle) {
+        let precedent = bundle.precedent().cloned();
         self.findings.send_modify(|it| {
             it.precedents.remove(bundle.digest_hex());
             it.precedents.extend(precedent.map(|it| (bundle.digest_hex().into(), it)));
@@ -200,7 +211,12 @@ impl Arithmetic {
 /// Whether the copy that is loaded already gives the `new` known answers, and may serve until the next is.
 pub fn stays_the_same(loaded: &Bundle, new: &Bundle) -> bool {
     let both = loaded.own_answers().zip(new.answers());
-    both.is_none_or(|(own, known)| known.check(new, own, Bound::Exact).is_ok())
+    (new.precedent().is_none() || has_same_precedent(loaded, new))
+        && both.is_none_or(|(own, known)| known.check(new, own, Bound::Exact).is_ok())
+}
+
+pub fn has_same_precedent(one: &Bundle, other: &Bundle) -> bool {
+    one.precedent().map(|it| &it.processor) == other.precedent().map(|it| &it.processor)
 }
 
 fn faulty(miss: &Error) -> Error {

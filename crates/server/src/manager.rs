@@ -82,9 +82,11 @@ impl Held {
 }
 
 impl Model {
-    /// Whether it was loaded from this bundle, for the same known answers.
+    /// Whether it was loaded from this bundle, for the same known answers and precedent.
     fn is_of(&self, bundle: &Bundle) -> bool {
-        self.bundle.digest() == bundle.digest() && self.bundle.answers() == bundle.answers()
+        self.bundle.digest() == bundle.digest()
+            && self.bundle.answers() == bundle.answers()
+            && arithmetic::has_same_precedent(&self.bundle, bundle)
     }
 }
 

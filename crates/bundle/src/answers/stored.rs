@@ -113,7 +113,7 @@ impl KnownAnswers {
     }
 
     /// Of the model's own.
-    pub fn hash_of_outputs(&self) -> String {
+    pub(super) fn hash_of_outputs(&self) -> String {
         let outputs =
             self.answers[..super::COUNT].iter().map(|it| Known { sensitivity: 0.0, ..it.clone() });
         let bytes = Vec::from_iter(outputs.flat_map(|it| it.encode_length_delimited_to_vec()));

@@ -205,8 +205,17 @@ pub async fn deploy_to(
     let exact_only = bundle.why_exact_only(Config::DEFAULT_AGREEMENT_FLOOR);
     let digest = bundle.digest_hex().into();
     let offers = Some(interface::offers(bundle.manifest()));
-    let version =
-        Version { digest, stored_in, group_size: code.k, tensors, offers, exact_only, answers };
+    let (group_size, waives_answers) = (code.k, answers.is_none());
+    let version = Version {
+        digest,
+        stored_in,
+        group_size,
+        tensors,
+        offers,
+        exact_only,
+        answers,
+        waives_answers,
+    };
     loop {
         let transaction = read_and_check(store, bundle).await?;
         let first = || Model::new(name, version_name, version.clone());
@@ -218,7 +227,7 @@ pub async fn deploy_to(
         let answers = version.answers.clone().or_else(|| entry.answers.clone());
         // A place that another `deploy` has named meanwhile beats one that we only remembered.
         if bundle_store.is_some() || as_read.is_some_and(|it| it.stored_in == entry.stored_in) {
-            *entry = Version { answers, ..version.clone() };
+            *entry = Version { waives_answers: answers.is_none(), answers, ..version.clone() };
         }
         if let Some(model) = transaction.write_model(model).await? {
             return Ok(model);

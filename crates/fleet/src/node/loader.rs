@@ -45,24 +45,34 @@ pub type Attempt = Option<Result<Arc<Bundle>, Problem>>;
 
 impl Loader {
     /// Tries until it succeeds. Unless it is `urgent`, it first waits for its turn. Then it keeps
-    /// the bundle in the cache until it is aborted.
+    /// the bundle in the cache until it is aborted, and loads it again if its precedent changes.
     pub async fn load(
         self: Arc<Self>,
         version: Version,
         urgent: bool,
         attempts: watch::Sender<Attempt>,
     ) {
-        let keeping = precedent::keep(&self.context, &version.digest);
-        tokio::join!(self.try_until_loaded(&version, urgent, attempts), keeping);
+        let overruled = &Notify::new();
+        let loading = async {
+            let _pin = self.pin(&version).await;
+            self.try_until_loaded(&version, urgent, &attempts).await;
+            loop {
+                tokio::select! {
+                    () = self.mend_cache(&version) => {}
+                    () = overruled.notified() => {}
+                }
+                self.try_until_loaded(&version, true, &attempts).await;
+            }
+        };
+        tokio::join!(loading, precedent::keep(&self.context, &version.digest, overruled));
     }
 
     async fn try_until_loaded(
         &self,
         version: &Version,
         urgent: bool,
-        attempts: watch::Sender<Attempt>,
+        attempts: &watch::Sender<Attempt>,
     ) {
-        let _pin = self.pin(version).await;
         if !urgent {
             sleep(SPREAD.mul_f64(rand::random())).await;
         }
@@ -71,8 +81,7 @@ impl Loader {
             let error = match self.try_once(version, urgent).await {
                 Ok(bundle) => {
                     attempts.send_replace(Some(Ok(bundle)));
-                    self.tried.notify_one();
-                    return self.mend_cache(version).await;
+                    return self.tried.notify_one();
                 }
                 Err(error) => error,
             };

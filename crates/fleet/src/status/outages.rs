@@ -4,6 +4,7 @@ use tailcut_core::frontend::{ServerId, Verdict};
 
 use super::fences::{FenceState, FenceStatus};
 use super::fleet::Status;
+use super::model::ModelStatus;
 use super::warnings::{foreign, names, stalled};
 use crate::records::{Model, Phase, Report, Version};
 
@@ -20,7 +21,24 @@ impl Status {
     /// Why some model's queries are not answered as the store says, if any are not.
     pub fn outage(&self) -> Option<String> {
         let outage = self.models.iter().find_map(|it| self.outage_of(&it.model));
-        self.lost_orders.clone().or(outage).or(self.lost_model())
+        self.lost_orders.clone().or(outage).or(self.lost_model()).or(self.unproven_version())
+    }
+
+    /// One that a wrong machine could serve, since nothing says what it should answer. While a node
+    /// of another release is left, the upgrade is not over.
+    fn unproven_version(&self) -> Option<String> {
+        if self.nodes.iter().any(|it| it.release.name != env!("CARGO_PKG_VERSION")) {
+            return None;
+        }
+        self.models.iter().find_map(|ModelStatus { model, .. }| {
+            let mut versions = model.versions.iter();
+            let (name, _) = versions.find(|(_, it)| it.answers.is_none() && !it.waives_answers)?;
+            Some(format!(
+                "version {name} of `{}` has no known answers; run `tailcut record-answers`, or \
+                 deploy it again with `--no-known-answers`",
+                model.name
+            ))
+        })
     }
 
     /// One that nodes have, and whose record was lost with no order or restore to remove it.

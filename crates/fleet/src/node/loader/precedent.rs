@@ -2,12 +2,14 @@
 //!
 //! The first server to load it writes that to the store, so servers that start together cannot differ.
 //! Nothing but new known answers ends it, since a server that is out of sight may still follow it.
+//! If a store that lost it is given another meanwhile, every server changes to that.
 
 use std::future::pending;
 
 use anyhow::Result;
-use tailcut_bundle::answers::Precedent;
+use tailcut_bundle::answers::{Outputs, Precedent};
 use tailcut_bundle::{Bundle, Processor};
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::backoff::Backoff;
@@ -30,7 +32,8 @@ pub async fn find(context: &Context, bundle: &Bundle, ours: &Processor) -> Resul
 }
 
 /// Once our server knows of one, adds its outputs to that, and writes it back if the store loses it.
-pub async fn keep(context: &Context, digest: &str) {
+/// `overruled` hears when the store has another.
+pub async fn keep(context: &Context, digest: &str, overruled: &Notify) {
     let (store, mut findings) = (&*context.session.store, context.host.findings());
     if findings.wait_for(|it| it.precedents.contains_key(digest)).await.is_err() {
         return pending().await;
@@ -40,9 +43,12 @@ pub async fn keep(context: &Context, digest: &str) {
     loop {
         let known = findings.borrow_and_update().precedents.get(digest).cloned();
         let Some(known) = known else { return pending().await };
-        if propose(store, digest, &known).await.is_err() {
+        let Ok(holding) = propose(store, digest, &known).await else {
             sleep(backoff.next()).await;
             continue;
+        };
+        if holding.processor != known.processor {
+            overruled.notify_one();
         }
         tokio::select! {
             Ok(()) = stored.changed() => {}
@@ -57,8 +63,10 @@ async fn propose(store: &dyn Store, digest: &str, ours: &Precedent) -> Result<Pr
     let (key, json) = (key(digest), serde_json::to_string(ours)?);
     loop {
         let stored = store.get(Section::Reports, &key).await?;
-        let gains_outputs = |it: &Precedent| {
-            it.processor == ours.processor && it.outputs.is_none() && ours.outputs.is_some()
+        let gains_outputs = |it: &Precedent| match (&it.outputs, &ours.outputs) {
+            (None, Some(Outputs::Sample(_))) => true,
+            (None, Some(Outputs::Hash(_))) => it.processor == ours.processor,
+            _ => false,
         };
         match stored.as_ref().and_then(|it| serde_json::from_str(it).ok()) {
             Some(theirs) if !gains_outputs(&theirs) => return Ok(theirs),
