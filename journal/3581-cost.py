@@ -44,4 +44,6 @@ with tempfile.TemporaryDirectory() as folder:
             (new, ours), (old, theirs) = (
                 pickle.loads(subprocess.check_output(command, env=os.environ | it)) for it in kinds
             )
-            print(f"{model} {new:.0f} ms, {old:.0f} ms as AVX2, {abs(ours - theirs).max():.1g} apart")
+            print(
+                f"{model} {new:.0f} ms, {old:.0f} ms as AVX2, {abs(ours - theirs).max():.1g} apart"
+            )
