@@ -71,7 +71,7 @@ previous: $(EARLIER) ## Build releases 0.5, 0.4 and 0.3, at .venv/bin/tailcut-pr
 
 train-deps: build .venv/train.installed ## Add PyTorch, for `tailcut train`
 
-peer-deps: build .venv/peers/installed ## Install Envoy and Ray Serve, for benchmarks/peers.md
+peer-deps: build .venv/peers/installed ## Install Envoy, OpenVINO and Ray Serve, for benchmarks/peers.md
 
 test: test-simulated test-rust test-python ## Run formatting checks, lints and all tests
 
@@ -150,7 +150,8 @@ lock: $(BIN)/uv ## Pin pyproject.toml's dependencies in requirements/
 	$(LOCK) --extra train --extra hub --group photos --constraints requirements/test.txt --output-file requirements/photos.txt
 	$(LOCK) --constraints requirements/test.txt --output-file requirements/demo.txt
 	$(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.11 \
-		--python-platform x86_64-manylinux_2_31 --group peers --output-file requirements/peers.txt
+		--python-platform x86_64-manylinux_2_31 --group peers --output-file requirements/peers.txt \
+		--no-emit-package openvino-telemetry
 	$(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.11 \
 		--python-platform x86_64-manylinux_2_35 --group backends --output-file requirements/backends.txt
 	$(BIN)/uv pip compile --quiet --no-header --no-annotate --no-deps --python-version 3.11 \

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Finds the most photos a second, for each core, at which each system holds 99.9% and 99.5%.
+"""Finds the most photos a second, for each core, at which each system misses 1% to 0.01% of them.
 
 The systems take turns on all the cores that this process may use, so choose those with `taskset`.
 benchmarks/peers.md has the method.
@@ -8,135 +8,185 @@ benchmarks/peers.md has the method.
 import argparse
 import json
 import os
+import random
 import shlex
 import subprocess
 import sys
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from search import TARGETS, Search
+from served import jpegs, processor, serve
+
 ROOT = Path(__file__).resolve().parent.parent
-TARGETS = (0.001, 0.005)
 SYSTEMS = ("tailcut", "envoy", "envoy-hedged", "triton", "triton-hedged")
+Run = dict[str, Any]
 
 
 @dataclass
-class Search:
-    """A bisection for every target at once, since a run speaks to each of them."""
-
+class System:
+    name: str
     servers: int
-    ceiling: float
-    """A rate that the cores cannot exceed."""
-    missed: dict[float, float] = field(default_factory=dict)
-    """By rate."""
-    has_failed: bool = False
-    """Whether `bench` found a wrong answer or a crash in any run."""
-
-    def bounds(self, target: float) -> tuple[float, float]:
-        """The highest rate that held below the lowest that did not, and that one."""
-        failed = [rate for rate, missed in self.missed.items() if missed > target]
-        high = min(failed, default=self.ceiling)
-        return max((rate for rate in self.missed if rate < high), default=0), high
-
-    def next_rate(self) -> float:
-        # A target that no rate has held may be out of reach, and so gets fewer of the runs.
-        low, high = max(
-            map(self.bounds, TARGETS), key=lambda it: (it[1] - it[0]) / (1 if it[0] else 3)
-        )
-        return (low + high) / 2
-
-    def result(self, target: float, cores: int) -> str:
-        low, high = self.bounds(target)
-        held = f"{low / cores:.1f}" if low else "none"
-        return f"{held} (not {high / cores:.1f})" if high in self.missed else f"{held} or more"
+    flags: list[str] = field(default_factory=list)
+    search: Search = field(default_factory=lambda: Search(0))
+    runs: list[Run] = field(default_factory=list)
 
 
-def flags_for(system: str, query_ms: float, deadline_ms: float) -> list[str]:
-    if system == "tailcut":
-        return []
+def peer_flags(args: argparse.Namespace, system: str, query_ms: float, cores: int) -> list[str]:
+    """`query_ms` is the time of a query that does not queue, or 0 if that is not yet known."""
     name, *own = system.split(":")
     kind = name.removesuffix("-hedged")
-    settings = ["check_ms=10", "silence_ms=10", "shared=2", f"needs_ms={0.8 * query_ms:.1f}"]
-    if kind != name:
+    # A check after a failed one has to connect first, so it takes two round trips.
+    settings = ["check_ms=10", f"silence_ms={10 + 2 * args.round_trip_ms:g}"]
+    settings += [f"shared={1 + cores // 16}", f"needs_ms={0.8 * query_ms:.1f}"]
+    if kind != name and query_ms:
         # As late as leaves the copy time to finish, and never so soon that most are copied.
-        hedge_ms = max(deadline_ms - 1.4 * query_ms, 1.2 * query_ms)
+        hedge_ms = max(args.deadline_ms - 1.4 * query_ms, 1.2 * query_ms)
         settings += [f"hedge_ms={hedge_ms:.0f}", "budget=10"]
-    program = [ROOT / ".venv/peers/bin/python", ROOT / "benchmarks/peers/main.py"]
-    command = shlex.join([*map(str, program), ":".join([kind, *settings, *own])])
+    command = [f"{ROOT}/.venv/peers/bin/python", f"{ROOT}/benchmarks/peers/main.py"]
+    command += [":".join([kind, *settings, *own]), *[args.tuned] * is_tuned(args, system)]
     # No peer remembers an input, and repeats spare the checker an inference for each query.
-    return ["--repeat-images", f"--external={command}"]
+    # One Envoy sees all the load, which is its best case.
+    external = f"--external={shlex.join(map(str, command))}"
+    return ["--repeat-images", "--set=fleet.frontends=1", external]
 
 
-def bench(
-    args: argparse.Namespace, system: str, flags: list[str], servers: int, rate: float, seed: int
-) -> dict[str, Any]:
+def is_tuned(args: argparse.Namespace, system: str) -> bool:
+    return bool(args.tuned) and system.startswith("envoy")
+
+
+def bench(args: argparse.Namespace, system: System, rate: float, **keys: object) -> Run:
     workload = {
         "duration_s": args.seconds,
         "warmup_s": 2,
         "deadline_ms": args.deadline_ms,
         "traffic.qps": [[0, rate]],
-        "fleet.servers": servers,
-        "fleet.racks": min(servers, 5),
-    }
+        "fleet.servers": system.servers,
+        "fleet.racks": min(system.servers, 5),
+        "service.lanes": args.lanes,
+    } | ({"network.round_trip_ms": args.round_trip_ms} if args.round_trip_ms else {})
     command = [f"{ROOT}/.venv/bin/tailcut", "bench", str(args.workload), "--json", "--photos"]
-    command += [f"--bundle={args.bundle}", f"--data={args.photos}", f"--seed={seed}"]
-    command += [f"--set={key}={value}" for key, value in workload.items()]
-    done = subprocess.run(command + flags, capture_output=True, text=True)
+    command += [f"--bundle={args.bundle}", f"--data={args.photos}"]
+    command += [f"--seed={1000 * args.seed + len(system.runs)}"]
+    command += [f"--set={key}={value}" for key, value in (workload | keys).items()]
+    done = subprocess.run(command + system.flags, capture_output=True, text=True)
     if done.returncode:
-        print(f"{system} failed:\n{done.stderr}", file=sys.stderr)
+        print(f"{system.name} failed:\n{done.stderr}", file=sys.stderr)
     if not done.stdout:
         sys.exit(1)
-    run: dict[str, Any] = json.loads(done.stdout)
-    run |= {"system": system, "rate": rate, "failed": bool(done.returncode)}
+    run: Run = json.loads(done.stdout)
+    run |= {"system": system.name, "rate": rate, "failed": bool(done.returncode)}
+    run |= {"processor": processor(), "stolen": run["hosts"][0]["stolen"]}
     print(
-        f"{system}, {servers} servers, {rate:.0f} a second: missed {run['missed']:.3%},",
-        f"rebuilt {run['rebuilt']:.2%}, stolen {run['hosts'][0]['stolen']:.1%}",
+        f"{system.name}, {system.servers} servers, {rate:.0f} a second:",
+        f"missed {run['missed']:.3%}, rebuilt {run['rebuilt']:.2%}, stolen {run['stolen']:.1%}",
         file=sys.stderr,
     )
     with args.out.open("a") as rows:
         print(json.dumps(run), file=rows)
+    system.runs.append(run)
     return run
 
 
-def compare(args: argparse.Namespace, cores: int) -> dict[str, Search]:
+def bare_ms(args: argparse.Namespace) -> tuple[float, float]:
+    """The CPU of tailcut's kernels and of its decoder for a photo, with nothing else to do."""
+    photos = random.Random(args.seed).choices(jpegs(args.photos), k=110)
+    with serve(args.bundle) as served:
+        served.cpu_ms(photos[:10])
+        spent = served.cpu_ms(photos[10:])
+    return spent["kernels"], spent["decoder"]
+
+
+def sized(args: argparse.Namespace, name: str, cores: int, bare_rate: float) -> System:
+    """From a run at a light load, with no faults and no deadline to speak of."""
     # The load generator needs a core too.
-    usable, servers = cores - 1, max(1, cores * 3 // 4)
-    patient = ["--policy=plain", "--set=deadline_ms=5000", "--set=duration_s=3"]
-    query_ms = bench(args, "timing", patient, servers, 3 * servers, args.seed)["p50_ms"]
-    ceiling = usable * 1e3 / query_ms
-    flags = {system: flags_for(system, query_ms, args.deadline_ms) for system in args.systems}
+    usable = cores - 1
+    system = System(name, max(1, cores * 3 // 4 // args.lanes))
+    if name != "tailcut":
+        system.flags = peer_flags(args, name, 0, cores)
+    run = bench(args, system, bare_rate / 5, deadline_ms=5000, duration_s=4, faults=[])
+    cpu_us = run["server_cpu_us"] + run["frontend_cpu_us"]
+    system.servers = max(1, round(usable * run["server_cpu_us"] / cpu_us / args.lanes))
+    system.search = Search(cores * 1e6 / cpu_us)
+    if name != "tailcut":
+        system.flags = peer_flags(args, name, run["p50_ms"], cores)
+    return system
 
-    searches = {}
-    for system in args.systems:
-        short = [*flags[system], "--set=duration_s=3"]
-        run = bench(args, system, short, servers, ceiling / 2, args.seed)
-        cpu_us = run["server_cpu_us"] + run["frontend_cpu_us"]
-        own_servers = max(1, round(usable * run["server_cpu_us"] / cpu_us))
-        searches[system] = Search(own_servers, max(ceiling, usable * 1e6 / cpu_us))
 
-    for turn in range(1, args.turns + 1):
-        for system, search in searches.items():
-            rate = search.next_rate()
-            run = bench(args, system, flags[system], search.servers, rate, args.seed + turn)
-            search.missed[rate] = run["missed"]
-            search.has_failed |= run["failed"]
-    return searches
+def take_turns(args: argparse.Namespace, systems: list[System], end: float) -> None:
+    """Until every search is done, or another round would end too late."""
+    round_s = 0.0
+    while (started := time.monotonic()) + round_s < end:
+        rates = [(system, rate) for system in systems if (rate := system.search.next_rate())]
+        if not rates:
+            return
+        for system, rate in rates:
+            seconds = bench(args, system, rate)["seconds"]
+            counts = [(it["offered"], it["exact"] + it["reconstructed"]) for it in seconds]
+            system.search.add(rate, [(offered, offered - good) for offered, good in counts])
+        round_s = time.monotonic() - started
+
+
+def report(
+    args: argparse.Namespace, systems: list[System], cores: int, bare: tuple[float, float]
+) -> None:
+    print(f"Photos a second for each of {cores} cores of {processor()},")
+    print(f"within {args.deadline_ms:g} ms, with a round trip of {args.round_trip_ms:g} ms\n")
+    print("| Missed at most | Servers |", " | ".join(f"{100 * it:g}%" for it in TARGETS), "|")
+    print("|---|--:|" + "--:|" * len(TARGETS))
+    for system in systems:
+        cells = " | ".join(system.search.result(target, cores) for target in TARGETS)
+        is_stock = system.name != "tailcut" and not is_tuned(args, system.name)
+        print(f"| {system.name}{' (not tuned)' * is_stock} | {system.servers} | {cells} |")
+
+    print(f"\ntailcut's kernels take {bare[0]:.2f} ms and its decoder {bare[1]:.2f},", end=" ")
+    print(f"so a core could do {1e3 / sum(bare):.1f} a second.")
+    ours = next((it.search.bounds(0.001)[0] for it in systems if it.name == "tailcut"), 0)
+    if ours:
+        print(f"At 0.1% it reaches {ours / cores * sum(bare) / 1e3:.0%} of that.")
+    if ours and (peers := [it.search.bounds(0.005)[1] for it in systems if it.name != "tailcut"]):
+        print(f"That is at least {ours / max(peers):.2f} times the best peer's rate at 0.5%.")
+    if args.tuned:
+        best = json.loads((args.tuned / "tuned.json").read_text())["best"]
+        print(f"Envoy's servers ran {best['form']['name']}, which agrees {best['agreement']:.3f}.")
+
+    print("\n| | Rate for a core | Queries | Missed % | Its bounds | Rebuilt % |", end=" ")
+    print("CPU ms for a query | Most stolen % |\n|---|" + "--:|" * 7)
+    for system in systems:
+        for rate, step in sorted(system.search.steps.items()):
+            runs = [run for run in system.runs[1:] if run["rate"] == rate]
+            cpu_us = sum(run["server_cpu_us"] + run["frontend_cpu_us"] for run in runs)
+            figures = [
+                f"{rate / cores:.1f}",
+                f"{step.offered:,}",
+                f"{100 * step.missed / max(step.offered, 1):.3f}",
+                " to ".join(f"{100 * bound:.3f}" for bound in step.interval()),
+                f"{100 * sum(run['rebuilt'] for run in runs) / len(runs):.2f}",
+                f"{cpu_us / len(runs) / 1e3:.2f}",
+                f"{100 * max(run['stolen'] for run in runs):.1f}",
+            ]
+            print(f"| {system.name} | {' | '.join(figures)} |")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bundle", type=Path, required=True)
     parser.add_argument("--photos", type=Path, required=True, help="a folder of JPEGs")
+    parser.add_argument("--tuned", type=Path, help="what peers/tune.py made for this bundle")
     parser.add_argument(
         "--systems",
         type=lambda text: text.split(","),
-        default=SYSTEMS[:4],
+        default=SYSTEMS[:3],
         help=f"some of {','.join(SYSTEMS)}; a peer may add settings, as envoy:check_ms=5",
     )
     parser.add_argument("--workload", type=Path, default=ROOT / "workloads/uploads.toml")
     parser.add_argument("--deadline-ms", type=float, default=60)
-    parser.add_argument("--seconds", type=float, default=10, help="of each run")
-    parser.add_argument("--turns", type=int, default=6, help="runs for each system")
+    parser.add_argument("--round-trip-ms", type=float, default=0, help="between the nodes")
+    parser.add_argument("--lanes", type=int, default=1, help="of each server")
+    parser.add_argument("--seconds", type=int, default=12, help="of each run")
+    parser.add_argument("--minutes", type=float, default=15, help="for the whole search")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
         "--out", type=Path, default=Path("runs/capacity.jsonl"), help="each run is added to it"
@@ -146,16 +196,18 @@ def main() -> None:
         parser.error(f"{unknown[0]} is not one of {', '.join(SYSTEMS)}")
     if (cores := len(os.sched_getaffinity(0))) < 3:
         parser.error("it takes three cores or more")
+    if not (args.bundle / "manifest.json").is_file():
+        parser.error(f"{args.bundle} is not a bundle")
+    if args.tuned and not (args.tuned / "tuned.json").is_file():
+        parser.error(f"{args.tuned} has no tuned.json; make it with benchmarks/peers/tune.py")
     args.out.parent.mkdir(parents=True, exist_ok=True)
 
-    searches = compare(args, cores)
-    print(f"Photos a second for each of {cores} cores, within {args.deadline_ms:g} ms\n")
-    print("| | Servers |", " | ".join(f"{1 - target:.1%}" for target in TARGETS), "|")
-    print("|---|--:|" + "--:|" * len(TARGETS))
-    for system, search in searches.items():
-        cells = " | ".join(search.result(target, cores) for target in TARGETS)
-        print(f"| {system} | {search.servers} | {cells} |")
-    if failed := [system for system, search in searches.items() if search.has_failed]:
+    end = time.monotonic() + 60 * args.minutes
+    bare = bare_ms(args)
+    systems = [sized(args, name, cores, cores * 1e3 / sum(bare)) for name in args.systems]
+    take_turns(args, systems, end)
+    report(args, systems, cores, bare)
+    if failed := [it.name for it in systems if any(run["failed"] for run in it.runs)]:
         sys.exit(f"error: runs of {', '.join(failed)} failed their checks; the messages are above")
 
 

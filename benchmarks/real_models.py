@@ -29,8 +29,6 @@ from torch import Tensor, nn
 from tailcut.train.images import Images
 from tailcut.train.scratch.networks import to_onnx
 
-validation, samples, vit_weights, more_weights, out = map(Path, sys.argv[1:])
-
 
 def lay_out_photos() -> None:
     """Three photos of each class and its sample train, with no labels. The other two test. In
@@ -163,12 +161,14 @@ def in_int8(source: Path, target: Path) -> None:
     quantize_static(target, target, Photos(), per_channel=True, activation_type=QuantType.QUInt8)
 
 
-lay_out_photos()
-models = out / "models"
-models.mkdir(exist_ok=True)
-for name, side in {"lite0": 224, "lite2": 260}.items():
-    (models / f"{name}.onnx").write_bytes(efficientnet(name, side))
-in_int8(models / "lite0.onnx", models / "lite0-int8.onnx")
-(models / "vit.onnx").write_bytes(export(TinyVit()))
-(models / "squeezenet.onnx").write_bytes(export(SqueezeNet()))
-(models / "mobilenet.onnx").write_bytes(export(MobileNetV2()))
+if __name__ == "__main__":
+    validation, samples, vit_weights, more_weights, out = map(Path, sys.argv[1:])
+    lay_out_photos()
+    models = out / "models"
+    models.mkdir(exist_ok=True)
+    for name, side in {"lite0": 224, "lite2": 260}.items():
+        (models / f"{name}.onnx").write_bytes(efficientnet(name, side))
+    in_int8(models / "lite0.onnx", models / "lite0-int8.onnx")
+    (models / "vit.onnx").write_bytes(export(TinyVit()))
+    (models / "squeezenet.onnx").write_bytes(export(SqueezeNet()))
+    (models / "mobilenet.onnx").write_bytes(export(MobileNetV2()))

@@ -39,9 +39,8 @@ class Handler(BaseHTTPRequestHandler):
 
 
 fleet, answers = json.loads(input()), []
-Path(fleet["dir"], "claims").mkdir()
 open_board(fleet, "w+")
-model = Model(fleet)
+model = Model(fleet | {"tuned": None}, 0)
 ThreadingHTTPServer.request_queue_size = 1024
 server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
 threading.Thread(target=server.serve_forever, daemon=True).start()

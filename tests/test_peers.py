@@ -11,8 +11,8 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from benchmarks.capacity import Search
 from benchmarks.peers.photo import prepare
+from benchmarks.search import Search, Step
 from test_bench import tailcut, workload
 from test_photos import mirror
 
@@ -92,17 +92,20 @@ def test_the_mix_of_phone_sizes(tmp_path):
     assert "name a new folder" in subprocess.run(script, capture_output=True, text=True).stderr
 
 
-def search(missed):
-    found = Search(servers=1, ceiling=1000)
-    for _ in range(8):
-        rate = found.next_rate()
-        found.missed[rate] = missed(rate)
+def search(missed, ceiling=1000):
+    """Runs of 40 s, in which queries are missed in pairs and by chance."""
+    found, chance = Search(ceiling), np.random.default_rng(0)
+    while rate := found.next_rate():
+        pairs = chance.binomial(rate // 2, missed(rate), 40).tolist()
+        found.add(rate, [(round(rate), 2 * count) for count in pairs])
+        assert sum(step.runs for step in found.steps.values()) < 100
     return found
 
 
-def test_one_search_brackets_the_capacity_at_both_targets():
-    found = search(lambda rate: 0 if rate < 610 else 0.003 if rate < 830 else 0.2)
-    for target, capacity in [(0.001, 610), (0.005, 830)]:
+@pytest.mark.parametrize("ceiling", [1000, 500])
+def test_one_search_brackets_the_capacity_at_each_target_even_above_its_ceiling(ceiling):
+    found = search(lambda rate: 0 if rate < 610 else 0.003 if rate < 830 else 0.2, ceiling)
+    for target, capacity in [(0.0001, 610), (0.001, 610), (0.005, 830), (0.01, 830)]:
         low, high = found.bounds(target)
         assert capacity - 65 < low < capacity < high < capacity + 65
 
@@ -110,4 +113,19 @@ def test_one_search_brackets_the_capacity_at_both_targets():
 def test_a_target_that_no_rate_holds_is_reported_so():
     found = search(lambda rate: 0.003 if rate < 830 else 0.2)
     assert found.result(0.001, cores=10).startswith("none")
-    assert found.result(0.005, cores=10).startswith("81.2 (not 8")
+    assert found.result(0.005, cores=10).startswith("82.8 (not 8")
+
+
+def test_a_short_run_with_no_misses_settles_only_the_looser_targets():
+    found = Search(1000)
+    found.add(500, [(500, 0)] * 10)
+    assert found.bounds(0.005) == (500, 1000)
+    assert found.bounds(0.001) == (0, 1000)
+    found.add(500, [(500, 0)] * 10)
+    assert found.bounds(0.001) == (500, 1000)
+
+
+def test_misses_in_one_burst_settle_less_than_as_many_spread_out():
+    spread, burst = Step(1, [(1000, 3)] * 20), Step(1, [(1000, 60)] + [(1000, 0)] * 19)
+    assert 0.001 < spread.interval()[0] < spread.interval()[1] < 0.005
+    assert burst.interval()[0] < 0.001 and burst.interval()[1] > 0.005

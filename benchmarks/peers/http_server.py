@@ -6,7 +6,7 @@ Like tailcut's own, it drops queued work that was cancelled or can no longer be 
 import asyncio
 import gc
 import json
-import socket
+import ssl
 import sys
 
 import httptools
@@ -61,14 +61,24 @@ class Connection(asyncio.Protocol):
             self.transport.write(head.encode() + header + scores)
 
 
-async def serve(fleet):
-    listener = socket.create_server(("127.0.0.1", 0), backlog=4096)
-    model = Model(fleet, port=listener.getsockname()[1])
+def tls(certificates):
+    folder = f"{certificates}/server"
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=f"{folder}/ca.crt")
+    context.load_cert_chain(f"{folder}/tls.crt", f"{folder}/tls.key")
+    context.verify_mode = ssl.CERT_REQUIRED
+    return context
+
+
+async def serve(fleet, index, host, port):
+    model = Model(fleet, index)
     gc.freeze()
+    context = tls(fleet["certificates"]) if fleet["certificates"] else None
     loop = asyncio.get_running_loop()
-    server = await loop.create_server(lambda: Connection(model), sock=listener, backlog=4096)
+    server = await loop.create_server(
+        lambda: Connection(model), host, port, backlog=4096, ssl=context
+    )
     await server.serve_forever()
 
 
 if __name__ == "__main__":
-    uvloop.run(serve(json.loads(sys.argv[1])))
+    uvloop.run(serve(*json.loads(sys.argv[1])))

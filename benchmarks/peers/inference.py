@@ -5,13 +5,14 @@ import math
 import random
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-import onnxruntime
+from engines import Form, for_pixels, for_tensors
 from numpy.typing import NDArray
-from photo import prepare
+from photo import decode, prepare
 
 # The header in which Envoy says when a request reached it.
 ARRIVED = "x-arrived-us"
@@ -28,11 +29,20 @@ class Inference:
         bundle = Path(fleet["bundle"])
         self.fleet = fleet
         self.manifest = json.loads((bundle / "manifest.json").read_text())
-        options = onnxruntime.SessionOptions()
-        options.intra_op_num_threads = options.inter_op_num_threads = 1
-        self.session = onnxruntime.InferenceSession(
-            bundle / "model.onnx", options, providers=["CPUExecutionProvider"]
-        )
+        spec, threads = self.manifest["input"], fleet.get("threads", 1)
+        self.on_photo: Callable[[bytes], NDArray[Any]]
+        if fleet["tuned"]:
+            # Triton's environment lacks it.
+            from resizing import resize
+
+            form = Form(**fleet["tuned"]["best"]["form"])
+            on_pixels = for_pixels(form, self.manifest, fleet["lanes"], threads)
+            # The first run compiles kernels, and a server is not healthy until that is done.
+            on_pixels(np.zeros([spec["shape"][spec["layout"].index(it)] for it in "HWC"], np.uint8))
+            self.on_photo = lambda file: on_pixels(decode(file, spec, resize))
+        else:
+            self.on_tensor = for_tensors(str(bundle / "model.onnx"), self.manifest, threads)
+            self.on_photo = lambda file: self.on_tensor(prepare(file, spec))
         self.counting = threading.Lock()
         self.random = random.Random(f"{fleet['seed']} {index}{instance}")
         self.row = open_board(fleet)[index]
@@ -45,13 +55,14 @@ class Inference:
     def run(self, data: bytes, is_photo: bool) -> NDArray[Any]:
         with self.counting:
             self.row["inferences"] += 1
-        spec, output = self.manifest["input"], self.manifest["output"]
+        spec = self.manifest["input"]
         if is_photo:
-            image = prepare(data, spec)
+            scores: NDArray[Any] = self.on_photo(data)
+        elif self.fleet["tuned"]:
+            raise ValueError("a tuned peer takes only photos; pass `--photos`")
         else:
             dtype = np.uint8 if spec["datatype"] == "UINT8" else np.float32
-            image = np.frombuffer(data, dtype).reshape(1, *spec["shape"])
-        scores: NDArray[Any] = self.session.run([output["name"]], {spec["name"]: image})[0]
-        median_s = self.fleet["median_ms"] / 1e3 * self.row["slowdown"]
-        time.sleep(median_s * self.random.lognormvariate(0, self.fleet["sigma"]))
+            scores = self.on_tensor(np.frombuffer(data, dtype).reshape(1, *spec["shape"]))
+        if median_s := self.fleet["median_ms"] / 1e3 * self.row["slowdown"]:
+            time.sleep(median_s * self.random.lognormvariate(0, self.fleet["sigma"]))
         return scores

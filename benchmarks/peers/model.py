@@ -26,12 +26,12 @@ def claim_index(fleet):
 class Model:
     """Each lane is a thread, since the event loop's timers would round the delay to 1 ms."""
 
-    def __init__(self, fleet, port=0):
-        self.inference = Inference(fleet, claim_index(fleet))
+    def __init__(self, fleet, index):
+        self.inference = Inference(fleet, index)
         self.lanes = ThreadPoolExecutor(fleet["lanes"])
         sys.setswitchinterval(0.0002)
         row = self.inference.row
-        row["slowdown"], row["port"], row["pid"] = 1, port, os.getpid()
+        row["slowdown"], row["pid"] = 1, os.getpid()
 
     def submit(self, body, header_length, arrived_us=math.inf):
         """Queues a request. Its future can be cancelled until it has a lane, and no longer."""

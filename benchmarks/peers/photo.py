@@ -1,17 +1,25 @@
 """From a photo's file to a model's input, by a bundle's recipe, with Pillow and libjpeg-turbo."""
 
 import io
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 from PIL import Image, ImageOps
 
+Box = tuple[float, float, float, float]
+Resize = Callable[[Image.Image, tuple[int, int], int, Box], Image.Image]
+
 
 def prepare(file: bytes, spec: dict[str, Any]) -> NDArray[Any]:
     """A batch of one row. `spec` is a manifest's `input`."""
-    is_planar = spec["layout"] == "CHW"
-    height, width, channels = np.roll(spec["shape"], -is_planar).tolist()
+    return normalise(decode(file, spec), spec)
+
+
+def decode(file: bytes, spec: dict[str, Any], resize: Resize = Image.Image.resize) -> NDArray[Any]:
+    """Bytes, by height, width and the model's channels."""
+    height, width, channels = (spec["shape"][spec["layout"].index(axis)] for axis in "HWC")
     image: Image.Image = Image.open(io.BytesIO(file))
     if least := spec.get("reduce_to"):
         image.draft(None, (least, least))
@@ -19,10 +27,12 @@ def prepare(file: bytes, spec: dict[str, Any]) -> NDArray[Any]:
     if image.mode != (mode := "L" if channels == 1 else "RGB"):
         image = image.convert(mode)
 
-    row: NDArray[Any] = np.atleast_3d(np.asarray(fit(image, (width, height), spec)))
-    if spec.get("channels") == "bgr":
-        row = row[..., ::-1]
-    if is_planar:
+    pixels: NDArray[Any] = np.atleast_3d(np.asarray(fit(image, (width, height), spec, resize)))
+    return pixels[..., ::-1] if spec.get("channels") == "bgr" else pixels
+
+
+def normalise(row: NDArray[Any], spec: dict[str, Any]) -> NDArray[Any]:
+    if is_planar := spec["layout"] == "CHW":
         row = row.transpose(2, 0, 1)
     if spec["datatype"] == "FP32":
         shape = (-1, 1, 1) if is_planar else (-1,)
@@ -32,7 +42,9 @@ def prepare(file: bytes, spec: dict[str, Any]) -> NDArray[Any]:
     return np.ascontiguousarray(row[None])
 
 
-def fit(image: Image.Image, size: tuple[int, int], spec: dict[str, Any]) -> Image.Image:
+def fit(
+    image: Image.Image, size: tuple[int, int], spec: dict[str, Any], resize: Resize
+) -> Image.Image:
     """Only the part that is kept is resized, as on tailcut's frontends."""
     how, recipe = spec.get("resize", "squeeze"), spec.get("recipe", {})
     whole, wanted = np.array(image.size), np.array(size)
@@ -49,7 +61,7 @@ def fit(image: Image.Image, size: tuple[int, int], spec: dict[str, Any]) -> Imag
     margin = (np.floor if recipe.get("rounding") == "down" else np.round)((resized - kept) / 2)
     left, top, right, bottom = (np.array([margin, margin + kept]) * whole / resized).flat
     resample = Image.Resampling[recipe.get("interpolation", "bilinear").upper()]
-    image = image.resize((int(kept[0]), int(kept[1])), resample, (left, top, right, bottom))
+    image = resize(image, (int(kept[0]), int(kept[1])), resample, (left, top, right, bottom))
     if how != "pad":
         return image
     padded = Image.new("RGB", size, tuple(recipe["pad_colour"])).convert(image.mode)

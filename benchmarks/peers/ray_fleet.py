@@ -4,14 +4,14 @@ import asyncio
 import os
 from pathlib import Path
 
-from model import HEADER_LENGTH, Model
+from model import HEADER_LENGTH, Model, claim_index
 from starlette.responses import Response
 from waiting import free_ports
 
 
 class Replica:
     def __init__(self, fleet):
-        self.model = Model(fleet)
+        self.model = Model(fleet, claim_index(fleet))
 
     async def __call__(self, request):
         if request.method == "GET":
@@ -21,7 +21,7 @@ class Replica:
         return Response(header + scores, status, {HEADER_LENGTH: str(len(header))})
 
 
-def start(fleet, ongoing=0):
+def start(fleet, _machines, ongoing=0):
     """Returns the frontends' ports: all the same, since Ray runs one proxy on each machine.
 
     ongoing: the most requests that a replica holds. The default is one for each lane.

@@ -17,6 +17,7 @@ from typing import Any
 
 from envoy_fleet import start_envoys, typed
 from inference import ARRIVED, open_board
+from launcher import Machines
 from waiting import free_ports, is_ready, wait_for
 
 HERE = Path(__file__).resolve().parent
@@ -40,7 +41,7 @@ def launch(fleet: dict[str, Any], index: int, port: int) -> subprocess.Popen[byt
     model = Path(fleet["dir"]) / f"triton-{index}" / manifest["model"]
     (model / "1").mkdir(parents=True, exist_ok=True)
     shutil.copy(HERE / "triton_model.py", model / "1/model.py")
-    for name in ["inference.py", "photo.py"]:
+    for name in ["engines.py", "inference.py", "photo.py"]:
         shutil.copy(HERE / name, model / "1")
     server = json.dumps(json.dumps([fleet, index]))
     (model / "config.pbtxt").write_text(f"""
@@ -72,8 +73,12 @@ def launch(fleet: dict[str, Any], index: int, port: int) -> subprocess.Popen[byt
     return subprocess.Popen(command, env=os.environ | variables)
 
 
-def start(fleet: dict[str, Any], needs_ms: float = 0, **settings: float) -> list[int]:
+def start(
+    fleet: dict[str, Any], machines: Machines, needs_ms: float = 0, **settings: float
+) -> list[int]:
     """Returns the frontends' ports. The settings are those of envoy_fleet.py."""
+    if fleet["tuned"] or fleet["certificates"]:
+        sys.exit("error: Triton runs neither a tuned model nor TLS here")
     stub = HOME / f"python_backend_stubs/{PYTHON}/triton_python_backend_stub"
     if not stub.exists():
         sys.exit("error: Triton is not installed; run `make .venv/backends/installed`")
@@ -86,7 +91,9 @@ def start(fleet: dict[str, Any], needs_ms: float = 0, **settings: float) -> list
     board["slowdown"], board["port"], board["pid"] = 1, ports, [it.pid for it in tritons]
     wait_for("Triton", lambda: all(map(is_ready, ports)), tritons)
     lua = typed("filters.http.lua.v3.Lua", default_source_code={"inline_string": EXPLAIN})
-    return list(start_envoys(fleet, [{"name": "explain", "typed_config": lua}], **settings))
+    return list(
+        start_envoys(fleet, machines, [{"name": "explain", "typed_config": lua}], **settings)
+    )
 
 
 def remove_shared_memory() -> None:

@@ -15,9 +15,9 @@ def free_ports(count):
         return [listener.getsockname()[1] for listener in held]
 
 
-def is_ready(port):
+def is_ready(port, host="127.0.0.1"):
     try:
-        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=1)) as client:
+        with contextlib.closing(http.client.HTTPConnection(host, port, timeout=1)) as client:
             client.request("GET", "/v2/health/ready")
             return client.getresponse().status == 200
     except OSError:
