@@ -100,19 +100,24 @@ def bare_ms(args: argparse.Namespace) -> tuple[float, float]:
 
 
 def sized(args: argparse.Namespace, name: str, cores: int, bare_rate: float) -> System:
-    """From a run at a light load, with no faults and no deadline to speak of."""
-    # The load generator needs a core too.
-    usable = cores - 1
+    """From a light run for a query's time, and a half busy one for where its CPU goes."""
     system = System(name, max(1, cores * 3 // 4 // args.lanes))
     if name != "tailcut":
         system.flags = peer_flags(args, name, 0, cores)
-    run = bench(args, system, bare_rate / 5, deadline_ms=5000, duration_s=4, faults=[])
-    cpu_us = run["server_cpu_us"] + run["frontend_cpu_us"]
-    system.servers = max(1, round(usable * run["server_cpu_us"] / cpu_us / args.lanes))
-    system.search = Search(cores * 1e6 / cpu_us)
+    calm = {"deadline_ms": 5000, "duration_s": 3, "faults": []}
+    light = bench(args, system, bare_rate / 8, **calm)
+    run = bench(args, system, cores * 1e6 / cpu_us(light) / 2, **calm)
+    # The load generator needs a core too.
+    lanes = (cores - 1) * run["server_cpu_us"] / cpu_us(run)
+    system.servers = max(1, round(lanes / args.lanes))
+    system.search = Search(cores * 1e6 / cpu_us(run))
     if name != "tailcut":
-        system.flags = peer_flags(args, name, run["p50_ms"], cores)
+        system.flags = peer_flags(args, name, light["p50_ms"], cores)
     return system
+
+
+def cpu_us(run: Run) -> float:
+    return float(run["server_cpu_us"] + run["frontend_cpu_us"])
 
 
 def take_turns(args: argparse.Namespace, systems: list[System], end: float) -> None:
@@ -156,15 +161,14 @@ def report(
     print("CPU ms for a query | Most stolen % |\n|---|" + "--:|" * 7)
     for system in systems:
         for rate, step in sorted(system.search.steps.items()):
-            runs = [run for run in system.runs[1:] if run["rate"] == rate]
-            cpu_us = sum(run["server_cpu_us"] + run["frontend_cpu_us"] for run in runs)
+            runs = [run for run in system.runs if run["rate"] == rate]
             figures = [
                 f"{rate / cores:.1f}",
                 f"{step.offered:,}",
                 f"{100 * step.missed / max(step.offered, 1):.3f}",
                 " to ".join(f"{100 * bound:.3f}" for bound in step.interval()),
                 f"{100 * sum(run['rebuilt'] for run in runs) / len(runs):.2f}",
-                f"{cpu_us / len(runs) / 1e3:.2f}",
+                f"{sum(map(cpu_us, runs)) / len(runs) / 1e3:.2f}",
                 f"{100 * max(run['stolen'] for run in runs):.1f}",
             ]
             print(f"| {system.name} | {' | '.join(figures)} |")

@@ -22,13 +22,18 @@ class Form:
     settings: dict[str, Any] = field(default_factory=dict)
 
 
+def output_of(manifest: dict[str, Any]) -> dict[str, Any]:
+    """The class scores, or the first output of a model that has none."""
+    return dict(manifest.get("output") or manifest["other_outputs"][0])
+
+
 def for_tensors(file: str, manifest: dict[str, Any], threads: int = 1) -> Run:
     """ONNX Runtime, given the model's own input."""
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads, options.inter_op_num_threads = threads, 1
     options.add_session_config_entry("session.force_spinning_stop", "1")
     session = onnxruntime.InferenceSession(file, options, providers=["CPUExecutionProvider"])
-    source, result = manifest["input"]["name"], manifest["output"]["name"]
+    source, result = manifest["input"]["name"], output_of(manifest)["name"]
     return lambda row: session.run([result], {source: row})[0]
 
 
@@ -47,7 +52,7 @@ def read_graph(file: str, manifest: dict[str, Any]) -> Any:
 
     graph = openvino.Core().read_model(file)
     graph.reshape([1, *manifest["input"]["shape"]])
-    return openvino.Model([graph.output(manifest["output"]["name"])], graph.get_parameters())
+    return openvino.Model([graph.output(output_of(manifest)["name"])], graph.get_parameters())
 
 
 def on_openvino(form: Form, manifest: dict[str, Any], lanes: int, threads: int) -> Run:

@@ -20,7 +20,7 @@ from typing import Any
 import nncf
 import numpy as np
 import openvino
-from engines import Form, for_pixels, read_graph
+from engines import Form, for_pixels, output_of, read_graph
 from numpy.typing import NDArray
 from photo import decode, normalise
 from resizing import resize
@@ -113,7 +113,7 @@ def main() -> None:
         *own_forms(floats, manifest, calibration, out),
     ]
     wanted = outputs(Form("floats", "onnxruntime", str(floats)), manifest, rows)
-    kind = manifest["output"]["form"]
+    kind = output_of(manifest).get("form", "")
     kept = [agreement(outputs(form, manifest, rows), wanted, kind) for form in forms]
     tried = []
     for form, own, ms in zip(forms, kept, cpu_ms(forms, manifest, rows), strict=True):
