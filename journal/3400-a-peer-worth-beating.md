@@ -29,6 +29,7 @@ A form is as accurate as the bundle unless it is worse by two standard errors, p
 Pillow's decoder is libjpeg-turbo already. Of 4.1 ms to prepare a photo, it took 2.1, resizing 1.3, and NumPy and copies 0.7.
 
 - Resizing a whole photo took 1.42 ms in Pillow and 0.46 in `cykooz-resizer`, which has the same filters in vector instructions. OpenCV's linear filter does not antialias, so it would not follow the recipe.
+- On 60 photos and five recipes, the two resizers differ by 0.1 to 0.2 grey levels on average. The worst pixel is off by 1 for bilinear, 8 for bicubic and 21 for Lanczos.
 - The mean, the deviation and the layout are now steps of OpenVINO's graph, which takes bytes.
 
 [This script](3400-worker-overhead.py) has a worker take turns with its bare parts on one core. Each row is the median of 15 turns.

@@ -21,7 +21,7 @@ def decode(file: bytes, spec: dict[str, Any], resize: Resize = Image.Image.resiz
     """Bytes, by height, width and the model's channels."""
     height, width, channels = (spec["shape"][spec["layout"].index(axis)] for axis in "HWC")
     image: Image.Image = Image.open(io.BytesIO(file))
-    if least := spec.get("reduce_to"):
+    if least := least_side(spec):
         image.draft(None, (least, least))
     ImageOps.exif_transpose(image, in_place=True)
     if image.mode != (mode := "L" if channels == 1 else "RGB"):
@@ -29,6 +29,15 @@ def decode(file: bytes, spec: dict[str, Any], resize: Resize = Image.Image.resiz
 
     pixels: NDArray[Any] = np.atleast_3d(np.asarray(fit(image, (width, height), spec, resize)))
     return pixels[..., ::-1] if spec.get("channels") == "bgr" else pixels
+
+
+def least_side(spec: dict[str, Any]) -> int:
+    """How small a large JPEG may be decoded, by the bounds that tailcut keeps to, or else 0."""
+    if least := spec.get("reduce_to"):
+        return int(least)
+    recipe = spec.get("recipe") or {}
+    antialiases = recipe.get("interpolation") in ("bilinear", "bicubic", "lanczos")
+    return max(512, int(2.5 * max(recipe["resize_to"]))) if antialiases else 0
 
 
 def normalise(row: NDArray[Any], spec: dict[str, Any]) -> NDArray[Any]:
