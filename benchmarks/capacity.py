@@ -7,6 +7,7 @@ benchmarks/peers.md has the method.
 
 import argparse
 import json
+import math
 import os
 import random
 import shlex
@@ -108,7 +109,7 @@ def sized(args: argparse.Namespace, name: str, cores: int, bare_rate: float) -> 
     light = bench(args, system, bare_rate / 8, **calm)
     run = bench(args, system, cores * 1e6 / cpu_us(light) / 2, **calm)
     # The load generator needs a core too.
-    lanes = (cores - 1) * run["server_cpu_us"] / cpu_us(run)
+    lanes = math.ceil((cores - 1) * run["server_cpu_us"] / cpu_us(run))
     system.servers = max(1, round(lanes / args.lanes))
     system.search = Search(cores * 1e6 / cpu_us(run))
     if name != "tailcut":

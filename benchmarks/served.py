@@ -1,6 +1,7 @@
 """One real server and frontend, sent one photo at a time, and where their CPU goes."""
 
 import http.client
+import json
 import sys
 import tempfile
 from collections.abc import Iterator
@@ -34,6 +35,8 @@ class Served:
         fleet = nodes.frontend()
         self.server, [self.frontend] = server.process.pid, fleet.pids("frontends")
         self.address = fleet.http
+        manifest = json.loads((bundle / "manifest.json").read_text())
+        self.path = "/classify" if "output" in manifest else f"/v2/models/{manifest['model']}/embed"
 
     def spent_s(self) -> dict[str, float]:
         threads = [int(it.name) for it in Path(f"/proc/{self.frontend}/task").iterdir()]
@@ -49,7 +52,7 @@ class Served:
         """For each photo. `kernels` is a part of `server`, and `decoder` of `frontend`."""
         before, connection = self.spent_s(), http.client.HTTPConnection(self.address)
         for photo in photos:
-            connection.request("POST", "/classify", photo.read_bytes())
+            connection.request("POST", self.path, photo.read_bytes())
             if b'"exact"' not in (said := connection.getresponse().read()):
                 sys.exit(f"error: {photo} got no exact answer, but {said!r}")
         return {part: 1e3 * (s - before[part]) / len(photos) for part, s in self.spent_s().items()}

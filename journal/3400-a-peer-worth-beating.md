@@ -20,7 +20,7 @@ EfficientNet-Lite2, quantised by NNCF on 50 photos and checked on 200 others:
 | NNCF's `performance` int8; with bf16 | 14.8; 11.9 | 95.5%; 94.5% |
 | NNCF's `mixed` int8; with bf16 | 16.0; 12.7 | 95.0%; 93.5% |
 
-We had guessed that OpenVINO's own quantiser would win. It lost to our file in both columns.
+We had guessed that OpenVINO's own quantiser would win. It lost to our file in both columns. For DINOv2-small it did win: its smoothed int8 with bf16 took 56 ms and kept a cosine of 0.993 on 40 photos, where our file took 89 on ONNX Runtime and kept 0.973.
 
 A form is as accurate as the bundle unless it is worse by two standard errors, photo by photo. That errs towards the peer. On 200 photos it let a loss of three points pass, so the default is 2,000.
 
@@ -53,6 +53,7 @@ The checker found no violation in either. One Envoy for all the load cannot be o
 
 ## Not done
 
+- `model_cost.py` was tried on small samples of three models. ViT-B was exported, but not quantised or timed.
 - Envoy knows nothing of zones, and its health checks' 10 ms were not tuned again for these workers.
 - The workers are still Python. OpenVINO's own model server was not tried.
 - `model_cost.py` runs ONNX Runtime on the bundle's own int8 file. If a later quantiser writes a graph that the runtime is slow on, that column will flatter us, and the one for OpenVINO is the fair one.

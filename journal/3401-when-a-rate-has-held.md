@@ -21,7 +21,7 @@ A cell has the median bracket as a share of the full rate, and how many of the 1
 | slow | 0.01% | 0.77 | 0.81 to 0.83; 96 | 0.00 to 0.88; 0 | 0.00 to 0.84; 2 | 0.00 to 0.84; 3 |
 
 - Single runs give a narrow bracket that is usually wrong, though mostly by little. At `floor` they nearly always report a capacity at 0.1% where there is none.
-- Fifteen minutes should hold about 12 runs for each of three systems. That brackets 0.1% within a tenth at 3,000 a second, and within a sixth at 400. **It does not show 0.01%.**
+- Fifteen minutes should hold 10 to 12 runs for each of three systems. Twelve bracket 0.1% within a tenth at 3,000 a second, and within a sixth at 400. **It does not show 0.01%.**
 - More runs are wrong more often, up to 13 times in 100. Each is another look at the data, and a rate with few misses hides how large its clusters are.
 - Letting the runs at higher rates speak for a lower one does reach 0.01%, but was then wrong 16 times in 100. It was dropped, and is kept in the script.
 
