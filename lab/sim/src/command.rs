@@ -34,6 +34,9 @@ pub struct Args {
 pub struct Scenario {
     #[command(flatten)]
     workload: WorkloadArgs,
+    /// How long the real model takes on a busy server's core, where `service.median_ms` is 0 [default: what the bundle measured].
+    #[arg(long, value_name = "MS", value_parser = milliseconds)]
+    model_ms: Option<Duration>,
     #[command(flatten)]
     assumptions: Assumptions,
 }
@@ -69,8 +72,13 @@ impl Scenario {
         let mut workload = playable(self.workload.load()?.0)?;
         let bundle = self.assumptions.bundle()?;
         let mut settings = self.assumptions.settings_for(&bundle, policy);
+        ensure!(
+            self.model_ms.is_none_or(|it| !it.is_zero() && workload.has_real_model()),
+            "`--model-ms` needs a time above 0, and a workload that injects no delay\n\
+             hint: pass `--set service.median_ms=0` to play a real model on cores"
+        );
         if workload.has_real_model() {
-            take_measured_times(&bundle, &mut workload.service, &mut settings)?;
+            take_measured_times(&bundle, self.model_ms, &mut workload.service, &mut settings)?;
         }
         Ok((workload, settings))
     }
@@ -79,17 +87,21 @@ impl Scenario {
 /// For a workload that injects no delay, and so leaves all times to the real models.
 fn take_measured_times(
     bundle: &Bundle,
+    given: Option<Duration>,
     service: &mut Service,
     settings: &mut Settings,
 ) -> anyhow::Result<()> {
-    let median_ms = bundle.manifest().measured.model_ms.context(
+    let given_ms = given.map(|it| it.as_secs_f64() * 1e3);
+    let median_ms = given_ms.or(bundle.manifest().measured.model_ms).context(
         "`service.median_ms` is 0, which leaves the time to the real model, and the bundle does not say what that is\n\
-         hint: pass a `--bundle` from this release's `tailcut train`, or `--set service.median_ms=MS`",
+         hint: pass a `--bundle` from this release's `tailcut train`, or `--model-ms MS`",
     )?;
     let sigma = if service.sigma > 0.0 { service.sigma } else { ASSUMED_SIGMA };
-    eprintln!(
-        "taking the bundle's measured {median_ms:.2} ms for an inference, with a sigma of {sigma}"
-    );
+    if given.is_none() {
+        eprintln!(
+            "taking the bundle's measured {median_ms:.2} ms for an inference, with a sigma of {sigma}"
+        );
+    }
     *service = Service { median_ms, sigma, parity_cost: None, fixed_share: 0.0, ..*service };
     settings.on_cores = true;
     for (size, job) in &mut settings.sizes {
