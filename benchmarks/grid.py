@@ -24,7 +24,7 @@ from statistics import mean
 from typing import NamedTuple
 
 WORKLOADS = Path(__file__).resolve().parent.parent / "workloads"
-INJECTED = ("slice", "busy", "storm", "noisy", "overload", "batches", "fast-model")
+INJECTED = ("slice", "busy", "storm", "noisy", "batches", "fast-model")
 # A JPEG's decoding is not simulated, so it is taken from the deadline of 60 ms.
 DEADLINE_MS = 56.0
 MARGIN_MS = 2.5
