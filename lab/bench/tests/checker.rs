@@ -322,7 +322,7 @@ fn only_a_kill_or_a_cut_of_its_frontend_excuses_a_broken_connection() {
 
 #[test]
 fn on_a_network_a_connection_that_has_been_idle_since_a_kill_may_break_later() {
-    for (violations, last_used_s) in [(&[][..], 4), (&[Disconnected], 12)] {
+    for (violations, last_used_s) in [(&[][..], 4), (&[Disconnected], 10)] {
         let mut run = Run::sound();
         let node = Node::Frontend(0);
         let event = |(at_s, change)| FaultEvent { at: Duration::from_secs(at_s), node, change };

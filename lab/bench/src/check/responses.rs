@@ -61,11 +61,11 @@ impl<'a> Checker<'a> {
             }
             Entry::Broken { query: id, at, last_used } => {
                 if let Some(query) = self.end(id)? {
+                    let mut since = query.due.saturating_sub(RECOVERY);
                     // A network can lose or hold up the news that a connection has ended.
-                    let since = match self.workload.needs_network() {
-                        true => last_used.min(query.due),
-                        false => query.due,
-                    };
+                    if self.workload.needs_network() {
+                        since = since.min(last_used);
+                    }
                     if self.queries_move || !self.was_out_of_reach(query, since..at) {
                         self.flag(Violation::Disconnected, format_args!("query {id}, at {at:?}"));
                     }
@@ -218,7 +218,7 @@ impl<'a> Checker<'a> {
                 | Change::StallModel
                 | Change::ResumeModel => continue,
             }
-            if event.at + RECOVERY >= time.start {
+            if event.at >= time.start {
                 return true;
             }
         }
