@@ -129,6 +129,8 @@ impl Network {
                 #[cfg(target_arch = "x86_64")]
                 InstructionSet::Avx2 => plan.run::<crate::x86::Avx2>(input, &mut run),
                 #[cfg(target_arch = "x86_64")]
+                InstructionSet::AvxVnni => plan.run::<crate::x86::AvxVnni>(input, &mut run),
+                #[cfg(target_arch = "x86_64")]
                 InstructionSet::Avx512 => plan.run::<crate::x86::Avx512>(input, &mut run),
                 #[cfg(not(target_arch = "x86_64"))]
                 _ => None::<()>,

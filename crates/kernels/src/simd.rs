@@ -13,6 +13,7 @@ pub trait Vector: Copy {
     unsafe fn load(from: *const f32) -> Self;
     unsafe fn store(self, to: *mut f32);
     unsafe fn add(self, other: Self) -> Self;
+    unsafe fn sub(self, other: Self) -> Self;
     unsafe fn mul(self, other: Self) -> Self;
     unsafe fn div(self, other: Self) -> Self;
     /// `self + a * b`, rounded once.
@@ -24,7 +25,15 @@ pub trait Vector: Copy {
     unsafe fn nonzero(self) -> u32;
 
     /// Adds to each integer the products of four unsigned bytes of `a` and four signed ones of `b`.
+    /// Those of `b` must be within [`InstructionSet::largest_weight`].
     unsafe fn add_byte_products(self, a: Self, b: Self) -> Self;
+    /// Adds to each integer the products of two signed 16-bit halves of `a` and of `b`.
+    unsafe fn add_half_products(self, a: Self, b: Self) -> Self;
+    unsafe fn and(self, other: Self) -> Self;
+    unsafe fn or(self, other: Self) -> Self;
+    /// Each word by its own count. One of 32 or more gives zero.
+    unsafe fn shift_left(self, bits: Self) -> Self;
+    unsafe fn shift_right(self, bits: Self) -> Self;
     unsafe fn add_integers(self, other: Self) -> Self;
     unsafe fn max_bytes(self, other: Self) -> Self;
     unsafe fn to_floats(self) -> Self;
@@ -32,8 +41,17 @@ pub trait Vector: Copy {
     unsafe fn to_integers(self) -> Self;
     /// One unsigned byte for each integer.
     unsafe fn load_bytes(from: *const u8) -> Self;
-    /// Each integer must fit an unsigned byte.
+    /// Each integer is clipped to an unsigned byte.
     unsafe fn store_bytes(self, to: *mut u8);
+    /// Clips the integers of four vectors to unsigned bytes. Each word gets one from each vector.
+    unsafe fn interleave_bytes(four: [Self; 4]) -> Self;
+    /// The same bytes, with all of the first vector's first.
+    unsafe fn concatenate_bytes(four: [Self; 4]) -> Self;
+
+    #[inline(always)]
+    unsafe fn splat_bits(word: u32) -> Self {
+        unsafe { Self::splat(f32::from_bits(word)) }
+    }
 }
 
 macro_rules! has {
@@ -53,6 +71,7 @@ pub fn runtime_block() -> usize {
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
 pub enum InstructionSet {
     Avx2,
+    AvxVnni,
     Avx512,
 }
 
@@ -61,12 +80,19 @@ impl InstructionSet {
     pub fn available() -> impl Iterator<Item = Self> {
         let has_avx512 = has!("avx512f" "avx512bw" "avx512dq" "avx512vl" "avx512vnni" "popcnt");
         let has_avx2 = has!("avx2" "fma" "popcnt");
-        has_avx512.then_some(Self::Avx512).into_iter().chain(has_avx2.then_some(Self::Avx2))
+        let has_vnni = has_avx2 && has!("avxvnni");
+        let all = [(has_avx512, Self::Avx512), (has_vnni, Self::AvxVnni), (has_avx2, Self::Avx2)];
+        all.into_iter().filter_map(|(is_there, set)| is_there.then_some(set))
+    }
+
+    /// In size. Plain AVX2 adds each pair of products of bytes in 16 bits.
+    pub(crate) fn largest_weight(self) -> u8 {
+        if self == Self::Avx2 { 64 } else { 128 }
     }
 
     pub(crate) fn lanes(self) -> usize {
         match self {
-            Self::Avx2 => 8,
+            Self::Avx2 | Self::AvxVnni => 8,
             Self::Avx512 => 16,
         }
     }

@@ -100,11 +100,12 @@ fn instruction_set(is_int8: bool) -> Option<InstructionSet> {
     let processor = processor();
     let is_shown = |set: &InstructionSet| match set {
         InstructionSet::Avx2 => processor.has("avx2"),
+        InstructionSet::AvxVnni => processor.has("avxvnni"),
         InstructionSet::Avx512 => processor.has("avx512vnni"),
     };
     InstructionSet::available().find(is_shown).filter(|&set| {
         let quicker: &[_] = match (set, is_int8) {
-            (InstructionSet::Avx2, false) => &["avx512f"],
+            (InstructionSet::Avx2, false) | (InstructionSet::AvxVnni, _) => &["avx512f"],
             (InstructionSet::Avx2, true) => &["avx512f", "avxvnni"],
             (InstructionSet::Avx512, false) => &[],
             (InstructionSet::Avx512, true) => &["amx"],
