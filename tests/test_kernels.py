@@ -1,6 +1,8 @@
 """A convolutional network on tailcut's own kernels gives ONNX Runtime's very bits."""
 
 import platform
+from functools import partial
+from pathlib import Path
 
 import numpy as np
 import onnx
@@ -18,6 +20,11 @@ from test_known_answers import server_on
 ON_KERNELS = "its convolutions run on tailcut's kernels"
 
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="the kernels are for x86")
+
+
+@pytest.fixture(autouse=True)
+def kernels_whatever_their_time(monkeypatch):
+    monkeypatch.setenv("TAILCUT_KERNELS", "always")
 
 
 class Network:
@@ -44,10 +51,10 @@ class Network:
         weights = self.weights(outputs, self.channels[x] // group, size, size)
         return self.conv_by(x, weights, self.weights(outputs) / 9 + bias, stride, group)
 
-    def conv_by(self, x, weights, bias, stride, group, shape=None):
+    def conv_by(self, x, weights, bias, stride, group, shape=None, pads=None):
         outputs, _, size, _ = shape or weights.shape
         # The mobile networks come from TensorFlow, which pads less before than after.
-        pads = [size // 2 - (group > 1 and stride > 1)] * 2 + [size // 2] * 2
+        pads = pads or [size // 2 - (group > 1 and stride > 1)] * 2 + [size // 2] * 2
         square = {"kernel_shape": [size] * 2, "strides": [stride] * 2, "pads": pads}
         name = self.add("Conv", x, weights, bias, group=group, **square)
         self.channels[name] = outputs
@@ -98,47 +105,112 @@ def residual(net, start=lambda: "image", conv=None, relu=None, pooled=lambda x: 
     return net.add("ReduceMean", x, axes=[2, 3])
 
 
-def residual_in_int8(net, channels=4):
-    """In the form that `train --serve int8` writes."""
-    scales = {}
+class Int8:
+    """Adds layers in the form that `train --serve int8` writes."""
 
-    def dequantised(x, scale, zero):
-        name = net.add("DequantizeLinear", x, np.float32(scale), np.uint8(zero))
-        scales[name] = np.float32(scale)
+    def __init__(self, net, largest_weight):
+        self.net, self.largest_weight, self.scales = net, largest_weight, {}
+
+    def dequantised(self, x, scale, zero):
+        name = self.net.add("DequantizeLinear", x, np.float32(scale), np.uint8(zero))
+        self.scales[name] = np.float32(scale)
         return name
 
-    def rounded(x, scale, zero):
-        return dequantised(
-            net.add("QuantizeLinear", x, np.float32(scale), np.uint8(zero)), scale, zero
+    def rounded(self, x, scale, zero):
+        x = self.net.add("QuantizeLinear", x, np.float32(scale), np.uint8(zero))
+        return self.dequantised(x, scale, zero)
+
+    def centred(self, x):
+        return self.rounded(
+            x, self.net.random.uniform(0.06, 0.1), self.net.random.integers(100, 150)
         )
 
-    def start():
+    def pixels(self):
         std, mean = np.float32([[58, 57, 59], [124, 116, 104]]).reshape(2, 3, 1, 1)
-        x = net.add("Add", net.add("Mul", "image", std), mean)
-        x = net.add("QuantizeLinear", x, np.float32(1), np.uint8(0))
-        if channels == 4:
-            x = net.add("Pad", x, [0, 0, 0, 0, 0, 1, 0, 0], np.uint8(255))
-        net.channels[x := dequantised(x, 0.017, 114)] = channels
-        return x
+        x = self.net.add("Add", self.net.add("Mul", "image", std), mean)
+        return self.net.add("QuantizeLinear", x, np.float32(1), np.uint8(0))
 
-    def conv(x, outputs, size=1, stride=1, bias=0.0):
-        weights = net.weights(outputs, net.channels[x], size, size)
-        steps = np.abs(weights).max((1, 2, 3)) / 127
+    def conv(self, x, outputs, size=1, stride=1, group=1, bias=0.0, pads=None, then=None):
+        net = self.net
+        weights = net.weights(outputs, net.channels[x] // group, size, size)
+        steps = np.abs(weights).max((1, 2, 3)) / self.largest_weight
         whole = np.int8((weights.T / steps).T.round())
         weights = net.add("DequantizeLinear", whole, steps, np.zeros(outputs, np.int8), axis=0)
-        bias = np.int32(net.random.integers(-3000, 3000, outputs))
-        bias = net.add("DequantizeLinear", bias, steps * scales[x], 0 * bias, axis=0)
-        y = net.conv_by(x, weights, bias, stride, 1, whole.shape)
-        return rounded(y, net.random.uniform(0.06, 0.1), net.random.integers(100, 150))
+        bias = np.int32(net.random.integers(-3000, 3000, outputs) * self.largest_weight // 127)
+        bias = net.add("DequantizeLinear", bias, steps * self.scales[x], 0 * bias, axis=0)
+        y = net.conv_by(x, weights, bias, stride, group, whole.shape, pads)
+        return (then or self.centred)(y)
 
-    def relu(x):
+    def relu(self, x):
         """A range that starts at zero does a ReLU's work."""
-        return x if x in scales else rounded(x, net.random.uniform(0.04, 0.06), 0)
+        return x if x in self.scales else self.rounded(x, self.net.random.uniform(0.04, 0.06), 0)
+
+
+def residual_in_int8(net, channels=4, largest_weight=127):
+    int8 = Int8(net, largest_weight)
+
+    def start():
+        x = int8.pixels()
+        if channels == 4:
+            x = net.add("Pad", x, [0, 0, 0, 0, 0, 1, 0, 0], np.uint8(255))
+        net.channels[x := int8.dequantised(x, 0.017, 114)] = channels
+        return x
 
     def pooled(x):
-        return rounded(x, *(numpy_helper.to_array(it) for it in net.constants[-2:]))
+        return int8.rounded(x, *(numpy_helper.to_array(it) for it in net.constants[-2:]))
 
-    return residual(net, start, conv, relu, pooled)
+    return residual(net, start, int8.conv, int8.relu, pooled)
+
+
+def mobile_in_int8(net, largest_weight=127):
+    """Its first three layers are in floats. Few of its channel counts fill a vector."""
+    int8 = Int8(net, largest_weight)
+    x = net.add("Cast", int8.pixels(), to=onnx.TensorProto.FLOAT)
+    x = net.add("Sub", x, np.float32([124, 116, 104]).reshape(1, 3, 1, 1))
+    x = net.relu6(net.conv_by(x, net.weights(32, 3, 3, 3) / 58, net.weights(32), 2, 1))
+    x = int8.centred(net.conv(net.relu6(net.conv(x, 32, 3, group=32)), 16))
+    for wide, outputs, size, stride, pads, activation in [
+        (96, 24, 3, 2, None, int8.relu),
+        (72, 24, 5, 1, None, int8.centred),
+        (None, 24, 3, 1, [2, 0, 0, 2], int8.relu),
+        (50, 22, 5, 1, [0, 4, 4, 0], int8.centred),
+        (None, 40, 5, 2, [2, 2, 2, 2], int8.centred),
+        (512, 40, 3, 1, None, int8.centred),
+        (112, 64, 3, 2, [1, 1, 1, 1], int8.relu),
+    ]:
+        y = int8.conv(x, wide, then=activation) if wide else x
+        wide = net.channels[y]
+        y = int8.conv(int8.conv(y, wide, size, stride, wide, pads=pads, then=activation), outputs)
+        x = int8.centred(net.add("Add", y, x)) if net.channels[x] == outputs else y
+    # No pointwise convolution follows this depthwise one.
+    x = int8.conv(int8.conv(x, 64, 3, group=64), 100, 3)
+    return net.add("ReduceMean", x, axes=[2, 3])
+
+
+def gated_in_int8(net, largest_weight=127):
+    """EfficientNet's blocks and MobileNetV3's, whose activations and gates are in floats."""
+    int8 = Int8(net, largest_weight)
+
+    def swish(x, gate):
+        return net.add("Mul", x, net.add(gate, x))
+
+    x = net.add("Cast", int8.pixels(), to=onnx.TensorProto.FLOAT)
+    x = net.add("Sub", x, np.float32([124, 116, 104]).reshape(1, 3, 1, 1))
+    x = net.conv_by(x, net.weights(16, 3, 3, 3) / 58, net.weights(16), 2, 1)
+    x = net.add("Mul", x, net.add("HardSigmoid", x, alpha=1 / 6))
+    x = int8.centred(net.add("Add", net.conv(net.relu6(net.conv(x, 16, 3, group=16)), 16), x))
+    for wide, size, stride, gate in [(72, 5, 2, "Sigmoid"), (50, 3, 1, "HardSigmoid")]:
+        y = int8.centred(swish(int8.conv(x, wide), gate))
+        y = swish(int8.conv(y, wide, size, stride, wide), gate)
+        squeezed = int8.conv(int8.centred(net.add("ReduceMean", y, axes=[2, 3])), 6)
+        factors = net.add(gate, int8.conv(int8.centred(swish(squeezed, gate)), wide))
+        y = int8.conv(int8.centred(net.add("Mul", y, factors)), 24)
+        x = int8.centred(net.add("Add", y, x)) if stride == 1 else y
+    x = int8.rounded(net.add("GlobalAveragePool", int8.conv(x, 200)), 0.01, 120)
+    return int8.conv(x, 100)
+
+
+IN_INT8 = [residual_in_int8, mobile_in_int8, gated_in_int8]
 
 
 def grouped(net):
@@ -167,16 +239,37 @@ def run_directly(path, images) -> np.ndarray:
 
 
 @pytest.mark.parametrize("size", [(17, 19), (67, 53), (160, 200)])
-@pytest.mark.parametrize("build", [mobile, unexpanded, residual, residual_in_int8])
+@pytest.mark.parametrize("build", [mobile, unexpanded, residual, *IN_INT8])
 def test_the_kernels_give_the_runtimes_bits(nodes, build, size):
     path, server, fleet, images = serve(nodes, build, size)
-    with open("/proc/cpuinfo") as processor:
-        is_left_to_the_runtime = build is residual_in_int8 and "amx_tile" in processor.read()
+    flags = Path("/proc/cpuinfo").read_text()
+    has_int8_kernels = "vnni" in flags and "amx_tile" not in flags
+    is_left_to_the_runtime = build in IN_INT8 and not has_int8_kernels
     assert (ON_KERNELS in server.log.read_text()) != is_left_to_the_runtime
     with Triton(fleet, "http") as client:
         scores = client.infer(images, model="net").scores
     assert np.array_equal(scores, run_directly(path, images))
     assert len(np.unique(scores, axis=0)) == len(images)
+
+
+@pytest.mark.parametrize(
+    ("build", "largest_weight"),
+    [*((it, 64) for it in IN_INT8), (mobile_in_int8, 127)],
+)
+def test_on_avx2_the_kernels_take_only_weights_that_cannot_saturate(nodes, build, largest_weight):
+    """A server with two threads leaves everything to the runtime."""
+    net, scores = Network(45, 70), []
+    path = net.save(nodes.folder / "net.onnx", build(net, largest_weight=largest_weight))
+    nodes.run("deploy", path, "--no-known-answers")
+    images = np.float32(net.random.choice([-2, 2], [5, *net.shape]))
+    for threads in (1, 2):
+        (server := server_on(nodes, processors.AVX2, f"--inference-threads={threads}")).ready()
+        assert (ON_KERNELS in server.log.read_text()) == ((threads, largest_weight) == (1, 64))
+        with Triton(nodes.frontend(), "http") as client:
+            scores.append(client.infer(images, model="net").scores)
+        server.process.terminate()
+        server.process.wait()
+    assert np.array_equal(*scores)
 
 
 def test_sums_that_saturate_on_avx2_for_no_probe_give_the_runtimes_bits(nodes):
@@ -217,13 +310,20 @@ def test_a_head_that_hides_a_difference_from_the_probes_gets_the_right_features(
         assert np.array_equal(client.infer(images, model="net").scores, run_directly(path, images))
 
 
-@pytest.mark.parametrize("layer", [0, 7, 17, 18], ids=["first", "depthwise", "sparse", "last"])
-def test_no_answer_leaves_with_a_flipped_bit(nodes, layer):
-    path, server, fleet, images = serve(nodes, mobile, (24, 24))
+@pytest.mark.parametrize(
+    ("build", "layer"),
+    [(mobile, it) for it in (0, 7, 17, 18)]
+    + [(partial(mobile_in_int8, largest_weight=64), it) for it in (7, 8, 9)],
+    ids=["first", "depthwise", "sparse", "last", "expansion", "depthwise in int8", "projection"],
+)
+def test_no_answer_leaves_with_a_flipped_bit(nodes, build, layer):
+    path, server, fleet, images = serve(nodes, build, (24, 24))
     assert ON_KERNELS in server.log.read_text()
     filters = [it for it in onnx.load(path).graph.initializer if len(it.dims) == 4]
-    weight = numpy_helper.to_array(filters[layer])[-1, -1, 0, 0]
-    assert flip(server.process.pid, weight.tobytes(), bit=0)
+    weights = numpy_helper.to_array(filters[layer])
+    # In int8, the kernels keep four taps or channels of each output together.
+    word = weights[-1, -1, 0, 0] if build is mobile else weights.reshape(len(weights), -1)[:4, :4]
+    assert flip(server.process.pid, word.tobytes(), bit=0)
 
     def is_answered() -> bool:
         code, body = request(fleet, "/v2/models/net/infer", json_request(images[:1]))

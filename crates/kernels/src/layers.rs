@@ -15,12 +15,29 @@ pub struct Input {
     pub output: Tensor,
 }
 
-/// Makes each pixel one word: a byte for each channel, and the rest as in `blank`.
+/// Rounds the input to bytes.
 #[derive(Clone, Hash)]
 pub struct Rounding {
     /// The bits of what each channel is multiplied by, and of what is then added.
     pub channels: Vec<[u32; 2]>,
-    pub blank: u32,
+    pub then: Rounded,
+}
+
+#[derive(Clone, Hash)]
+pub enum Rounded {
+    /// Each pixel is one word. The bytes that the input has no channel for are as in `blank`.
+    Packed { blank: u32, channels: usize },
+    /// They are floats again, less the mean with these bits.
+    Centred(Vec<u32>),
+}
+
+/// Adding it rounds a small float, and leaves that whole number in the lowest bits.
+const WHOLE: f32 = (1 << 23) as f32;
+
+#[inline(always)]
+#[expect(clippy::manual_clamp, reason = "NaN must become zero")]
+fn byte_plus_whole(value: f32, [factor, offset]: [u32; 2]) -> f32 {
+    (value * f32::from_bits(factor) + f32::from_bits(offset)).max(0.0).min(255.0) + WHOLE
 }
 
 impl Input {
@@ -29,28 +46,64 @@ impl Input {
             * self.rounding.as_ref().map_or(self.output.words, |it| it.channels.len())
     }
 
-    pub unsafe fn run<V: Vector>(&self, planes: &[f32], run: &mut Run) {
-        let (planes, step) = (planes.chunks(self.output.pixels()).enumerate(), self.output.step());
+    pub unsafe fn run<V: Vector>(&self, input: &[f32], run: &mut Run) {
+        let (planes, step) = (input.chunks(self.output.pixels()).enumerate(), self.output.step());
         let output = run.words(self.output);
-        let Some(Rounding { channels, blank }) = &self.rounding else {
-            for (channel, plane) in planes {
-                output.chunks_exact_mut(step).zip(plane).for_each(|(to, &it)| to[channel] = it);
+        match &self.rounding {
+            None => unsafe { interleave::<V, _>(input, output, step, |_| |value| value) },
+            Some(Rounding { channels, then: Rounded::Centred(means) }) => unsafe {
+                interleave::<V, _>(input, output, step, |channel| {
+                    let (scaling, mean) = (channels[channel], f32::from_bits(means[channel]));
+                    move |value| byte_plus_whole(value, scaling) - WHOLE - mean
+                })
+            },
+            Some(Rounding { channels, then: Rounded::Packed { blank, .. } }) => {
+                let output: &mut [u32] = bytemuck::cast_slice_mut(output);
+                output.fill(*blank);
+                for (channel, plane) in planes {
+                    let scaling = channels[channel];
+                    let add = |(word, &value): (&mut u32, &f32)| {
+                        *word |=
+                            (byte_plus_whole(value, scaling).to_bits() & 0xff) << (8 * channel);
+                    };
+                    unsafe { V::enter(|| output.iter_mut().zip(plane).for_each(add)) }
+                }
             }
-            return;
-        };
-        /// Adding it leaves the nearest whole number in a float's lowest bits.
-        const WHOLE: f32 = (1 << 23) as f32;
-        let output: &mut [u32] = bytemuck::cast_slice_mut(output);
-        output.fill(*blank);
-        for (channel, plane) in planes {
-            let [factor, offset] = channels[channel].map(f32::from_bits);
-            let add = |(word, value): (&mut u32, &f32)| {
-                #[expect(clippy::manual_clamp, reason = "NaN must become zero")]
-                let byte = ((value * factor + offset).max(0.0).min(255.0) + WHOLE).to_bits() & 0xff;
-                *word |= byte << (8 * channel);
-            };
-            unsafe { V::enter(|| output.iter_mut().zip(plane).for_each(add)) }
         }
+    }
+}
+
+/// From planes to pixels of `step` words. `convert` gives each channel's function.
+unsafe fn interleave<V: Vector, F: Fn(f32) -> f32>(
+    planes: &[f32],
+    output: &mut [f32],
+    step: usize,
+    convert: impl Fn(usize) -> F,
+) {
+    let pixels = output.len() / step;
+    if step != 3 {
+        for (channel, plane) in planes.chunks(pixels).enumerate() {
+            let convert = convert(channel);
+            output
+                .chunks_exact_mut(step)
+                .zip(plane)
+                .for_each(|(to, &it)| to[channel] = convert(it));
+        }
+        return;
+    }
+    // The compiler makes vector code of this.
+    let [red, green, blue] = [0, 1, 2].map(|it| &planes[it * pixels..][..pixels]);
+    let (output, [of_red, of_green, of_blue]) = (output.as_chunks_mut().0, [0, 1, 2].map(convert));
+    unsafe {
+        V::enter(
+            #[inline(always)]
+            move || {
+                for (((to, &red), &green), &blue) in output.iter_mut().zip(red).zip(green).zip(blue)
+                {
+                    *to = [of_red(red), of_green(green), of_blue(blue)];
+                }
+            },
+        )
     }
 }
 
@@ -104,6 +157,19 @@ impl MaxPool {
                     most.store(to.add(output.place(y, x) + word));
                 }
             }
+        }
+    }
+}
+
+/// Of floats, in place.
+#[derive(Hash)]
+pub struct HardSwish(pub Tensor);
+
+impl HardSwish {
+    #[inline(always)]
+    pub fn run(&self, run: &mut Run) {
+        for value in run.words(self.0) {
+            *value *= (*value * (1.0 / 6.0) + 0.5).clamp(0.0, 1.0);
         }
     }
 }

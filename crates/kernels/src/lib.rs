@@ -21,6 +21,7 @@ mod weights;
 mod x86;
 
 pub use network::{Network, WorkingSpace};
+pub use planner::{Evaluate, Split};
 pub use simd::InstructionSet;
 
 #[derive(Debug, thiserror::Error)]

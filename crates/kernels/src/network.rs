@@ -11,9 +11,9 @@ use twox_hash::XxHash3_64;
 
 use crate::Failure;
 use crate::convolution::Convolution;
-use crate::layers::{Average, Input, MaxPool, Output, Pad};
+use crate::layers::{Average, HardSwish, Input, MaxPool, Output, Pad};
 use crate::product::{Arithmetic, Matrix, Nonzeros, Pixels};
-use crate::quantised::QuantisedConvolution;
+use crate::quantised::{Dense, Depthwise, Excite, Lookup, Quantise, Squeeze};
 use crate::separable::Separable;
 use crate::simd::{InstructionSet, Vector};
 use crate::tensor::Tensor;
@@ -42,7 +42,13 @@ pub(crate) enum Layer {
     Pad(Pad),
     Convolution(Convolution),
     Separable(Box<Separable>),
-    Quantised(QuantisedConvolution),
+    Quantise(Quantise),
+    Dense(Dense),
+    Lookup(Lookup),
+    Squeeze(Squeeze),
+    Excite(Excite),
+    HardSwish(HardSwish),
+    Depthwise(Depthwise),
     MaxPool(MaxPool),
     Average(Average),
 }
@@ -60,6 +66,14 @@ impl Plan {
     }
 
     unsafe fn run<V: Vector>(&self, input: &[f32], run: &mut Run) -> Option<()> {
+        macro_rules! entered {
+            ($kernel:expr) => {
+                V::enter(
+                    #[inline(always)]
+                    || $kernel,
+                )
+            };
+        }
         unsafe {
             self.input.run::<V>(input, run);
             for layer in &self.layers {
@@ -67,15 +81,15 @@ impl Plan {
                     Layer::Pad(it) => it.run(run),
                     Layer::Convolution(it) => it.run::<V>(run)?,
                     Layer::Separable(it) => it.run::<V>(run)?,
-                    Layer::Quantised(it) => it.run::<V>(run)?,
-                    Layer::MaxPool(it) => V::enter(
-                        #[inline(always)]
-                        || it.run::<V>(run),
-                    ),
-                    Layer::Average(it) => V::enter(
-                        #[inline(always)]
-                        || it.run::<V>(run),
-                    ),
+                    Layer::Dense(it) => it.run::<V>(run)?,
+                    Layer::Depthwise(it) => it.run::<V>(run)?,
+                    Layer::Lookup(it) => it.run(run),
+                    Layer::HardSwish(it) => entered!(it.run(run)),
+                    Layer::Quantise(it) => entered!(it.run::<V>(run)),
+                    Layer::Squeeze(it) => entered!(it.run::<V>(run)),
+                    Layer::Excite(it) => entered!(it.run::<V>(run)),
+                    Layer::MaxPool(it) => entered!(it.run::<V>(run)),
+                    Layer::Average(it) => entered!(it.run::<V>(run)),
                 }
             }
         }

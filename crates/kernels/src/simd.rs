@@ -13,6 +13,7 @@ pub trait Vector: Copy {
     unsafe fn load(from: *const f32) -> Self;
     unsafe fn store(self, to: *mut f32);
     unsafe fn add(self, other: Self) -> Self;
+    #[allow(dead_code, reason = "no convolution needs it")]
     unsafe fn sub(self, other: Self) -> Self;
     unsafe fn mul(self, other: Self) -> Self;
     unsafe fn div(self, other: Self) -> Self;
@@ -28,6 +29,7 @@ pub trait Vector: Copy {
     /// Those of `b` must be within [`InstructionSet::largest_weight`].
     unsafe fn add_byte_products(self, a: Self, b: Self) -> Self;
     /// Adds to each integer the products of two signed 16-bit halves of `a` and of `b`.
+    #[allow(dead_code, reason = "no convolution needs it")]
     unsafe fn add_half_products(self, a: Self, b: Self) -> Self;
     unsafe fn and(self, other: Self) -> Self;
     unsafe fn or(self, other: Self) -> Self;

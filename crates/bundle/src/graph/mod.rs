@@ -60,6 +60,7 @@ pub struct Graph {
     /// comparison or a sort does. Any operator that we do not know is taken for one.
     pub has_steps: bool,
     /// It has many convolutions, and none of the usual gates, smooth activations or norms among them.
+    /// One that rounds coarsely may have gates.
     pub is_convolutional: bool,
 }
 
@@ -93,10 +94,14 @@ impl Graph {
         let body = &nodes[..nodes.iter().rposition(is_convolution).map_or(0, |it| it + 1)];
         let rounds_coarsely =
             nodes.iter().any(is_quantised) || weights.any(|it| onnx::HALVES.contains(&it.element));
+        let is_smooth_in_floats = |node: &&Node| {
+            let is_gate = ["HardSigmoid", "HardSwish", "Sigmoid"].contains(&&*node.operator);
+            SMOOTH.contains(&&*node.operator) && !(is_gate && rounds_coarsely)
+        };
         Self {
             is_convolutional: body.iter().copied().filter(is_convolution).count()
                 >= MANY_CONVOLUTIONS
-                && !body.iter().any(|node| SMOOTH.contains(&&*node.operator)),
+                && !body.iter().any(is_smooth_in_floats),
             is_random: nodes.iter().any(draws),
             drops_out,
             seeds: seeds.into_iter().collect(),

@@ -5,6 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::operator::Operator;
 use super::{BLOCKED, Planner, Value};
 use crate::convolution::{Convolution, Filter, Limits};
+use crate::layers::HardSwish;
 use crate::network::Layer;
 use crate::product::TILE;
 use crate::separable::Separable;
@@ -17,6 +18,11 @@ const POINTWISE_GROUP: usize = 128;
 fn is_convolution(operator: &Operator, is_depthwise: bool) -> bool {
     (&*operator.node.domain, &*operator.node.operator) == (BLOCKED, "Conv")
         && is_depthwise == (operator.node.int("group") > Some(1))
+}
+
+/// It is then a layer of its own.
+fn has_hard_swish(operator: &Operator) -> bool {
+    operator.text("activation") == b"HardSwish"
 }
 
 /// With the size of its output.
@@ -32,7 +38,7 @@ fn filter(operator: &Operator, input: Tensor, reads_zeros: bool) -> Result<(Filt
     ensure!(weights.iter().all(|it| it.is_finite()));
     let limits = operator.node.attribute("activation_params").map(|it| &it.floats[..]);
     let limits = match (operator.text("activation"), limits) {
-        (b"", _) => Limits::NONE,
+        (b"", _) | (b"HardSwish", None) => Limits::NONE,
         (b"Relu", _) => Limits::new(0.0, f32::INFINITY),
         (b"Clip", Some(&[least, most])) => Limits::new(least, most),
         _ => bail!("there is no kernel for its activation"),
@@ -79,6 +85,9 @@ impl<'a> Planner<'a> {
             limits,
             output,
         }));
+        if has_hard_swish(operator) {
+            self.layers.push(Layer::HardSwish(HardSwish(output)));
+        }
         Ok(Value::of_floats(output, limits))
     }
 
@@ -91,6 +100,7 @@ impl<'a> Planner<'a> {
         let (first, expanded) = first.map_or((None, input), |it| (Some(it.0), it.1));
         let last =
             self.take_convolution_after(depthwise, false).context("no convolution follows it")?;
+        ensure!(!has_hard_swish(last), "there is no kernel for its activation");
         let (depthwise, filtered) = filter(depthwise, expanded, false)?;
         let (projection, output) = filter(last, filtered, depthwise.limits.make_zeros())?;
         ensure!(projection.window == Window::POINT);
@@ -125,6 +135,7 @@ impl<'a> Planner<'a> {
         let between = &*operator.node.outputs[0];
         self.take_reader(between, |next| {
             operator.input(3).is_none()
+                && !has_hard_swish(operator)
                 && next.input(0) == Some(between)
                 && is_convolution(next, is_depthwise)
         })

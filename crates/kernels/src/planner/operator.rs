@@ -70,7 +70,9 @@ impl Operator<'_> {
 
     /// From this input and the next.
     pub fn scale(&self, number: usize) -> Result<Scale> {
-        Ok(Scale { scale: self.list(number, 1)?[0], zero: self.list(number + 1, 1)?[0] })
+        let (scale, zero) = (self.list::<f32>(number, 1)?[0], self.list(number + 1, 1)?[0]);
+        ensure!(scale.is_normal() && scale > 0.0, "its scale is {scale}");
+        Ok(Scale { scale, zero })
     }
 
     pub fn ints(&self, name: &str) -> &[i64] {

@@ -1,10 +1,13 @@
-//! Giving a model's convolutions to our own kernels, if they reproduce the runtime's bits.
+//! Giving a model's convolutions to our own kernels, if they reproduce the runtime's bits sooner.
 
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use ort::session::{RunOptions, Session};
+use ort::value::Tensor;
+use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::answers::stripes;
 use tailcut_bundle::onnx::with_outputs;
 use tailcut_bundle::others::Element;
@@ -17,6 +20,12 @@ use crate::library;
 
 /// Of the probes that the two are compared on: noise, and stripes as wide as an image.
 const STRIPES: [usize; 2] = [0, 8];
+/// The kernels and the runtime take turns until one has been the quicker so often.
+const WINS: usize = 4;
+/// The runtime must win by more than this, since its weights have yet to be checked after a run.
+const MARGIN: f32 = 1.03;
+/// Set to `always`, it leaves out that race.
+const CHOICE: &str = "TAILCUT_KERNELS";
 
 pub struct Kernels {
     network: Network,
@@ -26,6 +35,10 @@ pub struct Kernels {
 }
 
 impl Kernels {
+    fn new(network: Network) -> Self {
+        Self { network, space: None, was_whole: None }
+    }
+
     /// With the session for the rest of the model. The error says why the runtime must do it all.
     pub fn open(bundle: &Bundle) -> Result<Split> {
         let (graph, input) = (bundle.graph(Role::Model), &bundle.manifest().input);
@@ -40,11 +53,21 @@ impl Kernels {
         let expected = probe(bundle, None, &mut whole)?;
         drop(whole);
         let optimised = Bytes::from(optimised()?);
-        let (network, head) = Network::split(optimised.clone(), input.shape[..].try_into()?, set)?;
-        let body =
-            device.open(environment, &with_outputs(optimised.into(), &[network.output_name()]))?;
-        let mut kernels = Self { network, space: None, was_whole: None };
-        kernels.compare_with(body, bundle)?;
+        let evaluate = |model: &[u8], shape: &[usize], values: Vec<f32>| {
+            let mut session = device.open(environment, model)?;
+            let given = session.run(vec![("x", Tensor::from_array((shape.to_vec(), values))?)])?;
+            Ok(given[0].try_extract_tensor::<f32>()?.1.to_vec())
+        };
+        let tailcut_kernels::Split { network, stem, head } =
+            Network::split(optimised.clone(), input.shape[..].try_into()?, set, &evaluate)?;
+        let names = Vec::from_iter(stem.iter().chain([&network]).map(Network::output_name));
+        let mut body = device.open(environment, &with_outputs(optimised.into(), &names))?;
+        stem.map_or(Ok(()), |it| Self::new(it).compare_with(&mut body, bundle))?;
+        let mut kernels = Self::new(network);
+        kernels.compare_with(&mut body, bundle)?;
+        let is_wanted = std::env::var_os(CHOICE).is_some_and(|it| it == "always");
+        ensure!(is_wanted || kernels.outrun(&mut body, bundle)?, "the runtime is quicker");
+        drop(body);
         let mut head = device.seal(environment, head)?;
         ensure!(
             probe(bundle, Some(&mut kernels), &mut head.0)? == expected,
@@ -54,7 +77,7 @@ impl Kernels {
     }
 
     /// On the convolutions' own output, since a head may give one answer for very different ones.
-    fn compare_with(&mut self, mut runtime: Session, bundle: &Bundle) -> Result<()> {
+    fn compare_with(&mut self, runtime: &mut Session, bundle: &Bundle) -> Result<()> {
         let mut last = Vec::new();
         for row in STRIPES.map(|it| stripes(bundle, Role::Model, it)) {
             let image = &bundle.tensors(Role::Model, &row)?[0];
@@ -69,6 +92,17 @@ impl Kernels {
             last = theirs.data;
         }
         Ok(())
+    }
+
+    fn outrun(&mut self, runtime: &mut Session, bundle: &Bundle) -> Result<bool> {
+        let row = stripes(bundle, Role::Model, STRIPES[0]);
+        let image = &bundle.tensors(Role::Model, &row)?[0];
+        wins_most_turns(|| {
+            let ours = cpu_time(|| self.run(image, &false.into()).map(drop))?;
+            let theirs =
+                cpu_time(|| Ok(runtime.run(vec![(image.name, value(image)?)]).map(drop)?))?;
+            Ok(ours <= theirs.mul_f32(MARGIN))
+        })
     }
 
     pub fn run(&mut self, image: &InputTensor, stop: &AtomicBool) -> Result<InputTensor<'_>> {
@@ -93,6 +127,21 @@ impl Kernels {
     pub fn forget_runs(&mut self) {
         (self.space, self.was_whole) = (None, None);
     }
+}
+
+/// Neighbours in time meet the same load, and a disturbance costs only one turn however long it is.
+fn wins_most_turns(mut turn: impl FnMut() -> Result<bool>) -> Result<bool> {
+    let mut counts = [0; 2];
+    while !counts.contains(&WINS) {
+        counts[usize::from(turn()?)] += 1;
+    }
+    Ok(counts[1] == WINS)
+}
+
+fn cpu_time(work: impl FnOnce() -> Result<()>) -> Result<Duration> {
+    let start = clock_gettime(ClockId::ThreadCPUTime);
+    work()?;
+    Ok((clock_gettime(ClockId::ThreadCPUTime) - start).try_into()?)
 }
 
 /// None where the runtime has quicker instructions than our kernels do.
@@ -133,4 +182,17 @@ fn probe(
             )
         })
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn three_disturbed_turns_do_not_decide_a_race() {
+        for is_quicker in [true, false] {
+            let mut turns = [!is_quicker; 3].into_iter().chain([is_quicker; 4]);
+            assert_eq!(wins_most_turns(|| Ok(turns.next().unwrap())).unwrap(), is_quicker);
+        }
+    }
 }
