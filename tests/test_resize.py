@@ -220,3 +220,18 @@ def test_release_0_5_refuses_a_filter_that_it_lacks(nodes, previous, tmp_path): 
     [manifest] = nodes.folder.glob("store/bundles/*/manifest.json")
     refusal = nodes.run("deploy", manifest.parent, program=previous, check=False)
     assert refusal.returncode and "has format 5" in refusal.stderr
+
+
+@pytest.mark.parametrize("resize", ["crop", "squeeze"])
+def test_a_progressive_jpeg_gives_the_very_pixels_of_its_baseline_twin(tmp_path, resize):
+    noise = np.random.default_rng(0).integers(0, 256, (83, 301, 3), np.uint8)
+    kinds = [("L", 0, 0), ("RGB", 0, 5), ("RGB", 1, 0), ("RGB", 2, 0), ("RGB", 2, 3)]
+    paths = []
+    for mode, subsampling, restarts in kinds:
+        options = {"quality": 95, "subsampling": subsampling, "restart_marker_blocks": restarts}
+        for is_progressive in (False, True):
+            paths.append(tmp_path / f"{len(paths)}.jpg")
+            photo = Image.fromarray(noise).convert(mode)
+            photo.save(paths[-1], progressive=is_progressive, **options)
+    rows = np.stack(list(read_photos(paths, (3, 64, 64), {"resize": resize})))
+    assert np.array_equal(rows[::2], rows[1::2])

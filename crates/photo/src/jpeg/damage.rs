@@ -2,7 +2,10 @@
 //! other data in place of its end is often sound codes. But those seldom make just the blocks that
 //! the image has, so each scan must end at its last block.
 
-use super::baseline::huffman::{Codes, unstuff};
+use fearless_simd::{Level, dispatch};
+
+use super::baseline::huffman::{QuickCodes, unstuff};
+use super::baseline::progressive::Coefficients;
 use super::scans::{Scan, next_marker};
 use super::units::Units;
 use super::{END, NONSENSE, PART_MISSING};
@@ -15,14 +18,25 @@ const LONGEST_PATTERN: usize = 64;
 
 /// `took_all` if a decoder has already found that the scans have no byte too many or too few.
 pub fn check(file: &[u8], scans: &[Scan], took_all: bool) -> Result<(), &'static str> {
+    if !took_all {
+        return read(file, scans, &mut Coefficients::default());
+    }
+    scans.iter().try_for_each(|scan| check_zeros(scan, &file[scan.data.clone()]))?;
+    check_end(file, scans)
+}
+
+/// Checks every code, and fills in the coefficients that are `kept`.
+pub fn read(file: &[u8], scans: &[Scan], kept: &mut Coefficients) -> Result<(), &'static str> {
     // For each component, the coefficients that each of its blocks has so far.
     let mut begun = [const { Vec::new() }; 4];
     for scan in scans {
-        match took_all {
-            true => check_zeros(scan, &file[scan.data.clone()])?,
-            false => check_scan(file, scan, begun.get_mut(scan.component).ok_or(NONSENSE)?)?,
-        }
+        let begun = scan.owners.last().and_then(|&it| begun.get_mut(it)).ok_or(NONSENSE)?;
+        dispatch!(Level::new(), _ => read_scan(file, scan, begun, kept))?;
     }
+    check_end(file, scans)
+}
+
+fn check_end(file: &[u8], scans: &[Scan]) -> Result<(), &'static str> {
     match file[scans.last().map_or(0, |scan| scan.data.end)..] {
         [_, 0xD0..=0xD7, ref rest @ ..] if !rest.starts_with(&END) => Err(TOO_LONG),
         [_, ..0xC0, ..] => Err(TOO_LONG),
@@ -30,12 +44,18 @@ pub fn check(file: &[u8], scans: &[Scan], took_all: bool) -> Result<(), &'static
     }
 }
 
-fn check_scan(file: &[u8], scan: &Scan, begun: &mut Vec<u64>) -> Result<(), &'static str> {
+#[inline(always)]
+fn read_scan(
+    file: &[u8],
+    scan: &Scan,
+    begun: &mut Vec<u64>,
+    kept: &mut Coefficients,
+) -> Result<(), &'static str> {
     let (count, has_history) = (scan.units[0] * scan.units[1], *scan.band.start() > 0);
     if has_history {
         begun.resize(count, 0);
     }
-    let codes = Vec::from_iter(scan.blocks.iter().map(|tables| tables.map(Codes::new)));
+    let codes = Vec::from_iter(scan.blocks.iter().map(|tables| tables.map(QuickCodes::new)));
     let interval = if scan.restart_interval == 0 { count } else { scan.restart_interval };
     let (mut start, mut data) = (scan.data.start, Vec::new());
     for first in (0..count).step_by(interval) {
@@ -44,7 +64,10 @@ fn check_scan(file: &[u8], scan: &Scan, begun: &mut Vec<u64>) -> Result<(), &'st
         let (mut units, mut unused) = (Units::new(scan, &codes, &data), 0);
         for unit in first..count.min(first + interval) {
             let begun = begun.get_mut(unit).filter(|_| has_history).unwrap_or(&mut unused);
-            if units.read(begun).is_none() {
+            if units
+                .read(begun, kept.of_scan(scan, unit % scan.units[0], unit / scan.units[0]))
+                .is_none()
+            {
                 return Err(if units.bytes_read() < data.len() { NONSENSE } else { PART_MISSING });
             }
         }
@@ -53,7 +76,7 @@ fn check_scan(file: &[u8], scan: &Scan, begun: &mut Vec<u64>) -> Result<(), &'st
             return Err(TOO_LONG);
         }
         let fills_a_word = stray.len() < WORD && scan.band.len() == 64 && end < file.len();
-        if !(is_padding(read, stray) || fills_a_word && units.read(&mut 0).is_none()) {
+        if !(is_padding(read, stray) || fills_a_word && units.read(&mut 0, &mut []).is_none()) {
             return Err(TOO_LONG);
         }
         check_zeros(scan, read)?;
@@ -89,6 +112,6 @@ fn check_zeros(scan: &Scan, data: &[u8]) -> Result<(), &'static str> {
     let can_be_flat = scan.blocks.iter().all(|[_, ac]| ends_block(ac));
     let is_hole = !can_be_flat
         && scan.band.len() >= FEWEST_COEFFICIENTS
-        && memchr::memmem::find(data, if scan.refines { AS_BITS } else { AS_CODES }).is_some();
+        && memchr::memmem::find(data, if scan.refines() { AS_BITS } else { AS_CODES }).is_some();
     if is_hole { Err("zeros stand in for a part of it") } else { Ok(()) }
 }

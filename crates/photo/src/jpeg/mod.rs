@@ -60,8 +60,7 @@ pub fn decode(
     let [width, height] = [header.width, header.height].map(|side| side.div_ceil(reduction));
 
     if let Some(decoder) = baseline::Decoder::new(file, &scans, header, wanted) {
-        let took_all = decoder.decode(take)?;
-        return damage::check(file, &scans, took_all).map_err(damaged);
+        return decoder.decode(take);
     }
     let pixels = if header.encoding == Encoding::ArithmeticJpeg {
         arithmetic::decode(file, header, &scans, |image| {

@@ -7,11 +7,11 @@ use super::usual_tables::USUAL_TABLES;
 use crate::file::{ARITHMETIC_FRAME, END_OF_IMAGE, START_OF_SCAN, bytes_at, jpeg_segments};
 
 const PROGRESSIVE_FRAME: u8 = 0xC2;
-const HUFFMAN_TABLES: u8 = 0xC4;
+pub const HUFFMAN_TABLES: u8 = 0xC4;
 const FIRST_RESTART: u8 = 0xD0;
 const LAST_RESTART: u8 = 0xD7;
 const START_OF_IMAGE: u8 = 0xD8;
-const RESTART_INTERVAL: u8 = 0xDD;
+pub const RESTART_INTERVAL: u8 = 0xDD;
 /// The decoder takes no more.
 const MOST_SCANS: usize = 100;
 
@@ -29,12 +29,21 @@ pub struct Scan<'a> {
     pub units: [usize; 2],
     /// The DC and the AC table of each block in a unit.
     pub blocks: Vec<[HuffmanTable<'a>; 2]>,
-    /// The place of its last component in the frame.
-    pub component: usize,
+    /// The place in the frame of each of those blocks' components.
+    pub owners: Vec<usize>,
     /// The coefficients that it has.
     pub band: RangeInclusive<u8>,
-    /// It adds a bit to coefficients that an earlier scan began.
-    pub refines: bool,
+    /// How many of their low bits were missing before it, or 0 if it begins them, and how many are after it.
+    pub bits: [u8; 2],
+    /// Its header or an earlier table has a field out of range or bytes to spare, which we overlooked.
+    pub is_odd: bool,
+}
+
+impl Scan<'_> {
+    /// Whether it adds a bit to coefficients that an earlier scan began.
+    pub fn refines(&self) -> bool {
+        self.bits[0] != 0
+    }
 }
 
 /// The scans up to the one that completes the image, whatever follows that. `None` if the file ends
@@ -86,12 +95,14 @@ struct Coding<'a> {
     /// Four for DC, and four for AC.
     tables: [[HuffmanTable<'a>; 4]; 2],
     restart_interval: usize,
+    is_odd: bool,
 }
 
 impl<'a> Coding<'a> {
     fn read(&mut self, marker: u8, mut segment: &'a [u8]) -> Option<()> {
         if marker == RESTART_INTERVAL {
             self.restart_interval = number_at(segment, 0)?;
+            self.is_odd |= segment.len() > 2;
         }
         while marker == HUFFMAN_TABLES
             && let Some([name, counts @ ..]) = bytes_at::<17>(segment, 0)
@@ -99,6 +110,8 @@ impl<'a> Coding<'a> {
             let length = counts.len() + counts.map(usize::from).iter().sum::<usize>();
             let table = &mut self.tables[usize::from(name >> 4 & 1)][usize::from(name & 3)];
             (*table, segment) = segment[1..].split_at_checked(length)?;
+            let is_too_wide = name < 16 && table[16..].iter().any(|&size| size > 15);
+            self.is_odd |= name & !0x13 != 0 || is_too_wide || (1..17).contains(&segment.len());
         }
         Some(())
     }
@@ -141,10 +154,11 @@ impl<'a> Frame<'a> {
         let band = first..=last.min(63);
 
         let (mut blocks, mut units_in_a_full_one) = (Vec::new(), [1, 1]);
-        let (mut others, mut index) = (Vec::from_iter(0..self.components.len()), 0);
+        let (mut others, mut owners) = (Vec::from_iter(0..self.components.len()), Vec::new());
         for &[name, tables] in members.as_chunks().0 {
             // Some encoders give every component the same name.
-            index = others.remove(others.iter().position(|&it| self.components[it][0] == name)?);
+            let index =
+                others.remove(others.iter().position(|&it| self.components[it][0] == name)?);
             if bits & 15 == 0 {
                 self.unfinished[index] &= !band.clone().map(|it| 1 << it).sum::<u64>();
             }
@@ -156,6 +170,7 @@ impl<'a> Frame<'a> {
             let [dc, ac] = [tables >> 4 & 3, tables & 3].map(usize::from);
             let tables = [coding.tables[0][dc], coding.tables[1][ac]];
             blocks.extend(std::iter::repeat_n(tables, sampling[0] * sampling[1]));
+            owners.resize(blocks.len(), index);
         }
         let units = [0, 1].map(|axis| {
             (self.size[axis] * units_in_a_full_one[axis]).div_ceil(8 * self.densest[axis])
@@ -181,9 +196,12 @@ impl<'a> Frame<'a> {
             last_interval,
             units,
             blocks,
-            component: index,
+            owners,
             band,
-            refines: bits >> 4 != 0,
+            bits: [bits >> 4, bits & 15],
+            is_odd: coding.is_odd
+                || rest.len() != 3
+                || members.chunks(2).any(|it| it[1] & !0x33 != 0),
         })
     }
 }

@@ -1,5 +1,6 @@
-//! What a baseline JPEG's header says of its components.
+//! What a JPEG's header says of its components.
 
+use super::progressive;
 use crate::file::jpeg_segments;
 use crate::jpeg::scans::{Scan, density};
 
@@ -13,12 +14,13 @@ pub struct Component {
     pub quantisers: [i32; 64],
 }
 
-/// `None` unless this scan has all of them, the file is grey or YCbCr, and halves its colour at most.
-pub fn components(file: &[u8], scan: &Scan) -> Option<Vec<Component>> {
+/// `None` unless one scan has all of them or the scans are an orderly progression, the file is grey or
+/// YCbCr, and it halves its colour at most.
+pub fn components(file: &[u8], scans: &[Scan], is_progressive: bool) -> Option<Vec<Component>> {
     let (mut frame, mut quantisers) = (None, [None; 4]);
     for (marker, segment) in jpeg_segments(file) {
         match marker {
-            0xC0 | 0xC1 if frame.is_none() => frame = Some(segment),
+            0xC0..=0xC2 if frame.is_none() => frame = Some(segment),
             0 | 0xC0..=0xC3 | 0xC5..=0xCF => return None,
             QUANTISERS => read_quantisers(segment, &mut quantisers)?,
             ADOBE if segment.get(11) != Some(&1) => return None,
@@ -27,15 +29,22 @@ pub fn components(file: &[u8], scan: &Scan) -> Option<Vec<Component>> {
     }
     let &[8, _, _, _, _, count @ (1 | 3), ref rest @ ..] = frame? else { return None };
     let listed = rest.as_chunks::<3>().0.get(..count.into())?;
-    // A scan's header ends with a name and tables for each component, and three bytes more.
-    let members = &file[..scan.data.start - 3][scan.data.start - 3 - 2 * listed.len()..];
     let densest = density(&listed[0]);
+    let is_whole = |scan: &Scan| {
+        // A scan's header ends with a name and tables for each component, and three bytes more.
+        let members = &file[..scan.data.start - 3][scan.data.start - 3 - 2 * listed.len()..];
+        file[..scan.data.start].ends_with(&[0, 63, 0])
+            && members.iter().copied().step_by(2).eq(1..=count)
+            && scan.blocks.len() == densest[0] * densest[1] + listed.len() - 1
+    };
     let is_usual = listed.iter().map(|it| it[0]).eq(1..=count)
-        && file[..scan.data.start].ends_with(&[0, 63, 0])
-        && members.iter().copied().step_by(2).eq(1..=count)
         && matches!((count, densest), (1, [1, 1]) | (3, [1 | 2, 1 | 2]))
         && listed[1..].iter().all(|it| density(it) == [1, 1])
-        && scan.blocks.len() == densest[0] * densest[1] + listed.len() - 1;
+        && match scans {
+            _ if is_progressive => progressive::is_orderly(file, scans),
+            [scan] => is_whole(scan),
+            _ => false,
+        };
     let component = |it: &[u8; 3]| {
         Some(Component {
             density: density(it),

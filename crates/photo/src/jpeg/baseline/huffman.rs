@@ -5,6 +5,7 @@ use crate::jpeg::scans::HuffmanTable;
 const LONGEST_CODE: u32 = 16;
 /// What the end of a block advances by. No run of zeros gets this far.
 const END_OF_BLOCK: u8 = 128;
+const QUICK_BITS: u32 = 9;
 const LAST: usize = 63;
 /// A lookup may take this many bits beyond those that it went by.
 const MOST_BEYOND: u32 = 7;
@@ -45,7 +46,27 @@ pub struct Table<'a, const SIZE: usize> {
     codes: Codes<'a>,
 }
 
-pub struct Codes<'a> {
+/// For a progressive scan, whose codes are read one at a time.
+pub struct QuickCodes<'a> {
+    /// By the next bits: a symbol and its code's length, which is 0 if it has more.
+    short: [(u8, u8); 1 << QUICK_BITS],
+    codes: Codes<'a>,
+}
+
+impl<'a> QuickCodes<'a> {
+    /// `None` if it was never defined, or has more codes of some length than there are.
+    pub fn new(table: HuffmanTable<'a>) -> Option<Self> {
+        let mut short = [(0, 0); _];
+        let codes = Codes::listing(table, |(code, length, symbol)| {
+            if let Some(spare) = QUICK_BITS.checked_sub(length) {
+                short[(code << spare) as usize..][..1 << spare].fill((symbol, length as u8));
+            }
+        })?;
+        Some(Self { short, codes })
+    }
+}
+
+struct Codes<'a> {
     /// For each length, the first code that is longer, in the high bits of 16.
     limits: [u32; LONGEST_CODE as usize],
     /// For each length, what a code is ahead of its symbol's place.
@@ -54,11 +75,6 @@ pub struct Codes<'a> {
 }
 
 impl<'a> Codes<'a> {
-    /// `None` if it was never defined, or has more codes of some length than there are.
-    pub fn new(table: HuffmanTable<'a>) -> Option<Self> {
-        Self::listing(table, |_| ())
-    }
-
     /// Gives `list` each code, its length and its symbol, shortest first.
     fn listing(table: HuffmanTable<'a>, mut list: impl FnMut((u32, u32, u8))) -> Option<Self> {
         let (counts, symbols) = table.split_at_checked(LONGEST_CODE as usize)?;
@@ -183,16 +199,28 @@ impl Bits {
         self.fetched - self.held as usize / 8
     }
 
-    #[inline]
-    pub fn symbol(&mut self, data: &[u8], codes: &Codes) -> Option<u8> {
+    #[inline(always)]
+    pub fn symbol(&mut self, data: &[u8], codes: &QuickCodes) -> Option<u8> {
         self.refill(data);
-        codes.find(self.window).inspect(|it| self.skip(it.1)).map(|it| it.0)
+        let (symbol, length) = match codes.short[(self.window >> (u64::BITS - QUICK_BITS)) as usize]
+        {
+            (_, 0) => codes.codes.find(self.window)?,
+            (symbol, length) => (symbol, length.into()),
+        };
+        self.skip(length);
+        Some(symbol)
     }
 
     /// The next bits, up to 32 of them.
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self, data: &[u8], length: u32) -> u32 {
         self.refill(data);
+        self.held_number(length)
+    }
+
+    /// The same if the window is known to hold them.
+    #[inline(always)]
+    pub fn held_number(&mut self, length: u32) -> u32 {
         let number = self.window >> 1 >> (u64::BITS - 1 - length);
         self.skip(length);
         number as u32
@@ -268,7 +296,7 @@ impl Bits {
     }
 
     #[inline(always)]
-    fn refill(&mut self, data: &[u8]) {
+    pub fn refill(&mut self, data: &[u8]) {
         let next = match data.get(self.fetched..self.fetched + 8) {
             Some(bytes) => u64::from_be_bytes(bytes.try_into().expect("they are eight")),
             None => last_bytes(data, self.fetched),

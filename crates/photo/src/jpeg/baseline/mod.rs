@@ -1,12 +1,14 @@
-//! Decodes the one kind of JPEG that cameras and most programs write, in full or at a quarter or an
-//! eighth of its size. Every code is read, so that damage shows, but only the wanted part gets pixels.
+//! Decodes the JPEGs that cameras and most programs write, baseline or progressive, in full or at a
+//! quarter or an eighth of their size. Every code is read, so that damage shows, but only the wanted
+//! part gets pixels.
 //!
 //! Stored bundles' answers depend on these pixels, so they must never change. They are libjpeg's,
-//! but for a photo that is reduced under a recipe.
+//! but for a baseline photo that is reduced under a recipe.
 
 mod colour;
 mod frame;
 pub mod huffman;
+pub mod progressive;
 mod transform;
 
 use std::mem;
@@ -17,10 +19,11 @@ use fearless_simd::{Level, dispatch};
 use image::DynamicImage;
 
 use self::huffman::{AcTable, Bits, DcTable};
+use self::progressive::Coefficients;
 use self::transform::{Basis, Blocks, LANES};
 use super::scans::{Scan, next_marker};
-use super::{HEADERS_DISAGREE, NONSENSE, PART_MISSING, Wanted};
-use crate::file::Header;
+use super::{HEADERS_DISAGREE, NONSENSE, PART_MISSING, Wanted, damage};
+use crate::file::{Encoding, Header};
 use crate::{PhotoError, damaged, image_of};
 
 /// Before each row of a plane, with room for a copy of its first sample.
@@ -32,8 +35,11 @@ const STRIP_PIXELS: usize = 1 << 20;
 
 pub struct Decoder<'a> {
     file: &'a [u8],
-    scan: &'a Scan<'a>,
-    components: Vec<Component<'a>>,
+    scans: &'a [Scan<'a>],
+    is_progressive: bool,
+    components: Vec<Component>,
+    /// Each component's, in a baseline scan.
+    tables: Vec<Rc<(Box<DcTable<'a>>, Box<AcTable<'a>>)>>,
     /// The pixels that come out, across and down: of the image, of one unit, and those that are wanted.
     size: [usize; 2],
     unit: [usize; 2],
@@ -47,9 +53,8 @@ pub struct Decoder<'a> {
     level: Level,
 }
 
-struct Component<'a> {
+struct Component {
     frame: frame::Component,
-    tables: Rc<(Box<DcTable<'a>>, Box<AcTable<'a>>)>,
     /// The first coefficient of its latest block.
     dc: i16,
     /// Those of [`LANES`] units, row by row.
@@ -65,35 +70,36 @@ struct Component<'a> {
 impl<'a> Decoder<'a> {
     /// `None` for a JPEG of any other kind.
     pub fn new(file: &'a [u8], scans: &'a [Scan], header: Header, wanted: &Wanted) -> Option<Self> {
-        let [scan] = scans else { return None };
-        let listed = frame::components(file, scan)?;
+        let is_progressive = header.encoding == Encoding::ProgressiveJpeg;
+        let (listed, scan) = (frame::components(file, scans, is_progressive)?, scans.first()?);
         let size = [header.width, header.height].map(|it| it.div_ceil(wanted.reduction) as usize);
         let (side, densest) = (8 / wanted.reduction as usize, listed[0].density);
         let unit = densest.map(|blocks| blocks * side);
 
-        let (mut components, mut block) = (Vec::<Component>::new(), 0);
+        let (mut components, mut tables, mut block) = (Vec::new(), Vec::new(), 0);
         for frame in listed {
             let [across, down] = frame.density;
             let covered = [unit[0] / across, unit[1] / down];
             // A block that covers more pixels gets more samples, which libjpeg allows only in a square.
             let bases = covered.map(|pixels| match side {
                 8 => Basis::of(8),
-                _ if wanted.is_sharp => Basis::sharp(pixels),
+                _ if wanted.is_sharp && !is_progressive => Basis::sharp(pixels),
                 _ if covered[0] == covered[1] => Basis::of(pixels),
                 1 => Basis::flat(pixels),
                 _ => Basis::of(side),
             });
-            let [dc, ac] = scan.blocks[block];
-            dc.iter().skip(16).all(|&size| size < 16).then_some(())?;
-            let tables = match components.last() {
-                Some(last) if scan.blocks[block - 1] == [dc, ac] => last.tables.clone(),
-                _ => Rc::new((DcTable::new(dc, false)?, AcTable::new(ac, true)?)),
-            };
+            if !is_progressive {
+                let [dc, ac] = scan.blocks[block];
+                dc.iter().skip(16).all(|&size| size < 16).then_some(())?;
+                tables.push(match tables.last() {
+                    Some(last) if scan.blocks[block - 1] == [dc, ac] => Rc::clone(last),
+                    _ => Rc::new((DcTable::new(dc, false)?, AcTable::new(ac, true)?)),
+                });
+            }
             block += across * down;
-            let stride = MARGIN + (scan.units[0] + LANES) * across * bases[0].samples;
+            let stride = MARGIN + (size[0].div_ceil(unit[0]) + LANES) * across * bases[0].samples;
             components.push(Component {
                 frame,
-                tables,
                 dc: 0,
                 blocks: vec![Blocks::EMPTY; across * down],
                 bases,
@@ -110,8 +116,10 @@ impl<'a> Decoder<'a> {
         let level = Level::new();
         (size[0] >= LEAST_WIDTH).then_some(Self {
             file,
-            scan,
+            scans,
+            is_progressive,
             components,
+            tables,
             size,
             unit,
             wanted,
@@ -124,9 +132,10 @@ impl<'a> Decoder<'a> {
         })
     }
 
-    /// Whether the pixels took all of the scan's bytes.
-    pub fn decode(mut self, mut take: impl FnMut(u32, DynamicImage)) -> Result<bool, PhotoError> {
-        let ([across, down], [width, height]) = (self.scan.units, self.size);
+    /// It fails if the file is damaged, which may show only after the last strip.
+    pub fn decode(mut self, mut take: impl FnMut(u32, DynamicImage)) -> Result<(), PhotoError> {
+        let ([across, down], [width, height]) =
+            ([0, 1].map(|axis| self.size[axis].div_ceil(self.unit[axis])), self.size);
         let (channels, mut pixels) = (self.components.len(), Vec::new());
         let mut took_all = true;
         // A pixel's colour may come in part from the units around it.
@@ -134,13 +143,25 @@ impl<'a> Decoder<'a> {
             let (wanted, unit) = (&self.wanted[axis], self.unit[axis]);
             wanted.start.saturating_sub(2) / unit..(wanted.end + 2).div_ceil(unit)
         });
+        let mut kept = Coefficients::default();
+        if self.is_progressive {
+            let frames = self.components.iter().map(|it| &it.frame);
+            kept = Coefficients::new(
+                frames,
+                [columns.start..columns.end.min(across), rows.start..rows.end.min(down)],
+            );
+            damage::read(self.file, self.scans, &mut kept).map_err(damaged)?;
+        }
         let mut lines = self.wanted[1].clone();
         for row in 0..down {
             let mut column = 0;
             while column < across {
                 let end = if column < columns.start { columns.start } else { across };
                 let count = LANES.min(end - column);
-                self.read_units(count, &mut took_all)?;
+                match self.is_progressive {
+                    true => self.load_units(&mut kept, column..column + count, row),
+                    false => self.read_units(count, &mut took_all)?,
+                }
                 if columns.contains(&column) && rows.contains(&row) {
                     self.transform(column, row);
                 }
@@ -162,7 +183,28 @@ impl<'a> Decoder<'a> {
                 }
             }
         }
-        Ok(took_all && self.bits.bytes_read() == self.data.len())
+        if self.is_progressive {
+            return Ok(());
+        }
+        let took_all = took_all && self.bits.bytes_read() == self.data.len();
+        damage::check(self.file, self.scans, took_all).map_err(damaged)
+    }
+
+    /// Puts those of these units that were kept in their lanes.
+    fn load_units(&mut self, kept: &mut Coefficients, columns: Range<usize>, row: usize) {
+        for (unit, column) in columns.enumerate() {
+            let mut sources = kept.of_unit(column, row).iter();
+            for Component { frame, blocks, .. } in &mut self.components {
+                let [across, down] = frame.density;
+                let places = (0..down).flat_map(|row| {
+                    (row * LANES + unit) * across..(row * LANES + unit + 1) * across
+                });
+                for (place, source) in places.zip(&mut sources) {
+                    let lanes = blocks[place / LANES].0.iter_mut();
+                    lanes.zip(source).for_each(|(lanes, &value)| lanes[place % LANES] = value);
+                }
+            }
+        }
     }
 
     fn read_units(&mut self, count: usize, took_all: &mut bool) -> Result<(), PhotoError> {
@@ -191,7 +233,9 @@ impl<'a> Decoder<'a> {
         // A copy can stay in registers.
         let (mut bits, data) = (self.bits, &self.data[..]);
         for unit in lanes {
-            for Component { frame, tables, dc, blocks, .. } in &mut self.components {
+            for (Component { frame, dc, blocks, .. }, tables) in
+                self.components.iter_mut().zip(&self.tables)
+            {
                 let [across, down] = frame.density;
                 for row in 0..down {
                     for place in (row * LANES + unit) * across..(row * LANES + unit + 1) * across {
@@ -208,7 +252,7 @@ impl<'a> Decoder<'a> {
     }
 
     fn begin_interval(&mut self) -> Option<()> {
-        let Scan { data, last_interval, restart_interval, units, .. } = self.scan;
+        let Scan { data, last_interval, restart_interval, units, .. } = &self.scans[0];
         let start = if self.interval.end == 0 { data.start } else { self.interval.end + 2 };
         let end =
             if start == last_interval.0 { data.end } else { next_marker(self.file, start)?.0 };
@@ -257,7 +301,7 @@ impl<'a> Decoder<'a> {
     }
 }
 
-impl Component<'_> {
+impl Component {
     /// A sample for each of these pixels, in an image of `size`.
     #[inline(always)]
     fn line<'a>(
