@@ -233,6 +233,24 @@ def test_a_webp_that_runs_past_its_end_is_refused_as_pillow_refuses_it(fleet):
     assert refusals
 
 
+@pytest.mark.parametrize(("greens", "expected"), [((9, 200), 200), ((9, 9), 400), ((200, 9), 400)])
+def test_a_lossless_webp_is_refused_if_decoders_differ_on_a_code(fleet, greens, expected):
+    def only(symbol: int) -> list[tuple[int, int]]:
+        return [(1, 1), (0, 1), (1, 1), (symbol, 8)]
+
+    # Each field is a value and its bits. The odd code is in the second group, after two images.
+    size, predictors = [(0x2F, 8), (3, 14), (3, 14), (0, 4)], [(1, 3), (0, 3), (0, 1), *only(0) * 5]
+    groups = [(0, 2), (1, 1), (0, 3), (0, 1), *only(1), *only(0) * 4, *only(0) * 5]
+    second = [(7, 3), (greens[0], 8), (greens[1], 8), *only(0) * 4]
+    fields = [*size, *predictors, *groups, *second, (0x5A5A, 16)]
+    bits = "".join(format(value, f"0{width}b") for value, width in reversed(fields))
+    data = int(bits, 2).to_bytes(len(bits) // 16 * 2 + 2, "little")
+    chunk = b"WEBPVP8L" + len(data).to_bytes(4, "little") + data
+    file = b"RIFF" + len(chunk).to_bytes(4, "little") + chunk
+    status, body = request(fleet, "/classify?timeout=60000000", file)
+    assert status == expected and (status == 200 or "read differently" in body["error"]), body
+
+
 def test_a_png_may_have_unknown_chunks_and_trailing_bytes_and_apples_own_format_is_named(fleet):
     route, clean = "/classify?timeout=60000000", saved("PNG")
     assert request(fleet, route, png_ending_with(b"iDOT", bytes(28)) + b"trailer")[0] == 200

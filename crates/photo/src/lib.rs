@@ -14,6 +14,7 @@ mod margins;
 mod meter;
 mod orientation;
 mod partitions;
+mod prefix_codes;
 
 use std::io;
 use std::ops::Range;
@@ -367,7 +368,12 @@ impl<'a> Photo<'a> {
         {
             return Err(damaged(CUT_OFF));
         }
-        decode(partitions::with_zero_as_padding(self.file).as_deref().unwrap_or(self.file))
+        let image =
+            decode(partitions::with_zero_as_padding(self.file).as_deref().unwrap_or(self.file))?;
+        prefix_codes::are_plain(self.file).then_some(image).ok_or(PhotoError::Unsupported(
+            "this lossless WebP has a code that programs read differently, so it may be damaged; \
+             save it again",
+        ))
     }
 
     fn decode_as(
