@@ -13,6 +13,7 @@ from PIL import Image, ImageOps
 from clients import request
 from fleets import DEMO_BUNDLE
 from tailcut.train import Unusable
+from tailcut.train.executable import read_photos
 from test_heif import SIDE, for_new_and_stored_bundles, heic, heif_enc, prepared  # noqa: F401
 from test_pixels import picture, saved
 
@@ -284,3 +285,32 @@ def test_a_heic_with_text_in_its_stream_is_refused_whatever_was_in_memory(heic, 
     places = range(1000, len(file) // 2, len(file) // 300)
     files = [file[:at] + b"no picture here " * 32 + file[at + 512 :] for at in places]
     assert sum(row is not None for row in prepared(tmp_path, [file, *files], colours)) == 1
+
+
+@pytest.mark.parametrize("kind", ["HEIC", "AVIF"])
+def test_damage_counts_only_in_the_tiles_that_a_crop_keeps(heic, tmp_path, kind):  # noqa: F811
+    noise = np.random.default_rng(0).integers(0, 256, (7, 128, 128, 3), np.uint8)
+    tiles = [
+        coded(heic(it) if kind == "HEIC" else saved(kind, it)) for it in map(Image.fromarray, noise)
+    ]
+    size, turn = box(b"ispe", struct.pack(">II", 896, 128)), box(b"irot", b"\1", False)
+    # The photo is the second to the fourth tile, so the middle of it is the third.
+    crop = box(b"clap", struct.pack(">8i", 384, 1, 128, 1, -128, 1, 0, 1), False)
+    grid = (b"grid", [size, crop, turn], struct.pack(">2x2B2H", 0, 6, 896, 128))
+    file = container([grid, *tiles], [(b"dimg", 1, range(2, 9))])
+    files = [file, *(file.replace(tiles[it][2][-999:], b"\xaa" * 999) for it in (1, 3, 2))]
+    files.append(container([(tiles[2][0], [*tiles[2][1], turn], tiles[2][2])]))
+    paths = [tmp_path / str(number) for number in range(len(files))]
+    for path, content in zip(paths, files, strict=True):
+        path.write_bytes(content)
+    fit = {"resize": "crop", "heif_colours": "planes"}
+    whole, before, after, within, alone = read_photos(paths, (3, 56, 56), fit)
+    assert within is None and whole is not None
+    assert np.array_equal(whole, alone) and np.array_equal(whole, before)
+    assert np.array_equal(whole, after)
+
+
+def test_an_avif_with_text_after_its_frame_is_refused(tmp_path):
+    kind, properties, data = coded(saved("AVIF", SCENE))
+    files = [container([(kind, properties, it)]) for it in (data, data + b"more text here" * 9)]
+    assert [row is None for row in prepared(tmp_path, files)] == [False, True]

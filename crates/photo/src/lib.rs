@@ -17,13 +17,12 @@ mod partitions;
 mod prefix_codes;
 
 use std::io;
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use image::{DynamicImage, ImageFormat, ImageReader, Limits, RgbImage, imageops};
 use tailcut_bundle::Bundle;
-use tailcut_bundle::manifest::InputSpec;
+use tailcut_bundle::manifest::{HeifColours, InputSpec};
 
 use self::animation::Frame;
 pub use self::apart::{DecoderArgs, run_decoder};
@@ -184,6 +183,7 @@ impl<'a> Photo<'a> {
             Encoding::Gif => [8.0, 0.0, 4.0],
             Encoding::WebP => [60.0, 0.0, 8.0],
             Encoding::LosslessWebP => [10.0, 0.0, 5.0],
+            Encoding::Heic if self.spec.heif_colours == HeifColours::Planes => [130.0, 0.0, 18.0],
             Encoding::Heic => [220.0, 0.0, 34.0],
             Encoding::Avif => [150.0, 0.0, 24.0],
         };
@@ -300,11 +300,7 @@ impl<'a> Photo<'a> {
         let allowance = Allowance::of(self.decoding_memory() + spare);
         let image = match self.header.encoding {
             Encoding::Jpeg | Encoding::ProgressiveJpeg | Encoding::ArithmeticJpeg => {
-                let both =
-                    |a: Range<usize>, b: Range<usize>| a.start.min(b.start)..a.end.max(b.end);
-                let part =
-                    fits.iter().map(Fit::part).reduce(|[a, b], [c, d]| [both(a, c), both(b, d)]);
-                let part = part.expect("there is one");
+                let part = Fit::part_of_all(fits);
                 let wanted =
                     jpeg::Wanted { reduction: self.reduction(), is_sharp: self.is_sharp(), part };
                 let take = |top, strip| Fit::take_all(fits, top, strip);

@@ -151,6 +151,13 @@ impl<'a> Fit<'a> {
         part.map(|it| it.start as usize..it.end as usize)
     }
 
+    /// The columns and rows that hold what any of them reads.
+    pub fn part_of_all(fits: &[Self]) -> [Range<usize>; 2] {
+        let both = |a: Range<usize>, b: Range<usize>| a.start.min(b.start)..a.end.max(b.end);
+        let part = fits.iter().map(Self::part).reduce(|[a, b], [c, d]| [both(a, c), both(b, d)]);
+        part.expect("there is one")
+    }
+
     /// A row for each, from the whole photo.
     pub fn apply_all(mut fits: Vec<Self>, image: DynamicImage) -> Vec<Bytes> {
         Self::take_all(&mut fits, 0, image);

@@ -1,10 +1,14 @@
 //! Decodes one AV1 image with libaom, which checks that a stream ends where its last block does.
+//!
+//! A recent dav1d checks that too, and goes first if it is installed. libaom judges whatever it declines,
+//! so no photo is refused for its being there.
 #![expect(unsafe_code, reason = "it calls a C library")]
 
 use std::ffi::{CStr, c_char, c_int, c_long, c_uint, c_void};
 use std::io::ErrorKind;
 use std::ptr::{null, null_mut};
 
+use super::dav1d;
 use super::planes::{Colours, Plane, Planes, Sampling};
 use crate::{PhotoError, damaged};
 
@@ -39,6 +43,7 @@ struct Image {
 }
 
 pub struct Decoder {
+    quicker: Option<dav1d::Decoder>,
     interface: unsafe extern "C" fn() -> Object,
     start: unsafe extern "C" fn(*mut Context, Object, Object, c_long, c_int) -> c_int,
     decode: unsafe extern "C" fn(*mut Context, *const u8, usize, *mut c_void) -> c_int,
@@ -53,6 +58,7 @@ impl Decoder {
         unsafe {
             let library = Box::leak(Box::new(libloading::Library::new("libaom.so.3")?));
             Ok(Self {
+                quicker: dav1d::Decoder::load(),
                 interface: *library.get("aom_codec_av1_dx")?,
                 start: *library.get("aom_codec_dec_init_ver")?,
                 decode: *library.get("aom_codec_decode")?,
@@ -64,6 +70,9 @@ impl Decoder {
     }
 
     pub fn planes(&self, stream: &[u8]) -> Result<Planes, PhotoError> {
+        if let Some(planes) = self.quicker.as_ref().and_then(|it| it.planes(stream)) {
+            return Ok(planes);
+        }
         let context = &mut Context::default();
         // SAFETY: the context is this thread's alone, and its image lasts until it ends.
         unsafe {

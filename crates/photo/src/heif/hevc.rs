@@ -1,40 +1,26 @@
 //! Decodes HEVC images with libde265, and checks that each stream ends where its last block does.
 //!
-//! libde265 paints over a stream that does not, with a warning that libheif throws away. So we have it
-//! read each stream once more, for the warning, and again with another end, which must show.
+//! libde265 paints over a stream that does not, with a warning if the picture is too short for it. It
+//! does not say how much it has read, so we have it read each stream again with another end, which must
+//! show (journal 3540).
 #![expect(unsafe_code, reason = "it calls a C library")]
 
-use std::collections::HashMap;
 use std::ffi::{c_int, c_void};
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ptr::null_mut;
-use std::thread;
 
-use super::THREADS;
 use super::planes::{Colours, Plane, Planes, Sampling};
 use crate::{PhotoError, damaged};
 
 const CTB_OUTSIDE_IMAGE_AREA: c_int = 1004;
 const EOSS_BIT_NOT_SET: c_int = 1017;
-const DISABLE_DEBLOCKING: c_int = 7;
-const DISABLE_SAO: c_int = 8;
+/// The switches that leave out deblocking and sample offsets.
+const UNFILTERED: &[c_int] = &[7, 8];
 /// More bytes than an encoder writes to close a stream.
 const END_BYTES: usize = 32;
-const UNSPECIFIED: u16 = 2;
+pub const UNSPECIFIED: u16 = 2;
 
 type Context = *mut c_void;
 type Picture = *const c_void;
-
-/// What libde265 makes of one image.
-#[derive(Default, PartialEq)]
-pub struct Reading {
-    pub is_damaged: bool,
-    /// Unless it describes its colours, this may be only the standard's default.
-    pub has_limited_range: bool,
-    pub describes_colours: bool,
-    /// Of its pixels.
-    hash: u64,
-}
 
 pub struct Decoder {
     new: unsafe extern "C" fn() -> Context,
@@ -84,57 +70,35 @@ impl Decoder {
         }
     }
 
-    pub fn check_all(&self, images: &[(u64, Vec<&[u8]>)]) -> HashMap<u64, Reading> {
-        let check = |(id, units): &(u64, Vec<_>)| (*id, self.check(units));
-        // What follows a picture's early end is left as it was allocated, and must compare as equal.
-        fill_new_memory(true);
-        let readings = thread::scope(|scope| {
-            let shares = images.chunks(images.len().div_ceil(THREADS).max(1));
-            let checks = shares.map(|it| scope.spawn(move || Vec::from_iter(it.iter().map(check))));
-            let checks = Vec::from_iter(checks).into_iter();
-            checks.flat_map(|check| check.join().expect("it had memory")).collect()
-        });
-        fill_new_memory(false);
-        readings
+    /// Its picture, unless it is damaged. Call this only within [`with_filled_memory`].
+    pub fn planes(&self, units: &[&[u8]]) -> Result<Planes, PhotoError> {
+        self.checked(units, &[])?.ok_or_else(|| damaged("its data does not make a picture"))
     }
 
-    fn check(&self, units: &[&[u8]]) -> Reading {
-        let mut reading = self.read(units);
+    /// Fails as [`Self::planes`] does for damage, with less work. It gives the colours that it describes.
+    pub fn check(&self, units: &[&[u8]]) -> Result<Option<Colours>, PhotoError> {
+        Ok(self.checked(units, UNFILTERED)?.map(|it| it.colours))
+    }
+
+    fn checked(&self, units: &[&[u8]], switches: &[c_int]) -> Result<Option<Planes>, PhotoError> {
+        match self.run(units, switches) {
+            (false, planes) if !self.leaves_end_unread(units) => Ok(planes),
+            _ => Err(damaged("its data does not end where its picture does")),
+        }
+    }
+
+    fn leaves_end_unread(&self, units: &[&[u8]]) -> bool {
         // The units of the first 32 types are slices, and one may be padded with zeros and threes.
         let last = units.iter().rposition(|unit| unit.first().is_some_and(|it| it >> 1 < 32));
-        if let Some(last) = last.filter(|_| !reading.is_damaged)
-            && let Some(end) = units[last].iter().rposition(|byte| ![0, 3].contains(byte))
-            && end > 4 * END_BYTES
-        {
-            let (mut slice, mut altered) = (units[last].to_vec(), units.to_vec());
-            slice[end - END_BYTES..end].iter_mut().for_each(|byte| *byte = !*byte | 4);
-            altered[last] = &slice;
-            reading.is_damaged = self.read(&altered) == reading;
-        }
-        reading
-    }
-
-    fn read(&self, units: &[&[u8]]) -> Reading {
-        let (is_damaged, picture) = self.run(units, &[DISABLE_DEBLOCKING, DISABLE_SAO]);
-        let Some(Planes { colours, planes, .. }) = picture else {
-            return Reading { is_damaged, ..Reading::default() };
-        };
-        // A stream's last bytes may hold nothing but colour.
-        let mut hasher = DefaultHasher::new();
-        planes.hash(&mut hasher);
-        Reading {
-            is_damaged,
-            has_limited_range: !colours.has_full_range,
-            describes_colours: colours.matrix != UNSPECIFIED,
-            hash: hasher.finish(),
-        }
-    }
-
-    pub fn planes(&self, units: &[&[u8]]) -> Result<Planes, PhotoError> {
-        match self.run(units, &[]) {
-            (false, Some(planes)) => Ok(planes),
-            _ => Err(damaged("its data does not make a picture")),
-        }
+        let Some(last) = last else { return false };
+        let end = units[last].iter().rposition(|byte| ![0, 3].contains(byte));
+        let Some(end) = end.filter(|&it| it > 4 * END_BYTES) else { return false };
+        let (mut slice, mut altered) = (units[last].to_vec(), units.to_vec());
+        slice[end - END_BYTES..end].iter_mut().for_each(|byte| *byte = !*byte | 4);
+        altered[last] = &slice;
+        // Nearly always it shows as a warning, and there is no need to compare pixels.
+        let (is_damaged, picture) = self.run(&altered, UNFILTERED);
+        !is_damaged && picture == self.run(units, UNFILTERED).1
     }
 
     /// Whether it found damage, and its last picture before any error.
@@ -195,6 +159,14 @@ impl Decoder {
             }
         }
     }
+}
+
+/// What follows a picture's early end is left as it was allocated, and must compare as equal.
+pub fn with_filled_memory<T>(work: impl FnOnce() -> T) -> T {
+    fill_new_memory(true);
+    let result = work();
+    fill_new_memory(false);
+    result
 }
 
 fn fill_new_memory(_fills: bool) {

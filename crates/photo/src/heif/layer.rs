@@ -1,11 +1,11 @@
 //! A photo's colours or its alpha: one coded image, or a grid of them (ISO/IEC 23008-12).
 
+use std::ops::Range;
 use std::sync::Mutex;
-use std::thread;
 
-use super::THREADS;
 use super::boxes::{self, Items};
 use super::planes::Planes;
+use super::threads;
 use crate::file::bytes_at;
 use crate::{PhotoError, damaged};
 
@@ -56,9 +56,11 @@ impl<'a> Layer<'a> {
             .then(|| Self { tiles, grid: Some((columns + 1, size.map(|it| it as usize))) })
     }
 
-    /// The tiles are joined before their colours are enlarged, so that no seam shows.
+    /// Only the first tile is decoded, and those that the `wanted` columns and rows need, which depend
+    /// on the layer's size. They are joined before their colours are enlarged, so that no seam shows.
     pub fn planes(
         &self,
+        wanted: impl FnOnce([usize; 2]) -> Result<[Range<usize>; 2], PhotoError>,
         decode: impl Fn(&Tile) -> Result<Planes, PhotoError> + Sync,
     ) -> Result<Planes, PhotoError> {
         let Some((columns, size)) = self.grid else { return decode(&self.tiles[0]) };
@@ -70,22 +72,24 @@ impl<'a> Layer<'a> {
                 && (counts[axis] == 1 || pitch[axis] % (1 << halvings[axis]) == 0)
         };
         let (sampling, whole) = (first.sampling, Mutex::new(first.blank(size)));
+        let place = |index: usize| [index % columns, index / columns];
         let paste = |index: usize, tile: Planes| {
             if !(fits(0) && fits(1)) || (tile.size(), tile.sampling) != (pitch, sampling) {
                 return Err(damaged("its tiles do not fit together"));
             }
-            whole.lock().unwrap().paste(&tile, [index % columns, index / columns]);
+            whole.lock().unwrap().paste(&tile, place(index));
             Ok(())
         };
         paste(0, first)?;
-        let share = |start| {
-            let mut tiles = self.tiles.iter().enumerate().skip(start).step_by(THREADS);
-            tiles.try_for_each(|(index, tile)| paste(index, decode(tile)?))
+        let wanted = wanted(size)?;
+        // A pixel's colours may come in part from its neighbour's.
+        let is_needed = |&index: &usize| {
+            wanted.iter().zip(place(index)).zip(pitch).all(|((wanted, place), pitch)| {
+                place * pitch <= wanted.end && wanted.start <= (place + 1) * pitch
+            })
         };
-        thread::scope(|scope| {
-            let shares = Vec::from_iter((1..=THREADS).map(|it| scope.spawn(move || share(it))));
-            shares.into_iter().try_for_each(|share| share.join().expect("it had memory"))
-        })?;
+        let needed = (1..self.tiles.len()).filter(is_needed);
+        threads::share(needed, |index| paste(index, decode(&self.tiles[index])?))?;
         Ok(whole.into_inner().unwrap())
     }
 }

@@ -5,11 +5,15 @@
 
 mod av1;
 mod boxes;
+mod dav1d;
 mod hevc;
 mod layer;
 mod library;
 mod planes;
+mod threads;
 mod transform;
+
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use image::metadata::Orientation;
@@ -21,12 +25,13 @@ pub use self::boxes::{coded_length, header};
 use self::layer::{Layer, Tile};
 use self::library::{Library, divided_by_alpha};
 use self::planes::{Colours, Manner, Planes};
+use self::transform::View;
 use super::file::Encoding;
 use super::{CUT_OFF, Fit, PhotoError, damaged};
 
 const FULL_RANGE: u8 = 0x80;
-/// As many as libheif gives to a grid's tiles.
-const THREADS: usize = 4;
+/// So many of the upright photo's rows are converted and resized at a time, and stay in the cache.
+const STRIP: usize = 128;
 
 pub struct Decoder<'a> {
     file: &'a [u8],
@@ -55,35 +60,32 @@ impl<'a> Decoder<'a> {
     }
 
     pub fn rows(self, specs: &[InputSpec]) -> Result<Vec<Bytes>, PhotoError> {
-        let Self { file, ref main, .. } = self;
-        if boxes::is_cut_off(file) {
+        if boxes::is_cut_off(self.file) {
             return Err(damaged(CUT_OFF));
         }
-        if boxes::has_hole(file) {
+        if boxes::has_hole(self.file) {
             return Err(damaged("zeros stand in for a part of it"));
         }
-        let readings = self.hevc.as_ref().map(|it| it.check_all(&self.hevc_images));
-        let readings = readings.unwrap_or_default();
-        if readings.values().any(|it| it.is_damaged) {
-            return Err(damaged("its data does not end where its picture does"));
+        match &self.layers() {
+            Some((colour, alpha)) => self.convert(colour, alpha.as_ref(), specs),
+            None => self.ask_libheif(specs),
         }
+    }
+
+    /// `stream` is what the main image's own says, if that is HEVC.
+    fn has_full_range(&self, stream: Option<Colours>) -> bool {
+        let Self { file, ref main, .. } = *self;
         let boxed = main.range_flags.first().map(|&flags| flags & FULL_RANGE != 0);
-        let has_full_range = match readings.get(&main.coded_id) {
-            // Sony's cameras say so in the stream, and wrongly the opposite in the box.
-            Some(stream) if stream.has_limited_range && stream.describes_colours => false,
-            Some(stream) => boxed.unwrap_or(!stream.has_limited_range),
+        match stream.filter(|_| self.hevc_images.iter().any(|it| it.0 == main.coded_id)) {
+            // Sony's cameras say so in the stream, and wrongly the opposite in the box. A stream that
+            // names no matrix may have only the standard's default.
+            Some(it) if !it.has_full_range && it.matrix != hevc::UNSPECIFIED => false,
+            Some(stream) => boxed.unwrap_or(stream.has_full_range),
             None if main.is_grey => {
                 boxed.or_else(|| boxes::grey_av1_has_full_range(file, main.coded_id)) != Some(false)
             }
             None => boxed != Some(false),
-        };
-        let image = match &self.layers() {
-            Some((colour, alpha)) => self.convert(colour, alpha.as_ref(), has_full_range)?,
-            None => self.ask_libheif(has_full_range)?,
-        };
-        let size = [image.width(), image.height()];
-        let fits = specs.iter().map(|spec| Fit::new(size, 1, Orientation::NoTransforms, spec));
-        Ok(Fit::apply_all(fits.collect(), image))
+        }
     }
 
     /// The photo's colours, and any alpha that they were multiplied by, if we are to convert them.
@@ -95,34 +97,51 @@ impl<'a> Decoder<'a> {
         }
     }
 
-    /// The upright photo, from its codec's planes.
+    /// The rows, from its codec's planes.
     fn convert(
         &self,
         colour: &Layer,
         alpha: Option<&Layer>,
-        hevc_has_full_range: bool,
-    ) -> Result<DynamicImage, PhotoError> {
+        specs: &[InputSpec],
+    ) -> Result<Vec<Bytes>, PhotoError> {
         let Self { file, ref main, is_avif, .. } = *self;
         self.library.open(&mended(file, main, true))?;
-        let to_rgb = |layer: &Layer, boxed: Option<Colours>, has_full_range| {
-            let planes = layer.planes(|tile| self.planes(tile)?.checked())?;
+        let steps = main.transformations(file);
+        let wanted = |size| {
+            let view = upright(size, &steps)?;
+            Ok(view.cropped(Fit::part_of_all(&fits(view.size(), specs))).coded_part())
+        };
+        let decode = |layer: &Layer| layer.planes(wanted, |tile| self.planes(tile)?.checked());
+        let to_rgb = |planes: Planes, boxed: Option<Colours>, has_full_range| {
             let colours = boxed.unwrap_or(planes.colours);
             match is_avif {
                 true => planes.into_rgb(colours, Manner::Libavif),
                 false => planes.into_rgb(Colours { has_full_range, ..colours }, Manner::Libheif),
             }
         };
-        let mut image: RgbImage = to_rgb(colour, main.colours, hevc_has_full_range)?;
-        if let Some(alpha) = alpha {
-            let alpha = to_rgb(alpha, None, true)?;
-            if alpha.dimensions() != image.dimensions() {
-                return Err(damaged("its alpha is not of its size"));
-            }
-            for (pixel, alpha) in image.pixels_mut().zip(alpha.pixels()) {
-                pixel.0 = divided_by_alpha(&[pixel[0], pixel[1], pixel[2], alpha[0]]);
-            }
+        let decode_both = || (decode(colour), alpha.map(decode).transpose());
+        let (colour, alpha) = match self.hevc {
+            Some(_) => hevc::with_filled_memory(decode_both),
+            None => decode_both(),
+        };
+        let (colour, alpha) = (colour?, alpha?);
+        if alpha.as_ref().is_some_and(|it| it.size() != colour.size()) {
+            return Err(damaged("its alpha is not of its size"));
         }
-        upright(image.into(), main.transformations(file))
+        let view = upright(colour.size(), &steps)?;
+        let has_full_range = self.has_full_range(Some(colour.colours));
+        let mut colour = to_rgb(colour, main.colours, has_full_range)?;
+        let mut alpha = alpha.map(|it| to_rgb(it, None, true)).transpose()?;
+        Ok(fitted(&view, specs, |start, pixels| {
+            colour.fill(start, pixels);
+            if let Some(alpha) = &mut alpha {
+                let mut alphas = pixels.to_vec();
+                alpha.fill(start, &mut alphas);
+                for (pixel, [alpha, ..]) in pixels.iter_mut().zip(alphas) {
+                    *pixel = divided_by_alpha(&[pixel[0], pixel[1], pixel[2], alpha]);
+                }
+            }
+        }))
     }
 
     fn planes(&self, Tile { configuration, data }: &Tile) -> Result<Planes, PhotoError> {
@@ -140,9 +159,24 @@ impl<'a> Decoder<'a> {
         }
     }
 
-    /// The upright photo, in the colours that this release of libheif gives it.
-    fn ask_libheif(&self, has_full_range: bool) -> Result<DynamicImage, PhotoError> {
+    /// Checks every HEVC image, and gives the colours that the main one's stream describes.
+    fn check_streams(&self) -> Result<Option<Colours>, PhotoError> {
+        let Some(hevc) = &self.hevc else { return Ok(None) };
+        let (main, colours) = (self.main.coded_id, OnceLock::new());
+        let check = |(id, units): &(u64, Vec<_>)| {
+            if let Some(described) = hevc.check(units)?.filter(|_| *id == main) {
+                _ = colours.set(described);
+            }
+            Ok(())
+        };
+        hevc::with_filled_memory(|| threads::share(self.hevc_images.iter(), check))?;
+        Ok(colours.into_inner())
+    }
+
+    /// The rows, in the colours that this release of libheif gives the photo.
+    fn ask_libheif(&self, specs: &[InputSpec]) -> Result<Vec<Bytes>, PhotoError> {
         let Self { file, ref main, ref library, is_avif, .. } = *self;
+        let has_full_range = self.has_full_range(self.check_streams()?);
         if is_avif && !library.chooses_tiles_decoder {
             check_tiles(library, file, main)?;
         }
@@ -151,16 +185,37 @@ impl<'a> Decoder<'a> {
         let must_stretch = main.is_grey && !has_full_range;
         let image = library.decode(&mended, is_avif, main.is_premultiplied, must_stretch)?;
         let steps = main.transformations(file);
-        match transform::is_beyond_libheif(&steps) {
-            true => upright(image.into(), steps),
-            false => Ok(image.into()),
-        }
+        let left = if transform::is_beyond_libheif(&steps) { &steps[..] } else { &[] };
+        let size = [image.width(), image.height()].map(|it| it as usize);
+        Ok(fitted(&upright(size, left)?, specs, |[column, row], pixels| {
+            pixels.copy_from_slice(&image.as_chunks().0[row * size[0] + column..][..pixels.len()]);
+        }))
     }
 }
 
-fn upright(image: DynamicImage, steps: Vec<Property>) -> Result<DynamicImage, PhotoError> {
-    let upright = steps.into_iter().try_fold(image, transform::apply);
-    upright.ok_or_else(|| damaged("its crop leaves no pixels"))
+fn upright(size: [usize; 2], steps: &[Property]) -> Result<View, PhotoError> {
+    View::new(size, steps).ok_or_else(|| damaged("its crop leaves no pixels"))
+}
+
+fn fits(size: [u32; 2], specs: &[InputSpec]) -> Vec<Fit<'_>> {
+    specs.iter().map(|spec| Fit::new(size, 1, Orientation::NoTransforms, spec)).collect()
+}
+
+/// A row for each input. `fill` gives the coded photo's pixels from a column and row on.
+fn fitted(
+    view: &View,
+    specs: &[InputSpec],
+    mut fill: impl FnMut([usize; 2], &mut [[u8; 3]]),
+) -> Vec<Bytes> {
+    let mut fits = fits(view.size(), specs);
+    let [columns, rows] = Fit::part_of_all(&fits);
+    for top in rows.clone().step_by(STRIP) {
+        let rows = top..rows.end.min(top + STRIP);
+        let mut strip = RgbImage::new(view.size()[0], rows.len() as u32);
+        view.cropped([columns.clone(), rows]).draw(&mut strip, columns.start, &mut fill);
+        Fit::take_all(&mut fits, top as u32, DynamicImage::from(strip));
+    }
+    fits.into_iter().map(Fit::row).collect()
 }
 
 /// Decodes each as a photo of its own.

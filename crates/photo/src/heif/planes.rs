@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use image::RgbImage;
+use fearless_simd::{Level, dispatch};
 
 use crate::{PhotoError, damaged};
 
@@ -51,36 +51,49 @@ impl Sampling {
     }
 }
 
-#[derive(Hash)]
+#[derive(PartialEq)]
 pub struct Plane {
     size: [usize; 2],
     bits: u32,
-    samples: Vec<u16>,
+    /// One for a sample of 8 bits, and two for a deeper one.
+    bytes: Vec<u8>,
 }
 
 impl Plane {
     /// Each of its rows has one byte for a sample, or two.
-    pub fn read<'a>(
-        size @ [width, height]: [usize; 2],
-        bits: u32,
-        row: impl Fn(usize) -> &'a [u8],
-    ) -> Self {
-        let mut samples = Vec::with_capacity(width * height);
-        for row in (0..height).map(row) {
-            match row.len() == width {
-                true => samples.extend(row.iter().map(|&it| u16::from(it))),
-                false => samples.extend(row.as_chunks().0.iter().map(|&it| u16::from_ne_bytes(it))),
+    pub fn read<'a>(size: [usize; 2], bits: u32, row: impl Fn(usize) -> &'a [u8]) -> Self {
+        let mut plane = Self { size, bits, bytes: Vec::new() };
+        plane.bytes.reserve_exact(plane.stride() * size[1]);
+        for row in (0..size[1]).map(row) {
+            match row.len() == plane.stride() {
+                true => plane.bytes.extend_from_slice(row),
+                false => plane
+                    .bytes
+                    .extend(row.as_chunks().0.iter().map(|&it| u16::from_ne_bytes(it) as u8)),
             }
         }
-        Self { size, bits, samples }
+        plane
     }
 
-    /// Its place among the samples.
-    fn row(&self, row: usize) -> Range<usize> {
-        row * self.size[0]..(row + 1) * self.size[0]
+    fn stride(&self) -> usize {
+        self.size[0] * self.bits.div_ceil(8) as usize
+    }
+
+    /// Fills `samples` from this column and row on, and leaves each so many `bits`.
+    #[inline(always)]
+    fn get(&self, [column, row]: [usize; 2], bits: u32, samples: &mut [i32]) {
+        let row = &self.bytes[row * self.stride()..][..self.stride()];
+        if self.bits == 8 {
+            samples.iter_mut().zip(&row[column..]).for_each(|(to, &from)| *to = from.into());
+        } else {
+            for (to, &from) in samples.iter_mut().zip(&row.as_chunks().0[column..]) {
+                *to = i32::from(u16::from_ne_bytes(from)) >> (self.bits - bits);
+            }
+        }
     }
 }
 
+#[derive(PartialEq)]
 pub struct Planes {
     pub sampling: Sampling,
     /// As the stream has them.
@@ -108,10 +121,9 @@ impl Planes {
 
     /// Zeros of this size, and otherwise alike.
     pub fn blank(&self, size: [usize; 2]) -> Self {
-        let blank = |size @ [width, height]: [_; 2]| Plane {
-            size,
-            bits: self.sampling.bits,
-            samples: vec![0; width * height],
+        let blank = |size| {
+            let empty = Plane { size, bits: self.sampling.bits, bytes: Vec::new() };
+            Plane { bytes: vec![0; empty.stride() * size[1]], ..empty }
         };
         Self { planes: self.sampling.sizes(size).map(blank).collect(), ..*self }
     }
@@ -119,57 +131,82 @@ impl Planes {
     /// Puts a tile in this column and row, as far as it fits.
     pub fn paste(&mut self, tile: &Self, [column, row]: [usize; 2]) {
         for (whole, tile) in self.planes.iter_mut().zip(&tile.planes) {
-            let (left, top) = (column * tile.size[0], row * tile.size[1]);
-            for (from, to) in (0..tile.size[1]).zip(top..whole.size[1]) {
-                let to = whole.row(to);
-                let kept = whole.samples[to].iter_mut().skip(left);
-                kept.zip(&tile.samples[tile.row(from)]).for_each(|(to, from)| *to = *from);
+            let (left, stride) = (column * tile.stride(), whole.stride());
+            let width = tile.stride().min(stride.saturating_sub(left));
+            let rows = whole.bytes.chunks_exact_mut(stride).skip(row * tile.size[1]);
+            for (to, from) in rows.zip(tile.bytes.chunks_exact(tile.stride())) {
+                to[left.min(stride)..][..width].copy_from_slice(&from[..width]);
             }
         }
     }
 
-    pub fn into_rgb(mut self, colours: Colours, manner: Manner) -> Result<RgbImage, PhotoError> {
-        let (Sampling { mut bits, halvings }, [width, height]) = (self.sampling, self.size());
+    pub fn into_rgb(self, colours: Colours, manner: Manner) -> Result<Rgb, PhotoError> {
+        let Sampling { bits, halvings } = self.sampling;
         // For the usual matrices libavif has libyuv, which takes 8 bits, and no factor over 2.
         let is_libyuvs = manner == Manner::Libavif
             && halvings.is_some()
             && matches!(shares_in_luma(colours), Some(BT_601 | BT_709 | BT_2020));
-        if is_libyuvs && bits > 8 {
-            self.planes.iter_mut().flat_map(|it| &mut it.samples).for_each(|it| *it >>= bits - 8);
-            bits = 8;
-        }
+        let bits = if is_libyuvs { 8 } else { bits };
         // libheif stretches a limited range of 8-bit colours a little too far.
         let is_stretched = manner == Manner::Libheif && bits == 8 && !colours.has_full_range;
-        let Conversion { zeros, mut factors } = match halvings {
+        let mut conversion = match halvings {
             Some(_) => Conversion::new(colours, bits, if is_stretched { 256 } else { 255 })?,
             None => Conversion::new(Colours { matrix: 1, ..colours }, bits, 255)?,
         };
         if is_libyuvs {
-            factors = factors.map(|row| row.map(|it| it.min(2 << PLACES)));
+            conversion.factors = conversion.factors.map(|row| row.map(|it| it.min(2 << PLACES)));
         }
-        let (places, mut lines) = (PLACES + bits - 8, zeros.map(|zero| vec![zero as u16; width]));
+        // There is room for a neighbour and the other pixel of a pair, at each end.
+        let line = |sample| vec![sample; self.size()[0] + 4];
         let enlarging = Enlarging {
             halvings: halvings.unwrap_or_default(),
             interpolates: manner == Manner::Libavif,
-            repeats_last_column: is_libyuvs,
+            repeats_last_column: is_libyuvs.then(|| self.size()[0] - 1),
+            bits,
+            rows: [0; 2].map(line),
         };
-        let mut image = RgbImage::new(width as u32, height as u32);
-        for (row, pixels) in image.chunks_exact_mut(3 * width).enumerate() {
-            lines[0].copy_from_slice(&self.planes[0].samples[self.planes[0].row(row)]);
-            for (line, plane) in lines.iter_mut().zip(&self.planes).skip(1) {
-                enlarging.fill(line, plane, row);
-            }
-            let samples = lines[0].iter().zip(&lines[1]).zip(&lines[2]);
-            for (pixel, ((&luma, &blue), &red)) in pixels.as_chunks_mut().0.iter_mut().zip(samples)
-            {
-                let [luma, blue, red] = [luma, blue, red].map(i32::from);
-                *pixel = factors.map(|[a, b, c]| {
-                    let sum = a * (luma - zeros[0]) + b * (blue - zeros[1]) + c * (red - zeros[2]);
-                    ((sum + (1 << (places - 1))) >> places).clamp(0, 255) as u8
-                });
-            }
+        let lines = conversion.zeros.map(line);
+        Ok(Rgb { planes: self.planes, enlarging, conversion, lines, level: Level::new() })
+    }
+}
+
+/// Converts any part of a row when it is asked for, so that the whole photo never takes memory.
+pub struct Rgb {
+    planes: Vec<Plane>,
+    enlarging: Enlarging,
+    conversion: Conversion,
+    /// Each plane's samples at the image's size.
+    lines: [Vec<i32>; 3],
+    level: Level,
+}
+
+impl Rgb {
+    /// With the pixels from this column and row on.
+    pub fn fill(&mut self, start: [usize; 2], pixels: &mut [[u8; 3]]) {
+        dispatch!(self.level, _ => self.convert(start, pixels));
+    }
+
+    #[inline(always)]
+    fn convert(&mut self, [column, row]: [usize; 2], pixels: &mut [[u8; 3]]) {
+        let Self { planes, enlarging, conversion, lines, .. } = self;
+        let (Conversion { zeros, factors }, count) = (*conversion, pixels.len());
+        // A pair of pixels that share their colours is enlarged as a whole.
+        let (skipped, places) = (column & 1, PLACES + enlarging.bits - 8);
+        planes[0].get([column, row], enlarging.bits, &mut lines[0][skipped..][..count]);
+        for (line, plane) in lines.iter_mut().zip(planes).skip(1) {
+            enlarging.fill(line, plane, column - skipped..column + count, row);
         }
-        Ok(image)
+        let line = |plane: usize| &lines[plane][skipped..][..count];
+        let (lumas, blues, reds) = (line(0), line(1), line(2));
+        for at in 0..count {
+            let (luma, blue, red) =
+                (lumas[at] - zeros[0], blues[at] - zeros[1], reds[at] - zeros[2]);
+            let mixed = |[a, b, c]: [i32; 3]| {
+                ((a * luma + b * blue + c * red + (1 << (places - 1))) >> places).clamp(0, 255)
+                    as u8
+            };
+            pixels[at] = [mixed(factors[0]), mixed(factors[1]), mixed(factors[2])];
+        }
     }
 }
 
@@ -179,34 +216,54 @@ struct Enlarging {
     /// Along a halved axis, a sample lies midway between its two pixels, so each of those takes a
     /// quarter from the sample on its other side.
     interpolates: bool,
-    repeats_last_column: bool,
+    /// That column, if it is not interpolated across.
+    repeats_last_column: Option<usize>,
+    /// How many of a sample's are used.
+    bits: u32,
+    /// Room for the nearest row of samples, and for the next.
+    rows: [Vec<i32>; 2],
 }
 
 impl Enlarging {
-    /// With this `row` of the image.
-    fn fill(&self, line: &mut [u16], plane: &Plane, row: usize) {
-        let sources = |at: usize, axis: usize| {
-            let near = at >> self.halvings[axis];
-            match self.interpolates && self.halvings[axis] > 0 {
-                true => [near, (near + 2 * (at & 1)).clamp(1, plane.size[axis]) - 1],
-                false => [near, near],
-            }
-        };
-        let [near, far] = sources(row, 1).map(|it| &plane.samples[plane.row(it)]);
-        let mixed = |columns: [usize; 2]| {
-            let [close, distant] = columns.map(|it| 3 * u32::from(near[it]) + u32::from(far[it]));
-            ((3 * close + distant + 8) >> 4) as u16
-        };
-        for (column, sample) in line.iter_mut().enumerate() {
-            *sample = mixed(sources(column, 0));
+    /// With these `columns` of this `row` of the image. The first is even.
+    #[inline(always)]
+    fn fill(&mut self, line: &mut [i32], plane: &Plane, columns: Range<usize>, row: usize) {
+        let Self { halvings: [across, down], bits, rows: [ref mut near, ref mut far], .. } = *self;
+        let (start, count) = (columns.start >> across, columns.len().div_ceil(1 << across));
+        if !self.interpolates && across > 0 {
+            plane.get([start, row >> down], bits, &mut near[..count]);
+            let pairs = line.as_chunks_mut().0.iter_mut().zip(&near[..count]);
+            return pairs.for_each(|(pair, &sample)| *pair = [sample; 2]);
         }
-        if self.repeats_last_column {
-            line[line.len() - 1] = mixed([plane.size[0] - 1; 2]);
+        let other_row = match self.interpolates && down > 0 {
+            true => (row / 2 + 2 * (row & 1)).clamp(1, plane.size[1]) - 1,
+            false => row >> down,
+        };
+        // With a neighbour at each end, which at the plane's edge is the sample itself.
+        for (samples, row) in [(&mut *near, row >> down), (&mut *far, other_row)] {
+            plane.get([start.saturating_sub(1), row], bits, &mut samples[..1]);
+            plane.get([start, row], bits, &mut samples[1..=count]);
+            let next = (start + count).min(plane.size[0] - 1);
+            plane.get([next, row], bits, &mut samples[count + 1..][..1]);
+        }
+        let sums = &mut near[..count + 2];
+        sums.iter_mut().zip(far).for_each(|(near, far)| *near = 3 * *near + *far);
+        let (left, middle, right) = (&sums[..count], &sums[1..][..count], &sums[2..][..count]);
+        let mixed = |close: i32, distant: i32| (3 * close + distant + 8) >> 4;
+        if across == 0 {
+            return line.iter_mut().zip(middle).for_each(|(sample, &it)| *sample = mixed(it, it));
+        }
+        for (at, pair) in line.as_chunks_mut().0[..count].iter_mut().enumerate() {
+            *pair = [mixed(middle[at], left[at]), mixed(middle[at], right[at])];
+        }
+        if self.repeats_last_column == Some(columns.end - 1) {
+            line[columns.len() - 1] = mixed(middle[count - 1], middle[count - 1]);
         }
     }
 }
 
 /// Each of red, green and blue is a sum over the planes of a factor times the sample less its zero.
+#[derive(Clone, Copy)]
 struct Conversion {
     zeros: [i32; 3],
     factors: [[i32; 3]; 3],
@@ -272,15 +329,23 @@ mod tests {
             let sampling = Sampling { bits: 8 + 2 * below(3), halvings };
             let (bits, size) = (sampling.bits, [1 + below(9) as usize, 1 + below(9) as usize]);
             let planes = Vec::from_iter(sampling.sizes(size).map(|size| {
-                let samples = (0..size[0] * size[1]).map(|_| below(1 << bits) as u16).collect();
-                Plane { size, bits, samples }
+                let samples = (0..size[0] * size[1]).map(|_| below(1 << bits) as u16);
+                let bytes = Vec::from_iter(samples.flat_map(u16::to_ne_bytes));
+                Plane::read(size, bits, |row| &bytes[2 * row * size[0]..][..2 * size[0]])
             }));
             let matrix = [0, 1, 2, 4, 6, 7, 9, 12][below(8) as usize];
             let has_full_range = matrix == IDENTITY || below(2) == 1;
             let colours = Colours { primaries: 12, matrix, has_full_range };
             let planes = Planes { sampling, colours, planes };
             let manner = [Manner::Libavif, Manner::Libheif][below(2) as usize];
-            crc.update(&planes.into_rgb(colours, manner).unwrap());
+            let mut rgb = planes.into_rgb(colours, manner).unwrap();
+            for row in 0..size[1] {
+                // In two parts, which meet at any column.
+                let (mut pixels, cut) = (vec![[0; 3]; size[0]], row % size[0]);
+                rgb.fill([0, row], &mut pixels[..=cut]);
+                rgb.fill([cut, row], &mut pixels[cut..]);
+                crc.update(pixels.as_flattened());
+            }
         }
         assert_eq!(crc.sum(), 2_483_057_485);
     }
