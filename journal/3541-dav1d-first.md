@@ -14,4 +14,4 @@ These are four enlarged photos without grids, on a busy Zen 4.
 
 **Why libaom stays.** Strict mode may refuse a sound file that libaom takes, and an answer should not depend on what is installed. A damaged file is therefore decoded twice.
 
-The forecast is still libaom's, since the frontend does not load either library. With dav1d it is about 1.6 times too long. The tests use dav1d only where it is installed, and Debian 12 has no such release.
+The forecast is still libaom's, since the frontend does not load either library. With dav1d it is about 1.6 times too long. The tests use dav1d only where it is installed, and Debian 12 has no such release. We ran them once with 1.5.4 by hand.

@@ -349,3 +349,11 @@ def test_what_follows_a_webps_pixels_does_not_hide_a_hole_in_them(fleet, more):
     whole = saved("WEBP", Image.fromarray(noise), **more)
     holed = whole[: len(whole) // 2] + bytes(512) + whole[len(whole) // 2 + 512 :]
     assert [request(fleet, "/classify", it)[0] for it in (whole, holed)] == [200, 400]
+
+
+def test_a_progressive_jpeg_with_a_field_out_of_range_is_refused(fleet):
+    whole = saved("JPEG", progressive=True)
+    # The tables that the first scan names, and the name of the last table.
+    for at in (whole.index(b"\xff\xda") + 6, whole.rindex(b"\xff\xc4") + 4):
+        file = whole[:at] + bytes([whole[at] | 0x80]) + whole[at + 1 :]
+        assert request(fleet, PATIENT, file)[0] == 400, at

@@ -111,6 +111,9 @@ impl<'a> Coding<'a> {
             let table = &mut self.tables[usize::from(name >> 4 & 1)][usize::from(name & 3)];
             (*table, segment) = segment[1..].split_at_checked(length)?;
             let is_too_wide = name < 16 && table[16..].iter().any(|&size| size > 15);
+            // No code may be all ones.
+            let is_full = counts.iter().fold(0, |used, &it| 2 * used + u32::from(it)) >= 1 << 16;
+            self.is_odd |= is_full || length > 16 + 256;
             self.is_odd |= name & !0x13 != 0 || is_too_wide || (1..17).contains(&segment.len());
         }
         Some(())
