@@ -265,7 +265,8 @@ def test_a_heic_whose_last_bytes_hold_only_colour_is_whole(heif_enc, tmp_path): 
         Image.fromarray(pixels).save(png)
     flags = ["-q", "100", "-p", "preset=ultrafast", "-p", "chroma=444"]
     subprocess.run([heif_enc, *pngs, "-o", file, *flags], check=True, capture_output=True)
-    assert prepared(tmp_path, [file.read_bytes()])[0] is not None
+    # Only for a stored bundle are all of its images checked.
+    assert prepared(tmp_path, [file.read_bytes()], "libheif")[0] is not None
 
 
 @for_new_and_stored_bundles
