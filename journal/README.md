@@ -404,6 +404,22 @@ Entries from 1800 go here, in order.
 - [3320](3320-the-new-designs-checked-from-outside.md) The new designs, checked from outside
 - [3340](3340-orders-and-canaries-checked-from-outside.md) Orders and canaries, checked from outside
 - [3360](3360-what-five-limits-left.md) What five limits left
+- [3380](3380-what-the-fixes-cost-on-the-real-job.md) What the fixes cost on the real job
+- [3381](3381-an-independent-check-of-changed-tests.md) An independent check of changed tests
+- [3400](3400-a-peer-worth-beating.md) A peer worth beating
+- [3401](3401-when-a-rate-has-held.md) When a rate has held
+- [3420](3420-sending-ahead.md) Sending jobs ahead of their lanes
+- [3421](3421-towards-one-scheduler.md) Towards one scheduler
+- [3460](3460-mobile-networks-in-int8.md) Mobile networks in int8
+- [3461](3461-racing-the-runtime.md) Racing the runtime
+- [3500](3500-transformers-in-int8.md) Transformers in int8
+- [3540](3540-a-heic-is-read-twice.md) A HEIC is read twice, and only where it is kept
+- [3541](3541-dav1d-first.md) dav1d goes first, and libaom judges what it declines
+- [3542](3542-a-progressive-jpeg-is-read-once.md) A progressive JPEG is read once
+- [3543](3543-codes-that-webp-decoders-read-differently.md) Codes that WebP's decoders read differently
+- [3580](3580-a-precedent-for-every-unbound-version.md) A precedent for every version that no known answers bind
+- [3581](3581-a-model-that-is-steep-elsewhere.md) A model that is steep on other inputs than the probes
+- [3600](3600-the-last-fixes-and-two-speed-ups-checked-from-outside.md) The last fixes and two speed-ups, checked from outside
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
