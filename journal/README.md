@@ -380,6 +380,7 @@ Entries from 1800 go here, in order.
 - [2712](2712-a-hang-is-waited-out-beside-a-canary.md) Beside a canary, a hang is still waited out several times
 - [2900](2900-where-the-lanes-time-goes.md) Where the lanes' time goes on a slow network
 - [2901](2901-an-idle-worker-is-slow-to-die.md) A worker in the idle class is slow to die
+- [2902](2902-a-wrong-worker-was-found-late.md) A wrong worker was found late on a full machine
 - [3000](3000-orders-in-the-bundle-store.md) Each order is also written to the bundle store
 - [3001](3001-what-an-independent-check-of-the-ledger-found.md) What an independent check of the ledger found
 - [3040](3040-one-arithmetic-for-each-version.md) One arithmetic for each version
