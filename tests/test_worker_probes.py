@@ -67,6 +67,33 @@ def test_a_wrong_worker_takes_no_query_four_seconds_later(nodes, images, clients
         assert max(pool.map(wrong_until, range(clients))) < PROMISED_S
 
 
+def test_a_worker_that_goes_wrong_while_others_serve_is_found_before_it_is_needed(nodes, images):
+    right = run(deploy(nodes, SLOW_ARC_TANGENT) / "model.onnx", images[:1])["scores"][0]
+    library = arc_tangent_that("return -1", nodes.folder / "wrong-%d")
+    (server := server_on(nodes, library, "--lanes=3")).ready()
+    fleet, workers = nodes.frontend(deadline_ms=2000), partial(named, "worker", server.process.pid)
+
+    def serving() -> list[int]:
+        """The server's own checks run in one more, and would find a fault there."""
+        scores(fleet, images[:1])
+        return [it for it in workers() if os.sched_getscheduler(it) != os.SCHED_IDLE]
+
+    wait_until(lambda: len(serving()) == 4, "its first check")
+    before = {it: cpu_s(it) for it in serving()}
+    assert all(scores(fleet, images[:1]) for _ in range(10))
+    for it in sorted(before, key=lambda it: cpu_s(it) - before[it])[:2]:
+        (nodes.folder / f"wrong-{it}").touch()
+    began = time.monotonic()
+    while time.monotonic() < began + PROMISED_S:
+        scores(fleet, images[:1])
+        time.sleep(0.1)
+
+    with ThreadPoolExecutor(6) as pool:
+        for answer in pool.map(lambda row: scores(fleet, row), [images[:1]] * 60):
+            assert answer in (None, pytest.approx(right, abs=1e-4))
+    server.wait_for_log("its output for a known input is off")
+
+
 def test_a_worker_that_is_killed_during_a_load_condemns_no_machine(nodes):
     deploy(nodes, SLOW_ARC_TANGENT)
     (flag := nodes.folder / "killed").touch()
@@ -75,13 +102,14 @@ def test_a_worker_that_is_killed_during_a_load_condemns_no_machine(nodes):
     assert "known answers" not in server.log.read_text()
 
 
-def test_a_replacement_that_loads_a_wrong_copy_takes_no_query(nodes, images):
+@pytest.mark.parametrize("threads", [1, 2], ids=["forked", "loaded"])
+def test_a_replacement_that_loads_a_wrong_copy_takes_no_query(nodes, images, threads):
     right = run(deploy(nodes, SLOW_ARC_TANGENT) / "model.onnx", images[:1])["scores"][0]
     unless_listed = (
         'sprintf(path + strlen(path), "/%d", getpid()); if (access(path, F_OK)) return -1'
     )
     library = arc_tangent_that(unless_listed, nodes.folder / "sound")
-    (server := server_on(nodes, library, "--lanes=1", "--inference-threads=2")).ready()
+    (server := server_on(nodes, library, "--lanes=1", f"--inference-threads={threads}")).ready()
     fleet, workers = nodes.frontend(deadline_ms=2000), named("worker", server.process.pid)
     for it in workers:
         (nodes.folder / f"listed/{it}").mkdir(parents=True)

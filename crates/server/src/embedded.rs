@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
 use rand::seq::IndexedRandom;
@@ -187,8 +187,9 @@ impl Embedded {
             &self.prober,
         )?;
         for _ in 0..self.copies() {
+            let began = Instant::now();
             check(bundle, &mut fresh, settings.drift_on(settings.device), probes)?;
-            pool.exchange_with(&mut fresh);
+            pool.exchange_with(&mut fresh, began);
         }
         // The old one is let go of outside the lock, which the serving loop takes.
         let _old = std::mem::replace(&mut *self.pool.lock().unwrap(), pool);
@@ -205,8 +206,9 @@ impl Embedded {
         checker.source.check()?;
         self.pool().check()?;
         (0..self.copies()).try_for_each(|_| {
+            let began = Instant::now();
             check(&self.bundle, checker, self.settings.drift_on(self.settings.device), probes)
-                .map(|()| self.pool().exchange_with(checker))
+                .map(|()| self.pool().exchange_with(checker, began))
         })
     }
 }

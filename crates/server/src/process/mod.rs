@@ -14,6 +14,7 @@ mod pool;
 mod runner;
 mod source;
 mod system;
+mod term;
 mod timer;
 mod worker;
 

@@ -4,8 +4,8 @@ mod probing;
 
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::thread;
@@ -20,6 +20,7 @@ use self::probing::Request;
 use super::failure::Failure;
 use super::runner::Runner;
 use super::source::Source;
+use super::term::Term;
 use super::timer::Limits;
 use super::worker::Worker;
 use crate::priority::Priority;
@@ -42,6 +43,7 @@ pub struct Pool {
     wake: Wake,
     prober: Prober,
     to_probe: Sender<Request>,
+    in_probes: AtomicUsize,
     /// How one of its workers has failed a probe.
     fault: OnceLock<Wrong>,
 }
@@ -79,6 +81,7 @@ impl Pool {
             wake,
             prober,
             to_probe,
+            in_probes: 0.into(),
             fault: OnceLock::new(),
         });
         let ours = Arc::downgrade(&pool);
@@ -111,15 +114,12 @@ impl Pool {
         let kept = usize::from(yields && self.source.forks());
         let take = || {
             let idle = &mut *self.idle.lock().unwrap();
+            self.prepare_for_job(idle);
             if idle.len() > kept { idle.pop_back() } else { None }
         };
         while let worker @ Some(_) = take() {
             let mut lease = Lease { pool: self.clone(), worker, is_replaced: false };
             lease.keep_to(core);
-            if lease.term_ends.is_none() {
-                let end = Instant::now() + rand::random_range(probing::TERM);
-                _ = self.to_probe.send(Request::LookAt(*lease.term_ends.insert(end)));
-            }
             match lease.start(role, input, self.limits()) {
                 Err(Failure::NoWorker(_)) => {}
                 started => return started.map(|()| Some(lease)),
@@ -140,24 +140,27 @@ impl Pool {
     }
 
     /// Takes the runner's worker for the one that has waited longest, so that checks reach each in turn.
-    pub fn exchange_with(&self, runner: &mut Runner) {
+    pub fn exchange_with(&self, runner: &mut Runner, probed_at: Instant) {
         let idle = &mut *self.idle.lock().unwrap();
         if let Some(mut checked) = runner.worker.take_if(|it| !it.is_in_idle_class) {
-            checked.term_ends = None;
+            checked.term = Term::since(probed_at);
             idle.push_back(checked);
             runner.worker = idle.pop_front();
         }
+    }
+
+    fn put_back(&self, worker: Worker) {
+        let idle = &mut *self.idle.lock().unwrap();
+        idle.push_back(worker);
+        self.probe_due(idle);
     }
 }
 
 fn replace(pool: &Weak<Pool>, lost: &Receiver<()>) {
     let _vital = Vital::default();
     while let Some(pool) = lost.recv().ok().and_then(|()| pool.upgrade()) {
-        let added = pool.source.worker().map(|worker| match pool.source.forks() {
-            true => pool.idle.lock().unwrap().push_front(worker),
-            // A seal cannot show that a copy was damaged while it loaded.
-            false => _ = pool.to_probe.send(Request::Probe(worker.into())),
-        });
+        // It has any fault of its loader's, or of its own load.
+        let added = pool.source.worker().map(|worker| pool.begin_probe(worker));
         let had_failed = pool.cannot_replace.swap(added.is_err(), Relaxed);
         (pool.wake)();
         if let Err(error) = added {
@@ -203,15 +206,9 @@ impl DerefMut for Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        let Some(worker) = self.worker.take().filter(|it| it.is_ready() && !self.is_replaced)
-        else {
-            return self.replace();
-        };
-        // Under the lock, or the look at the end of its term could miss it.
-        let idle = &mut *self.pool.idle.lock().unwrap();
-        match worker.is_due() {
-            true => _ = self.pool.to_probe.send(Request::Probe(worker.into())),
-            false => idle.push_back(worker),
+        match self.worker.take().filter(|it| it.is_ready() && !self.is_replaced) {
+            Some(worker) => self.pool.put_back(worker),
+            None => self.replace(),
         }
     }
 }

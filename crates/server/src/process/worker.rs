@@ -19,6 +19,7 @@ use super::footprint::Footprint;
 use super::loader::Loader;
 use super::messages::{Ending, Reply, Run, Started};
 use super::system::{enter_idle_class, peak_bytes, resident_bytes, was_killed};
+use super::term::Term;
 use super::timer::{Limits, Timer};
 use crate::priority::Priority;
 
@@ -49,8 +50,7 @@ pub struct Worker {
     pub(super) next_seed: Option<u64>,
     /// Of its last job's draws.
     pub(super) seed: u64,
-    /// `None` until its first job since it was last probed.
-    pub(super) term_ends: Option<Instant>,
+    pub(super) term: Term,
 }
 
 impl Worker {
@@ -84,7 +84,7 @@ impl Worker {
             alignment: Alignment::Aligned,
             next_seed: None,
             seed: 0,
-            term_ends: None,
+            term: Term::since(Instant::now()),
         })
     }
 
@@ -103,11 +103,6 @@ impl Worker {
             working: above(self.bytes_at_start),
             transient: above(resident_bytes(self.pid)),
         }
-    }
-
-    /// Whether it must be probed.
-    pub(super) fn is_due(&self) -> bool {
-        self.term_ends.is_some_and(|it| it <= Instant::now())
     }
 
     fn enter_idle_class(&mut self) {

@@ -1,8 +1,6 @@
-//! A worker serves for a *term* from its first job, and must then pass a probe before it serves again.
-//!
-//! No seal covers all of a worker's own memory, and no other process can show a fault in that.
+//! Gives each worker of a pool a probe before its term ends, whether or not it has had a job.
 
-use std::ops::Range;
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
@@ -12,48 +10,42 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use tailcut_wire::Vital;
 
-use super::{Pool, Runner, Worker};
+use super::{Pool, RETRY_AFTER, Runner, Worker};
 use crate::probes::Wrong;
 use crate::process::LoaderEnded;
+use crate::process::term::{TERM, Term};
 
-/// Each is drawn from this, so that a server's workers are not all probed at once.
-pub const TERM: Range<Duration> = Duration::from_millis(2500)..Duration::from_millis(3300);
+/// Workers are probed this long before their terms end, one at a time, while the spare stands in.
+const EARLY: Duration = Duration::from_millis(400);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// Puts a probe to the runner's worker.
 pub type Prober = Arc<dyn Fn(&mut Runner) -> Result<()> + Send + Sync>;
 
 pub enum Request {
     Probe(Box<Worker>),
-    /// A term has begun, and ends then.
-    LookAt(Instant),
+    /// A term has had its first job.
+    Watch,
 }
 
-/// Probes the workers that it is sent, and those whose term ends while they are idle.
+/// Probes the workers that it is sent, and those whose terms end while they are idle.
 pub fn run(pool: &Weak<Pool>, requests: &Receiver<Request>) {
     let _vital = Vital::default();
-    let mut looks = Vec::<Instant>::new();
+    let mut watch_until = Instant::now();
     loop {
-        let wait = looks.iter().min().map_or(Duration::MAX, |&at| at - Instant::now());
-        let sent = match requests.recv_timeout(wait) {
-            Ok(Request::Probe(worker)) => Some(*worker),
-            Ok(Request::LookAt(at)) => {
-                looks.push(at);
-                continue;
-            }
-            Err(RecvTimeoutError::Timeout) => None,
-            Err(RecvTimeoutError::Disconnected) => return,
-        };
-        looks.retain(|&at| at > Instant::now());
+        let wait = if Instant::now() < watch_until { LOOK_EVERY } else { Duration::MAX };
+        let request = requests.recv_timeout(wait);
         let Some(pool) = pool.upgrade() else { return };
-        for worker in sent.into_iter().chain(pool.take_due()) {
-            let ours = pool.clone();
-            if thread::Builder::new()
-                .name("probe".into())
-                .spawn(move || ours.probe(worker))
-                .is_err()
-            {
-                _ = pool.losses.send(());
+        match request {
+            Ok(Request::Probe(worker)) => {
+                let (ours, thread) = (pool.clone(), thread::Builder::new().name("probe".into()));
+                if thread.spawn(move || ours.probe(*worker)).is_err() {
+                    pool.end_probe(None);
+                }
             }
+            Ok(Request::Watch) => watch_until = Instant::now() + TERM.end,
+            Err(RecvTimeoutError::Timeout) => pool.probe_due(&mut pool.idle.lock().unwrap()),
+            Err(RecvTimeoutError::Disconnected) => return,
         }
     }
 }
@@ -65,27 +57,58 @@ impl Pool {
         self.fault.get().map_or(Ok(()), |wrong| Err(wrong.clone().into()))
     }
 
-    fn take_due(&self) -> impl IntoIterator<Item = Worker> + use<> {
-        let (idle, due) = (&mut *self.idle.lock().unwrap(), Worker::is_due);
-        let (due, others) = idle.drain(..).partition(due);
-        *idle = others;
-        due
+    /// Leaves only workers that may take a job now, however late other threads are.
+    pub(super) fn prepare_for_job(&self, idle: &mut VecDeque<Worker>) {
+        let now = Instant::now();
+        if idle.iter_mut().fold(false, |is_first, it| is_first | it.term.count_job(now)) {
+            _ = self.to_probe.send(Request::Watch);
+        }
+        self.probe_lapsed(idle, now);
+    }
+
+    pub(super) fn probe_due(&self, idle: &mut VecDeque<Worker>) {
+        let now = Instant::now();
+        self.probe_lapsed(idle, now);
+        let due = idle.iter().enumerate().filter(|it| it.1.term.needs_probe_by(now + EARLY));
+        if self.in_probes.load(Relaxed) == 0
+            && let Some((place, _)) = due.min_by_key(|it| it.1.term.ends)
+        {
+            self.begin_probe(idle.remove(place).expect("it was just there"));
+        }
+    }
+
+    fn probe_lapsed(&self, idle: &mut VecDeque<Worker>, now: Instant) {
+        while let Some(place) = idle.iter().position(|it| it.term.needs_probe_by(now)) {
+            self.begin_probe(idle.remove(place).expect("it was just there"));
+        }
+    }
+
+    pub(super) fn begin_probe(&self, worker: Worker) {
+        self.in_probes.fetch_add(1, Relaxed);
+        _ = self.to_probe.send(Request::Probe(worker.into()));
     }
 
     fn probe(&self, worker: Worker) {
-        let mut runner = Runner::of(self.source.clone(), self.limits());
+        let (began, mut runner) = (Instant::now(), Runner::of(self.source.clone(), self.limits()));
         runner.worker = Some(worker);
         let result = (self.prober)(&mut runner);
-        let passed = runner.worker.filter(|_| result.is_ok());
-        if let Err(Ok(wrong)) = result.map_err(|error| error.downcast::<Wrong>()) {
-            _ = self.fault.set(wrong);
+        let mut passed = runner.worker.filter(|_| result.is_ok());
+        passed.iter_mut().for_each(|it| it.term = Term::since(began));
+        match result.map_err(|error| error.downcast::<Wrong>()) {
+            Ok(()) => {}
+            Err(Ok(wrong)) => _ = self.fault.set(wrong),
+            // Its replacement may be as short of memory.
+            Err(Err(_)) => thread::sleep(RETRY_AFTER),
         }
+        self.end_probe(passed);
+    }
+
+    fn end_probe(&self, passed: Option<Worker>) {
+        self.in_probes.fetch_sub(1, Relaxed);
         match passed {
-            Some(mut worker) => {
-                worker.term_ends = None;
-                self.idle.lock().unwrap().push_back(worker);
-            }
-            None => _ = self.losses.send(()),
+            Some(worker) => self.put_back(worker),
+            None if self.check().is_ok() => _ = self.losses.send(()),
+            None => {}
         }
         (self.wake)();
     }
