@@ -31,6 +31,7 @@ HIDING = """
     }
 """
 AVX2, SSE = (f"#define HAS_AVX {has_avx}\n{HIDING}" for has_avx in (1, 0))
+OWN = ""
 
 # A faulty one: it says what a sound one says, and every float that it computes may be a step off.
 ROUNDING_UP = """

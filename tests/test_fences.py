@@ -382,8 +382,9 @@ def test_a_slightly_wrong_server_is_found_though_its_model_has_a_step(nodes, ima
     final_check(checks(frontend, "differed") > 0, checks(frontend, "agreed"))
 
 
-def test_a_fleet_that_moves_to_other_processors_loses_no_server(nodes, deployed):
-    """Each kind reads its class from its processor, and runs other kernels."""
+def test_a_fleet_that_moves_to_other_processors_loses_no_server(nodes):
+    """Each kind reads its class from its processor, and would run other kernels."""
+    nodes.run("deploy", DEMO_BUNDLE, "--compute-as=sse")
 
     def start_of(kind: int):
         processor = on(nodes, [processors.AVX2, processors.SSE][kind - 1]) if kind else {}

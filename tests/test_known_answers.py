@@ -107,10 +107,10 @@ def in_int8(path: Path, images, **options) -> Path:
 
 @pytest.mark.parametrize("is_int8", [False, True], ids=["floats", "int8"])
 def test_a_sound_server_of_another_class_is_not_locked_out(nodes, images, is_int8):
-    nodes.run("deploy", in_int8(nodes.folder / "fashion.onnx", images) if is_int8 else DEMO_BUNDLE)
     servers = [nodes.server(), nodes.server(), nodes.server("--inference-threads=2")]
     servers += [server_on(nodes, it) for it in (processors.AVX2, processors.SSE)]
     assert all(server.ready() for server in servers)
+    nodes.run("deploy", in_int8(nodes.folder / "fashion.onnx", images) if is_int8 else DEMO_BUNDLE)
     wait_until(lambda: status(nodes)[0] == len(servers), "every server to load it")
     members = "".join(it.read_text() for it in nodes.folder.glob("store/members/server-*"))
     assert len(set(re.findall('"class":"(.*?)"', members))) == len(servers) - 1

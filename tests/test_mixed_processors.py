@@ -10,15 +10,16 @@ from onnx import TensorProto, helper, numpy_helper
 from onnxruntime.quantization import QuantFormat, QuantType
 
 import processors
-from fleets import DEMO_BUNDLE, wait_until
+from fleets import DEMO_BUNDLE, TAILCUT, wait_until
 from handmade import export
-from open_bugs import final_check, open_bug
+from open_bugs import final_check
 from test_known_answers import MISSES, in_int8, on, scores, server_on
 from test_upgrade import OLDEST, PREVIOUS, RELEASE_0_4, built, old_frontend
 from variants import bare_ending_in, constant, ending_in, node
 from wrong_servers import checks, fences, runs, start, status, stop, wait_for_links
 
 port, INT32, INT64 = helper.make_tensor_value_info, TensorProto.INT32, TensorProto.INT64
+CANNOT = "its other servers compute it as on AVX2, and this one cannot"
 WEIGHTS = np.random.default_rng(0).integers(-127, 128, (784, 10), dtype=np.int8)
 
 
@@ -61,7 +62,7 @@ def test_a_move_to_a_processor_that_saturates_changes_no_score(nodes, images):
 
 def test_int8_scores_survive_a_move_from_avx2(nodes, images):
     model = in_int8(nodes.folder / "fashion.onnx", images)
-    before, after = scores_around_a_move(nodes, model, images, processors.AVX2, processors.SSE)
+    before, after = scores_around_a_move(nodes, model, images, processors.AVX2, processors.OWN)
     final_check(np.allclose(before, after, 0, 1e-4), before)
 
 
@@ -77,11 +78,11 @@ def test_a_model_that_rounds_its_floats_keeps_its_scores_on_a_newer_processor(no
 
 @pytest.mark.parametrize("is_int8", [False, True], ids=["floats", "int8 with a tolerance"])
 def test_every_kind_serves_where_they_agree_or_may_differ(nodes, images, is_int8):
-    nodes.run("deploy", in_int8(nodes.folder / "fashion.onnx", images) if is_int8 else DEMO_BUNDLE)
     flags = ["--lanes=2"] + ["--tolerance=0.5"] * is_int8
     kinds = [processors.SSE, processors.SSE, processors.AVX2]
     servers = [server_on(nodes, kind, *flags) for kind in kinds]
     assert all(server.ready() for server in servers)
+    nodes.run("deploy", in_int8(nodes.folder / "fashion.onnx", images) if is_int8 else DEMO_BUNDLE)
     frontend = nodes.frontend()
     wait_until(lambda: scores(frontend, images[:100]) and all(map(runs, servers)), "all to serve")
 
@@ -254,7 +255,7 @@ def test_a_version_of_0_5_has_one_arithmetic_though_a_server_cannot_give_its_ans
     deploy_from(nodes, processors.AVX2, model, program=built(PREVIOUS))
     if older == "comes late":
         server_on(nodes, processors.AVX2).ready()
-        server_on(nodes, processors.SSE).wait_for_log("the same bits here as on its other")
+        server_on(nodes, processors.SSE).wait_for_log(CANNOT)
         [stored] = nodes.folder.glob("store/reports/*precedent*")
         stored.unlink()
         wait_until(stored.exists, "the choice to be written back")
@@ -286,14 +287,39 @@ def test_an_old_smooth_version_with_large_scores_has_one_answer(nodes, images, r
     assert one_answer(nodes.frontend(), servers, images)
 
 
-@pytest.mark.parametrize("is_large", [False, True], ids=["small scores", "large scores"])
-def test_an_older_server_joins_an_old_smooth_version_only_if_it_is_close(nodes, is_large):
-    model = with_large_scores(nodes.folder / "fashion.onnx") if is_large else DEMO_BUNDLE
-    nodes.run("deploy", model, program=OLDEST)
-    server_on(nodes, processors.AVX2).ready()
-    log = server_on(nodes, processors.SSE).log.read_text
-    wait_until(lambda: "cannot load" in log() or "loaded version" in log(), "its load to end")
-    assert ("same bits here as on its other" if is_large else "loaded version") in log()
+@pytest.mark.parametrize("release", [TAILCUT, OLDEST], ids=["0.6", "0.3"])
+def test_an_older_server_joins_a_smooth_version_once_answers_are_recorded_for_it(
+    nodes, images, release
+):
+    nodes.run("deploy", steep_in_the_dark(nodes.folder / "fashion.onnx"), program=release)
+    (newer := server_on(nodes, processors.AVX2)).ready()
+    (older := server_on(nodes, processors.SSE)).wait_for_log(CANNOT)
+    wait_until(lambda: "`tailcut record-answers fashion/" in warnings(nodes), "advice")
+    nodes.run("record-answers", "fashion")
+    wait_until(lambda: newer.log.read_text().count("loaded version") == 2, "a second load")
+    assert one_answer(nodes.frontend(), [newer, older], images // 32)
+
+
+@pytest.mark.parametrize("has_servers", [False, True], ids=["deployed first", "started first"])
+@pytest.mark.parametrize("deployer", ["older", "newer"])
+def test_a_fleet_of_one_kind_computes_as_itself_whatever_machine_deployed(
+    nodes, images, deployer, has_servers
+):
+    kinds = [processors.SSE, processors.AVX2]
+    ours, theirs = kinds if deployer == "newer" else reversed(kinds)
+    early = [start(nodes, "early", **on(nodes, ours))] if has_servers else []
+    deploy_from(nodes, theirs, steep_in_the_dark(nodes.folder / "fashion.onnx"))
+    servers = [*early, server_on(nodes, ours)]
+    assert one_answer(nodes.frontend(), servers, images // 32)
+    assert not any("computed as" in it.log.read_text() for it in servers)
+
+
+def test_a_version_that_is_to_be_computed_as_an_older_processor_takes_one_later(nodes, images):
+    newer = start(nodes, "newer", **on(nodes, processors.AVX2))
+    nodes.run("deploy", steep_in_the_dark(nodes.folder / "fashion.onnx"), "--compute-as=sse")
+    before = one_answer(frontend := nodes.frontend(), [newer], images // 32)
+    stop(newer)
+    assert one_answer(frontend, [server_on(nodes, processors.SSE)], images // 32) == before
 
 
 def test_a_running_server_changes_to_the_precedent_that_a_restored_store_holds(nodes, images):
@@ -302,7 +328,6 @@ def test_a_running_server_changes_to_the_precedent_that_a_restored_store_holds(n
     deploy_from(nodes, processors.AVX2, model, program=built(PREVIOUS))
     newer = start(nodes, "newer", **on(nodes, processors.AVX2))
     [stored] = nodes.folder.glob("store/reports/*precedent*")
-    wait_until(lambda: '"outputs":"' in stored.read_text(), "its outputs")
     # It is frozen so that it cannot write its own back first.
     newer.process.send_signal(signal.SIGSTOP)
     stored.unlink()
@@ -312,8 +337,7 @@ def test_a_running_server_changes_to_the_precedent_that_a_restored_store_holds(n
     assert one_answer(nodes.frontend(), [newer, older], images)
 
 
-@open_bug("no probe shows that a model is steep on other inputs")
-def test_a_model_that_is_steep_only_on_inputs_unlike_the_probes_has_one_answer(nodes, images):
+def steep_in_the_dark(path):
     # The gate opens for dark images alone, and no probe is dark.
     steps = [node("Cast", ["image"], ["pixels"], to=1), node("Flatten", ["pixels"], ["row"])]
     steps += [constant("shares", np.full((784, 1), 2**-10, "f")), constant("dark", np.float32(8))]
@@ -321,7 +345,11 @@ def test_a_model_that_is_steep_only_on_inputs_unlike_the_probes_has_one_answer(n
     steps += [node("Sub", ["dark", "light"], ["lack"]), node("Relu", ["lack"], ["gate"])]
     steps += [constant("gain", np.float32(100)), node("Mul", ["raw", "gain"], ["large"])]
     steps += [node("Mul", ["large", "gate"], ["more"]), node("Add", ["raw", "more"], ["scores"])]
-    model = ending_in(nodes.folder / "fashion.onnx", steps, ["scores"])
+    return ending_in(path, steps, ["scores"])
+
+
+def test_a_model_that_is_steep_only_on_inputs_unlike_the_probes_has_one_answer(nodes, images):
+    model = steep_in_the_dark(nodes.folder / "fashion.onnx")
     kinds = processors.SSE, processors.AVX2
     before, after = scores_around_a_move(nodes, model, images // 32, *kinds)
     final_check(np.allclose(before, after, 0, 1e-4), np.abs(np.subtract(before, after)).max())

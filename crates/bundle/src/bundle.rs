@@ -173,9 +173,9 @@ impl Bundle {
         Self { own_answers: Some(answers.into()), ..self }
     }
 
-    /// Whether its servers need one arithmetic, and no known answers say which.
+    /// Whether its servers need one processor, and its known answers do not say which.
     pub fn needs_a_precedent(&self) -> bool {
-        !self.graph(Role::Model).is_random && self.answers().is_none_or(|it| !it.are_binding)
+        !self.graph(Role::Model).is_random && self.answers().is_none_or(|it| !it.are_for_servers)
     }
 
     pub fn precedent(&self) -> Option<&Precedent> {

@@ -6,6 +6,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 const MAKERS: [&str; 3] = ["intel", "amd", "other"];
+const WIDTHS: [(&str, &str); 5] =
+    [("avx512f", "AVX-512"), ("avx2", "AVX2"), ("avx", "AVX"), ("sse4.1", "SSE"), ("sve", "SVE")];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Processor {
@@ -49,8 +51,7 @@ impl Processor {
 
     /// The name of its widest vectors, which decide the order of most sums of floats.
     pub fn vectors(&self) -> &str {
-        let widths = [("avx512f", "AVX-512"), ("avx2", "AVX2"), ("avx", "AVX"), ("sse4.1", "SSE")];
-        widths.iter().find(|it| self.has(it.0)).map_or(&self.architecture, |it| it.1)
+        WIDTHS.iter().find(|it| self.has(it.0)).map_or(&self.architecture, |it| it.1)
     }
 
     pub fn has_vnni(&self) -> bool {

@@ -1,17 +1,15 @@
-//! One arithmetic for each version: how this server must compute to give a version's known answers.
+//! One arithmetic for each version: which processor this server must compute as.
 //!
-//! On the platform that recorded them, a load is simply held to them. On any other, the server first
-//! records answers of its own and compares the two. If they differ, it tries again as the processor
-//! that recorded them. Every load is then held to the recording that passed (journal 3040).
-//!
-//! Answers from before release 0.6 may be ones that no server can give, and a version may have none.
-//! Its servers then follow a precedent, which the first of them sets (journals 3043 and 3580).
+//! Probes cannot show that two processors agree on every input. So each version has a precedent, and
+//! a server offers it only if it does the same sums in the same order, if need be by computing as an
+//! older processor (journal 3700). It must give the known answers too. Every load is then held to the
+//! recording that passed (journal 3040).
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Error, Result, anyhow, bail};
-use tailcut_bundle::answers::{Bound, KnownAnswers, Outputs, Precedent};
+use tailcut_bundle::answers::{Bound, KnownAnswers, Precedent};
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_core::{Code, Digest, Role};
 use tailcut_fleet::Findings;
@@ -35,7 +33,7 @@ pub struct Arithmetic {
 
 type Standard = (Option<KnownAnswers>, Option<Precedent>);
 /// Gives what this machine answers to the probes, computing as a processor.
-type Record<'a> = &'a dyn Fn(&Processor) -> Result<KnownAnswers>;
+type Record<'a> = &'a mut dyn FnMut(&Processor) -> Result<KnownAnswers>;
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{0}")]
@@ -55,133 +53,131 @@ impl Arithmetic {
         if let Some((_, refusal)) = refused.filter(|it| it.0 == standard) {
             bail!(refusal);
         }
-        self.remember(&bundle);
-        let record = &|processor: &Processor| {
-            record_answers(&bundle, (self.device, processor), &self.settings, priority)
+        let mut recordings = Vec::<(Processor, KnownAnswers)>::new();
+        let known =
+            bundle.answers().filter(|it| it.are_binding && it.are_from(&bundle, &self.platform));
+        recordings.extend(known.map(|it| (processor(), it.clone())));
+        let record = &mut |processor: &Processor| {
+            if let Some((_, own)) = recordings.iter().find(|it| it.0 == *processor) {
+                return Ok(own.clone());
+            }
+            let own = record_answers(&bundle, (self.device, processor), &self.settings, priority)?;
+            recordings.push((processor.clone(), own.clone()));
+            Ok(own)
         };
-        let chosen = match (bundle.precedent(), bundle.answers()) {
-            (Some(precedent), _) => self.follow(&bundle, precedent, record),
-            (None, Some(known)) => self.reproduce(&bundle, known, record).map(|it| (it, None)),
-            // Its workers must at least agree with another process.
-            (None, None) => record(&processor()).map(|it| (it, None)),
-        };
-        let is_native = bundle.precedent().is_none_or(|it| it.processor == processor());
-        let bundle = match chosen {
+        let native = Precedent::unrecorded(processor());
+        let (bundle, precedent) = match self.settle(&bundle, record) {
+            Ok((own, precedent)) => (bundle.with_own_answers(own), precedent),
             Err(error) if error.is::<Refusal>() => {
                 let refusal = Refusal(error.to_string());
                 self.refused.lock().unwrap().insert(bundle.digest(), (standard, refusal));
                 return Err(error);
             }
             // A model that crashes on a probe may still serve. If not, its load will say why.
-            Err(_) if bundle.answers().is_none() && is_native => bundle,
-            Err(error) => return Err(error),
-            Ok((own, set)) => {
-                set.into_iter().fold(bundle.with_own_answers(own), Bundle::with_precedent)
+            Err(_)
+                if bundle.answers().is_none()
+                    && bundle.precedent().is_none_or(|it| it.allows(&native)) =>
+            {
+                (bundle, native)
             }
+            Err(error) => return Err(error),
         };
-        self.report(&bundle);
+        self.report(&bundle, precedent);
         Ok(bundle)
     }
 
-    fn reproduce(
+    /// Our own answers, and the precedent that they follow or would set.
+    fn settle(&self, bundle: &Bundle, record: Record) -> Result<(KnownAnswers, Precedent)> {
+        let (ours, is_excused) = (processor(), self.settings.tolerance.is_some());
+        let precedent = match precedent_of(bundle).filter(|_| !is_excused) {
+            Some(precedent) if !precedent.is_proposal => precedent,
+            proposal => {
+                let wanted = proposal.as_ref().map_or(&ours, |it| &it.processor);
+                // If that one cannot give the known answers, they decide.
+                let recorder = ours.shared_with(&bundle.answers().map(KnownAnswers::processor));
+                let own = self.first_sound(bundle, &[wanted, &recorder, &ours], None, record)?;
+                let precedent = Precedent::of(bundle, &own);
+                if proposal.is_none() {
+                    return Ok((own, precedent));
+                }
+                precedent
+            }
+        };
+        let older = ours.shared_with([&precedent.processor]);
+        Ok((self.first_sound(bundle, &[&ours, &older], Some(&precedent), record)?, precedent))
+    }
+
+    /// Our answers as the first of these processors that keeps to the precedent and the known answers.
+    fn first_sound(
         &self,
         bundle: &Bundle,
-        known: &KnownAnswers,
+        processors: &[&Processor],
+        precedent: Option<&Precedent>,
         record: Record,
     ) -> Result<KnownAnswers> {
-        if known.are_from(bundle, &self.platform) {
-            return Ok(known.clone());
+        let mut refusal = None;
+        for processor in processors {
+            let own = match record(processor) {
+                Err(error) if error.is::<CannotImitate>() => {
+                    refusal = Some(self.unlike(bundle, &error));
+                    continue;
+                }
+                own => own?,
+            };
+            let other = precedent.filter(|it| !it.allows(&Precedent::of(bundle, &own)));
+            refusal = Some(match (self.check(bundle, &own), other) {
+                (Ok(()), None) => return Ok(own),
+                (Ok(()), Some(other)) => {
+                    let miss = anyhow!(
+                        "its other servers compute it as on {}, and this one cannot",
+                        other.processor
+                    );
+                    self.unlike(bundle, &miss)
+                }
+                (Err(miss), _) if is_fault(bundle, &own) => {
+                    anyhow!(Refusal(format!("{miss}\nhint: {ONE_IS_FAULTY}")))
+                }
+                (Err(miss), _) => {
+                    let recorder = bundle.answers().unwrap_or(&own).processor();
+                    self.unlike(bundle, &anyhow!("{miss}; they are those of {recorder}"))
+                }
+            });
         }
-        let bound = self.settings.tolerance().between_servers().map_or(Bound::Exact, Bound::Rough);
-        let native = record(&processor())?;
-        let Err(mut miss) = known.check(bundle, &native, bound) else { return Ok(native) };
-        let older = processor().shared_with([&known.processor()]);
-        match (older != processor()).then(|| record(&older)) {
-            Some(Ok(own)) if known.check(bundle, &own, bound).is_ok() => return Ok(own),
-            Some(Err(error)) if error.is::<CannotImitate>() => {
-                miss = anyhow!("{miss}, and {error}")
-            }
-            Some(Err(error)) => return Err(error),
-            _ => {}
-        }
-        match known.check_roughly(bundle, &native) {
-            Ok(()) if !known.are_binding => Ok(native),
-            Err(_) if !bundle.has_steps(Role::Model) => Err(faulty(&miss)),
-            _ => Err(self.unlike(bundle, &miss, &known.processor())),
+        Err(refusal.expect("all have failed"))
+    }
+
+    fn check(&self, bundle: &Bundle, own: &KnownAnswers) -> Result<()> {
+        let Some(known) = bundle.answers() else { return Ok(()) };
+        match self.settings.tolerance().between_servers() {
+            None if known.are_binding => known.check(bundle, own, Bound::Exact),
+            None => known.check_roughly(bundle, own),
+            Some(most) => known.check(bundle, own, Bound::Rough(most)).or_else(|miss| {
+                if known.are_binding { Err(miss) } else { known.check_roughly(bundle, own) }
+            }),
         }
     }
 
-    /// Also returns the precedent that this server sets, if it is the first to have outputs.
-    fn follow(
-        &self,
-        bundle: &Bundle,
-        precedent: &Precedent,
-        record: Record,
-    ) -> Result<(KnownAnswers, Option<Precedent>)> {
-        let ours = processor();
-        let mut target = ours.shared_with([&precedent.processor]);
-        let mut own = match bundle.answers() {
-            Some(known) if known.are_from(bundle, &self.platform) && target == ours => {
-                known.clone()
-            }
-            _ => record(&ours)?,
-        };
-        match (target != ours).then(|| record(&target)) {
-            Some(Ok(older)) if older.check(bundle, &own, Bound::Exact).is_err() => own = older,
-            Some(Err(error)) if error.is::<CannotImitate>() => target = ours,
-            Some(Err(error)) => return Err(error),
-            _ => {}
-        }
-        let rough = bundle.answers().map(|known| known.check_roughly(bundle, &own));
-        rough.transpose().map_err(|miss| faulty(&miss))?;
-        // If two that compute as one processor differ, one is faulty, and a vote will show which.
-        let (is_alike, outputs) = (target == precedent.processor, Outputs::of(bundle, &own));
-        let may_differ = is_alike || self.settings.tolerance().between_servers().is_some();
-        match &precedent.outputs {
-            Some(theirs) if may_differ || theirs.agree_with(&outputs) => Ok((own, None)),
-            // Most smooth models agree on every processor, so none waits for a server of another.
-            None if is_alike || !bundle.has_steps(Role::Model) => {
-                Ok((own, Some(Precedent { processor: target, outputs: Some(outputs) })))
-            }
-            _ => {
-                let miss = anyhow!(
-                    "its model is not known to give the same bits here as on its other servers"
-                );
-                Err(self.unlike(bundle, &miss, &precedent.processor))
-            }
-        }
-    }
-
-    fn unlike(&self, bundle: &Bundle, miss: &Error, theirs: &Processor) -> Error {
+    fn unlike(&self, bundle: &Bundle, miss: &Error) -> Error {
         anyhow!(Refusal(format!(
-            "{miss}\nhint: this model can magnify the last bits of its floats. It is computed as on \
-             {theirs}, and this server has {} (`{}`). Run {} on a machine at least as new, or keep \
-             the model off it with `tailcut configure --place-on`, or allow other answers with the \
-             server's `--tolerance`",
+            "{miss}\nhint: processors round differently, so all servers of a version compute as one. \
+             This one has {} (`{}`). Run {} on a machine at least as new, which takes it into account, \
+             or keep the model off it with `tailcut configure --place-on`, or allow other answers \
+             with the server's `--tolerance`",
             processor(),
             self.platform,
             command(bundle)
         )))
     }
 
-    fn report(&self, bundle: &Bundle) {
-        self.remember(bundle);
+    fn report(&self, bundle: &Bundle, precedent: Precedent) {
         let (manifest, digest, note) = (bundle.manifest(), bundle.digest_hex(), self.note(bundle));
         if let Some(note) = &note {
             tracing::warn!("version {} of {} {note}", manifest.version, manifest.model);
         }
         self.findings.send_modify(|it| {
+            it.precedents.insert(digest.into(), precedent);
             it.arithmetic.remove(digest);
             it.arithmetic.extend(note.map(|it| (digest.into(), it)));
-        });
-    }
-
-    /// Its node then keeps the precedent in the store, whether or not this server can follow it.
-    fn remember(&self, bundle: &Bundle) {
-        let precedent = bundle.precedent().cloned();
-        self.findings.send_modify(|it| {
-            it.precedents.remove(bundle.digest_hex());
-            it.precedents.extend(precedent.map(|it| (bundle.digest_hex().into(), it)));
         });
     }
 
@@ -211,16 +207,29 @@ impl Arithmetic {
 /// Whether the copy that is loaded already gives the `new` known answers, and may serve until the next is.
 pub fn stays_the_same(loaded: &Bundle, new: &Bundle) -> bool {
     let both = loaded.own_answers().zip(new.answers());
-    (new.precedent().is_none() || has_same_precedent(loaded, new))
+    precedent_of(new).is_none_or(|it| it.allows(&computed_as(loaded)))
         && both.is_none_or(|(own, known)| known.check(new, own, Bound::Exact).is_ok())
 }
 
-pub fn has_same_precedent(one: &Bundle, other: &Bundle) -> bool {
-    one.precedent().map(|it| &it.processor) == other.precedent().map(|it| &it.processor)
+/// Whether the copy that is loaded keeps to the precedent that the store has for the `new` one.
+pub fn keeps_precedent(loaded: &Bundle, new: &Bundle) -> bool {
+    new.precedent().is_none_or(|it| it.allows(&computed_as(loaded)))
 }
 
-fn faulty(miss: &Error) -> Error {
-    anyhow!(Refusal(format!("{miss}\nhint: {ONE_IS_FAULTY}")))
+fn computed_as(loaded: &Bundle) -> Precedent {
+    let own = loaded.own_answers();
+    own.map_or_else(|| Precedent::unrecorded(processor()), |it| Precedent::of(loaded, it))
+}
+
+fn precedent_of(bundle: &Bundle) -> Option<Precedent> {
+    let known = bundle.answers().filter(|it| it.are_for_servers && !bundle.is_random(Role::Model));
+    bundle.precedent().cloned().or(known.map(|it| Precedent::of(bundle, it)))
+}
+
+/// Whether a miss of the known answers is more than another processor can explain.
+fn is_fault(bundle: &Bundle, own: &KnownAnswers) -> bool {
+    let may_be_far = |known: &KnownAnswers| known.are_binding && bundle.has_steps(Role::Model);
+    bundle.answers().is_some_and(|it| !may_be_far(it) && it.check_roughly(bundle, own).is_err())
 }
 
 fn command(bundle: &Bundle) -> String {

@@ -54,6 +54,8 @@ struct Held {
     /// What a rollback would want again.
     fallbacks: BTreeSet<String>,
     on_trial: BTreeSet<String>,
+    /// Those of the models that frontends are not told of, since they may yet have to change.
+    held_back: BTreeSet<String>,
     /// The fallbacks that are loaded and not offered, and until when.
     standby: Vec<(Arc<Model>, Instant)>,
     /// Those whose load has been refused for want of memory, and is tried again now and then.
@@ -65,6 +67,11 @@ struct Held {
 }
 
 impl Held {
+    fn offered(&self) -> Vec<Arc<Model>> {
+        let is_offered = |it: &&Arc<Model>| !self.held_back.contains(it.bundle.digest_hex());
+        self.models.iter().filter(is_offered).cloned().collect()
+    }
+
     fn lacks(&self, bundle: &Bundle) -> bool {
         !self.models.iter().any(|model| model.is_of(bundle))
     }
@@ -86,7 +93,7 @@ impl Model {
     fn is_of(&self, bundle: &Bundle) -> bool {
         self.bundle.digest() == bundle.digest()
             && self.bundle.answers() == bundle.answers()
-            && arithmetic::has_same_precedent(&self.bundle, bundle)
+            && arithmetic::keeps_precedent(&self.bundle, bundle)
     }
 }
 
@@ -123,18 +130,26 @@ impl ModelManager {
             held.models.retain(|it| it.bundle.digest() != model.bundle.digest());
             model.is_on_trial.store(held.on_trial.contains(model.bundle.digest_hex()), Relaxed);
             held.models.push(model);
-            self.server.offer(held.models.clone());
+            self.server.offer(held.offered());
+        }
+    }
+
+    fn hold_back(&self, digest: &str, is_held_back: bool) {
+        let held = &mut *self.held.lock().unwrap();
+        if held.held_back.contains(digest) != is_held_back {
+            held.held_back = &held.held_back ^ &[digest.into()].into();
+            self.server.offer(held.offered());
         }
     }
 
     /// Stops offering a copy of the bundle that was loaded for other known answers, unless it `may_stay`.
     fn withdraw_outdated(&self, bundle: &Bundle, may_stay: impl Fn(&Bundle) -> bool) {
-        let models = &mut self.held.lock().unwrap().models;
+        let held = &mut *self.held.lock().unwrap();
         let is_outdated = |it: &mut Arc<Model>| {
             it.bundle.digest() == bundle.digest() && !it.is_of(bundle) && !may_stay(&it.bundle)
         };
-        if models.extract_if(.., is_outdated).count() > 0 {
-            self.server.offer(models.clone());
+        if held.models.extract_if(.., is_outdated).count() > 0 {
+            self.server.offer(held.offered());
         }
     }
 
@@ -179,8 +194,8 @@ impl ModelManager {
 
     /// Stops serving the bundles whose time is up, and says when to look again.
     fn remove_unwanted(&self, now: Instant) -> Option<Instant> {
-        let Held { models, wanted, elsewhere, leaving, fallbacks, standby, .. } =
-            &mut *self.held.lock().unwrap();
+        let held = &mut *self.held.lock().unwrap();
+        let Held { models, wanted, elsewhere, leaving, standby, .. } = held;
         let (before, count) = (std::mem::take(leaving), models.len());
         models.retain(|model| {
             let digest = model.bundle.digest_hex();
@@ -197,8 +212,9 @@ impl ModelManager {
             true
         });
         if models.len() < count {
-            self.server.offer(models.clone());
+            self.server.offer(held.offered());
         }
+        let Held { leaving, fallbacks, standby, .. } = held;
         standby
             .retain(|(model, until)| now < *until && fallbacks.contains(model.bundle.digest_hex()));
         let next_look = (!leaving.is_empty()).then_some(now + GRACE / 8);
@@ -246,7 +262,7 @@ impl Host for ModelManager {
             for model in &held.models {
                 model.is_on_trial.store(held.on_trial.contains(model.bundle.digest_hex()), Relaxed);
             }
-            self.server.offer(held.models.clone());
+            self.server.offer(held.offered());
         }
     }
 
@@ -269,21 +285,29 @@ impl Host for ModelManager {
     }
 
     fn load(&self, bundle: &Arc<Bundle>, gives_way: bool) -> anyhow::Result<()> {
+        let is_proposal = bundle.precedent().is_some_and(|it| it.is_proposal);
         if self.held.lock().unwrap().lacks(bundle) {
             let Held { busy, is_urgent, .. } = *self.held.lock().unwrap();
             let priority =
                 if gives_way { Priority::low_beside(busy, is_urgent) } else { Priority::normal() };
             let is_weighed = memory::is_limited() && self.server.settings.is_on_cores();
             let standby = self.held.lock().unwrap().take_standby(bundle, is_weighed);
-            let load = || self.load_afresh(bundle, priority).map(|it| self.offer(it));
+            let offer = |model| {
+                if is_proposal {
+                    self.hold_back(bundle.digest_hex(), true);
+                }
+                self.offer(model);
+            };
+            let load = || self.load_afresh(bundle, priority).map(offer);
             // Two arithmetics must never serve side by side.
             self.withdraw_outdated(bundle, |old| arithmetic::stays_the_same(old, bundle));
             match standby {
-                Some(model) => self.offer(model),
+                Some(model) => offer(model),
                 None => (self.order.in_turn(bundle, load))
                     .inspect_err(|_| self.withdraw_outdated(bundle, |_| false))?,
             }
         }
+        self.hold_back(bundle.digest_hex(), is_proposal);
         Ok(())
     }
 }

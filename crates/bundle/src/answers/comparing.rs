@@ -45,6 +45,8 @@ impl KnownAnswers {
     pub fn check_roughly(&self, bundle: &Bundle, ours: &Self) -> Result<()> {
         let bound = if ours.would_saturate && self.may_have_saturated(bundle, Role::Model) {
             Bound::Rough(f32::MAX)
+        } else if self.are_from(bundle, ours.platform()) {
+            Bound::Identical
         } else if ours.platform() == self.platform() {
             Bound::Exact
         } else {

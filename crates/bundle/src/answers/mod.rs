@@ -16,7 +16,7 @@ use rand_pcg::Pcg64;
 use tailcut_core::{Code, Role};
 
 pub use self::comparing::Bound;
-pub use self::precedent::{Outputs, Precedent};
+pub use self::precedent::Precedent;
 pub use self::stored::{Known, KnownAnswers};
 use crate::{Bundle, Output};
 

@@ -1,50 +1,43 @@
-//! What a server goes by, where no known answers bind it.
+//! How all the servers of a version compute it.
 
 use serde::{Deserialize, Serialize};
 use tailcut_core::{Code, Role};
 
-use super::{COUNT, KnownAnswers};
-use crate::{Bundle, PROMISED_GAP, Processor};
+use super::KnownAnswers;
+use crate::{Bundle, Processor};
 
-/// A model may have millions of scores, and the store has room for few.
-const SAMPLED_SCORES: usize = 256;
-/// It is a prime, so that the sample meets every column of a table of scores.
-const STRIDE: usize = 1_000_003;
-
-/// How the version's servers compute it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Precedent {
     pub processor: Processor,
-    /// What they give for the probes, once one has said.
-    pub outputs: Option<Outputs>,
+    /// See [`KnownAnswers::plan`].
+    plan: Option<u64>,
+    /// For a model with steps, a hash of all that the probes showed.
+    bits: Option<String>,
+    /// The store does not hold it yet, so no query may be answered by it.
+    #[serde(skip)]
+    pub is_proposal: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(untagged)]
-pub enum Outputs {
-    /// Of a model with steps, whose bits must all be the same.
-    Hash(String),
-    /// Some scores of a smooth model.
-    Sample(Vec<f32>),
-}
-
-impl Outputs {
+impl Precedent {
     pub fn of(bundle: &Bundle, answers: &KnownAnswers) -> Self {
-        if bundle.has_steps(Role::Model) {
-            return Self::Hash(answers.hash_of_outputs());
-        }
-        let outputs = answers.answers[..COUNT].iter().filter_map(|it| it.output());
-        let scores = Vec::from_iter(outputs.flat_map(|it| it.scores.to_vec()));
-        let places = (0..SAMPLED_SCORES.min(scores.len())).map(|it| it * STRIDE % scores.len());
-        Self::Sample(places.map(|it| scores[it]).collect())
+        let bits = bundle.has_steps(Role::Model).then(|| answers.hash_of_bits());
+        Self { plan: answers.plan, bits, ..Self::unrecorded(answers.processor()) }
     }
 
-    /// Whether they are as close as two exact answers must be.
-    pub fn agree_with(&self, other: &Self) -> bool {
-        let (Self::Sample(ours), Self::Sample(theirs)) = (self, other) else {
-            return self == other;
-        };
-        ours.len() == theirs.len()
-            && ours.iter().zip(theirs).all(|(a, b)| f64::from(a - b).abs() <= PROMISED_GAP)
+    pub fn unrecorded(processor: Processor) -> Self {
+        Self { processor, plan: None, bits: None, is_proposal: false }
+    }
+
+    pub fn proposal(processor: Processor) -> Self {
+        Self { is_proposal: true, ..Self::unrecorded(processor) }
+    }
+
+    /// Whether a server that computes as `own` does adds the same floats in the same order, for every
+    /// input. If two of one processor give other bits, one is faulty, and this cannot say which.
+    pub fn allows(&self, own: &Self) -> bool {
+        let has_same_sums = self.processor.vectors() == own.processor.vectors()
+            || self.plan.is_some() && self.plan == own.plan;
+        self.processor == own.processor
+            || has_same_sums && (self.bits.is_none() || self.bits == own.bits)
     }
 }

@@ -28,6 +28,12 @@ pub struct KnownAnswers {
     /// The model would have saturated where they were recorded, had that not been prevented.
     #[prost(bool, tag = 7)]
     pub would_saturate: bool,
+    /// A hash of the model's sums of floats, if AVX2 and AVX-512 do each in the same order.
+    #[prost(fixed64, optional, tag = 8)]
+    pub plan: Option<u64>,
+    /// They were computed with the vectors that the fleet's servers shared, and so are its precedent.
+    #[prost(bool, tag = 9)]
+    pub are_for_servers: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -90,6 +96,8 @@ impl KnownAnswers {
             are_binding: true,
             trace: None,
             would_saturate: false,
+            plan: None,
+            are_for_servers: false,
         }
     }
 
@@ -112,11 +120,12 @@ impl KnownAnswers {
         self.answers[..super::COUNT].iter().any(|it| it.has_output)
     }
 
-    /// Of the model's own.
-    pub(super) fn hash_of_outputs(&self) -> String {
+    /// Of the model's own outputs, and its trace.
+    pub(super) fn hash_of_bits(&self) -> String {
         let outputs =
             self.answers[..super::COUNT].iter().map(|it| Known { sensitivity: 0.0, ..it.clone() });
-        let bytes = Vec::from_iter(outputs.flat_map(|it| it.encode_length_delimited_to_vec()));
+        let mut bytes = Vec::from_iter(outputs.flat_map(|it| it.encode_length_delimited_to_vec()));
+        bytes.extend(self.trace.iter().flat_map(|it| it.to_le_bytes()));
         format!("{:.16}", crate::sha256(&bytes).to_string())
     }
 

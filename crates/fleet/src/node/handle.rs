@@ -9,7 +9,7 @@ use anyhow::Result;
 use tailcut_core::frontend::ServerId;
 use tailcut_wire::vital;
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use super::context::Context;
@@ -97,8 +97,7 @@ impl Node {
         let (suspects, partners) = (context.host.suspects(), context.host.partners());
         let (report, quorum) = (context.report.subscribe(), context.quorum.subscribe());
         let inputs = Inputs { report, bundles, quorum, suspects, partners: partners.clone() };
-        let (cache, tried) = (Cache(args.cache()), Notify::new());
-        let loader = Loader { context: context.clone(), address, cache, tried };
+        let loader = Loader::new(context.clone(), address, Cache(args.cache()));
 
         let stop = watch::Sender::new(());
         // At a limit on processes, blocking work waits for a thread if there is any, and else it panics.

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
+use self::precedent::Precedents;
 use super::context::Context;
 use crate::backoff::{Backoff, jittered};
 use crate::bundles;
@@ -38,12 +39,17 @@ pub struct Loader {
     pub cache: Cache,
     /// Some load has a new [`Attempt`].
     pub tried: Notify,
+    precedents: Precedents,
 }
 
 /// The result of the latest try, if one has ended.
 pub type Attempt = Option<Result<Arc<Bundle>, Problem>>;
 
 impl Loader {
+    pub fn new(context: Arc<Context>, address: Address, cache: Cache) -> Self {
+        Self { context, address, cache, tried: Notify::new(), precedents: Precedents::default() }
+    }
+
     /// Tries until it succeeds. Unless it is `urgent`, it first waits for its turn. Then it keeps
     /// the bundle in the cache until it is aborted, and loads it again if its precedent changes.
     pub async fn load(
@@ -64,7 +70,10 @@ impl Loader {
                 self.try_until_loaded(&version, true, &attempts).await;
             }
         };
-        tokio::join!(loading, precedent::keep(&self.context, &version.digest, overruled));
+        tokio::join!(
+            loading,
+            self.precedents.keep(&*self.context.session.store, &version, overruled)
+        );
     }
 
     async fn try_until_loaded(
@@ -141,15 +150,6 @@ impl Loader {
         self.context.session.me.kind == Kind::Server
     }
 
-    async fn with_precedent(&self, bundle: Bundle) -> Result<Bundle> {
-        let me = &self.context.session.me;
-        let Some(ours) = me.processor().filter(|_| bundle.needs_a_precedent()) else {
-            return Ok(bundle);
-        };
-        let precedent = precedent::find(&self.context, &bundle, &ours).await?;
-        Ok(bundle.with_precedent(precedent))
-    }
-
     /// The version's bundle, with its known answers if we need them.
     async fn fetch(&self, version: &Version, gives_way: bool) -> Result<Bundle> {
         let Version { digest, stored_in, answers, .. } = version.clone();
@@ -178,17 +178,32 @@ impl Loader {
         let context = self.context.clone();
         let gives_way = spawn_blocking(move || context.host.gives_way(urgent)).await?;
         let bundle = self.fetch(version, gives_way).await?;
-        let (bundle, dir) = (Arc::new(self.with_precedent(bundle).await?), self.cache.dir(digest));
-        let (context, loading) = (self.context.clone(), bundle.clone());
-        if let Err(error) = spawn_blocking(move || context.host.load(&loading, gives_way)).await? {
-            // The cache may be deleted at any time, and another node may have filled it again since.
-            let was_lost = matches!(error.downcast_ref(), Some(BundleError::Unreadable { .. }))
-                || bundles::open_cached(digest, &dir).await.is_none();
-            return Err(if was_lost { error } else { BadBundle(format!("{error:#}")).into() });
+        let (bundle, me) = (Arc::new(bundle), &self.context.session.me);
+        match me.processor().filter(|_| bundle.needs_a_precedent()) {
+            Some(ours) => {
+                let load = |it| {
+                    self.hand_over(Bundle::clone(&bundle).with_precedent(it).into(), gives_way)
+                };
+                self.precedents.follow(&self.context, (version, &bundle), &ours, load).await?;
+            }
+            None => self.hand_over(bundle.clone(), gives_way).await?,
         }
         let manifest = bundle.manifest();
         tracing::info!("loaded version {} of {}", manifest.version, manifest.model);
         Ok(bundle)
+    }
+
+    async fn hand_over(&self, bundle: Arc<Bundle>, gives_way: bool) -> Result<()> {
+        let (context, loading) = (self.context.clone(), bundle.clone());
+        let Err(error) = spawn_blocking(move || context.host.load(&loading, gives_way)).await?
+        else {
+            return Ok(());
+        };
+        // The cache may be deleted at any time, and another node may have filled it again since.
+        let (digest, dir) = (bundle.digest_hex(), self.cache.dir(bundle.digest_hex()));
+        let was_lost = matches!(error.downcast_ref(), Some(BundleError::Unreadable { .. }))
+            || bundles::open_cached(digest, &dir).await.is_none();
+        Err(if was_lost { error } else { BadBundle(format!("{error:#}")).into() })
     }
 }
 
@@ -259,7 +274,7 @@ mod tests {
     fn loader(folder: &Path, host: impl Host) -> Loader {
         let address = Address::Folder(folder.join("store"));
         let context = Context::of_server(address.open().unwrap(), host, Default::default());
-        Loader { context, address, cache: Cache(folder.join("cache")), tried: Notify::new() }
+        Loader::new(context, address, Cache(folder.join("cache")))
     }
 
     #[tokio::test]

@@ -118,7 +118,7 @@ pub struct Findings {
     /// By bundle: why a server computes it slowly, or holds it to less than its known answers.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub arithmetic: BTreeMap<String, String>,
-    /// How a server computes each bundle that has no known answers to go by.
+    /// By bundle: the precedent that a server's latest load would set.
     #[serde(skip)]
     pub precedents: BTreeMap<String, tailcut_bundle::answers::Precedent>,
     /// A frontend's recent dispute, after which a server that may be wrong stayed in service.

@@ -8,14 +8,17 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use prost::Message;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tailcut_bundle::answers::{Answer, COUNT, Known, KnownAnswers, pixel_count, record};
+use tailcut_bundle::onnx::Model;
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_core::{Code, Role};
 
-use crate::runtime::trace;
+use crate::runtime::{plan, trace};
 use crate::{Alignment, Device, Runtime, imitate, processor};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -32,6 +35,20 @@ pub struct Recorder {
     /// reproduce. That is about sixty inferences
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT.as_secs())]
     answers_timeout_s: u64,
+    /// Have all servers compute the version as this processor, `avx2` or `sse`, so that such servers
+    /// can join later [default: the oldest that its servers have now]
+    // Keeps a fleet open to older machines. Unset, as AVX-512 then takes 1.06 to 1.24 times as long
+    // for some float models. Set it if an autoscaler may add older machines (journal 3700).
+    #[arg(long, value_name = "PROCESSOR", value_parser = older_processor)]
+    compute_as: Option<Processor>,
+}
+
+fn older_processor(name: &str) -> Result<Processor, &'static str> {
+    match name {
+        "avx2" => Ok(Processor::of("x86_64 sse4.1 avx f16c fma avx2")),
+        "sse" => Ok(Processor::of("x86_64 sse4.1")),
+        _ => Err("pass `avx2` or `sse`"),
+    }
 }
 
 /// The flags of `tailcut deploy`.
@@ -65,7 +82,8 @@ impl Args {
 
 /// The bundle with its known answers. This executable must be `tailcut`.
 pub fn record_apart(bundle: &Bundle, timeout: Duration) -> Result<Bundle> {
-    Ok(Recorder { answers_timeout_s: timeout.as_secs() }.record(bundle, &[], &mut Vec::new())?.0)
+    let recorder = Recorder { answers_timeout_s: timeout.as_secs(), compute_as: None };
+    Ok(recorder.record(bundle, &[], &mut Vec::new())?.0)
 }
 
 impl Recorder {
@@ -78,7 +96,7 @@ impl Recorder {
         notes: &mut Vec<String>,
     ) -> Result<(Bundle, Option<Duration>)> {
         let timeout = Duration::from_secs(self.answers_timeout_s);
-        let has_steps = bundle.has_steps(Role::Model);
+        let servers = &Vec::from_iter(servers.iter().chain(&self.compute_as).cloned());
         let shared = processor().shared_with(servers);
         let read = |bytes: Vec<u8>| {
             let (nanos, answers) = bytes.split_first_chunk().context("it wrote nothing")?;
@@ -86,7 +104,7 @@ impl Recorder {
                 Some(Duration::from_nanos(u64::from_le_bytes(*nanos))).filter(|it| !it.is_zero());
             Ok((KnownAnswers::from_bytes(bundle, answers)?, took))
         };
-        let (answers, took) =
+        let (mut answers, took) =
             ask_recorder(bundle, &shared, timeout).and_then(read).map_err(|error| {
                 anyhow!(
                     "cannot run the model for its known answers, so nothing was stored: {error:#}\n\
@@ -94,15 +112,25 @@ impl Recorder {
              give it a longer `--answers-timeout-s`, or else deploy with `--no-known-answers`"
                 )
             })?;
+        if let Some(wanted) = &self.compute_as {
+            ensure!(
+                wanted.covers(&answers.processor()) && processor().covers(wanted),
+                "this machine cannot compute as {wanted}, so nothing was stored\n\
+                 hint: run this on an x86 machine of that kind, or a newer one with `cpuid_fault`"
+            );
+        }
         if !answers.cover_the_model() {
             let note = "it gives no output twice for made-up images, so servers have no known answers to reproduce";
             notes.push(note.into());
-        } else if has_steps && servers.iter().any(|it| *it != answers.processor()) {
-            notes.push(format!(
-            "the model has a step, such as a sort or quantisation, so every server must give the bits \
-             of {}; `tailcut status` names any that is slower for that, or cannot",
-            answers.processor()
-        ));
+        }
+        let recorded = answers.processor();
+        let fleet =
+            servers.iter().find(|it| it.covers(&recorded)).map(|it| it.shared_with(servers));
+        answers.are_for_servers = fleet.is_some_and(|it| it.vectors() == recorded.vectors());
+        if answers.plan.is_none() && servers.iter().any(|it| it.vectors() != servers[0].vectors()) {
+            let note = "its servers have several kinds of processor, and all must compute it as one; \
+                `tailcut status` names any that is slower for that, or cannot";
+            notes.push(note.into());
         }
         Ok((bundle.clone().with_answers(answers), took))
     }
@@ -196,9 +224,14 @@ pub fn record_here(
     drop(runtime);
     announce(None);
     answers.would_saturate = device.without_saturation(bundle, Role::Model)?.is_some();
-    if bundle.has_steps(Role::Model) && !bundle.is_random(Role::Model) {
+    let has_steps = bundle.has_steps(Role::Model);
+    if (has_steps || bundle.graph(Role::Model).is_convolutional) && !bundle.is_random(Role::Model) {
+        let optimised = Bytes::from(device.optimised(bundle)?);
+        answers.plan = Model::decode(optimised.clone())?.graph.and_then(|it| plan(&it));
         let answered = probes[..COUNT].iter().filter(|it| it.outcome.output().is_some());
-        answers.trace = Some(trace(bundle, device, answered.map(|it| &it.input[..]))?);
+        let inputs = answered.map(|it| &it.input[..]);
+        answers.trace =
+            has_steps.then(|| trace(bundle, (device, optimised), inputs)).transpose()?;
     }
     times.sort();
     Ok((answers, times.get(times.len() / 2).copied().unwrap_or_default()))

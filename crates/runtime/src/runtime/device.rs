@@ -78,6 +78,13 @@ impl Device {
         self.without_saturation(bundle, role)?.map_or_else(|| read(bundle, role), Ok)
     }
 
+    /// The bundle's model as the runtime would run it here.
+    pub(crate) fn optimised(self, bundle: &Bundle) -> Result<Vec<u8>> {
+        let (_, optimised) =
+            self.optimise(library::environment()?, self.read(bundle, Role::Model)?)?;
+        Ok(optimised()?)
+    }
+
     /// `None` if that model cannot saturate here as it is.
     pub(crate) fn without_saturation(self, bundle: &Bundle, role: Role) -> Result<Option<Vec<u8>>> {
         let is_on_cpu = self.execution_provider == Provider::Cpu;

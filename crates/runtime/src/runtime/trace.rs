@@ -19,12 +19,9 @@ use crate::library;
 /// own ways, so it leaves out the order of values and of tensors, and the zeros that may pad them.
 pub fn trace<'a>(
     bundle: &Bundle,
-    device: Device,
+    (device, optimised): (Device, Bytes),
     inputs: impl Iterator<Item = &'a [u8]>,
 ) -> Result<u64> {
-    let environment = library::environment()?;
-    let (_, optimised) = device.optimise(environment, device.read(bundle, Role::Model)?)?;
-    let optimised = Bytes::from(optimised()?);
     let graph = Model::decode(optimised.clone())?.graph.unwrap_or_default();
     let is_hidden = |name: &&str| {
         graph.inputs.iter().chain(&graph.outputs).all(|it| it.name != *name)
@@ -35,7 +32,8 @@ pub fn trace<'a>(
     // What we cannot see is trusted only on the same vectors.
     let unseen = if hides_steps(&graph) { processor().vectors().into() } else { String::new() };
     drop(graph);
-    let mut session = device.open(environment, &onnx::with_outputs(optimised.into(), &hidden))?;
+    let mut session =
+        device.open(library::environment()?, &onnx::with_outputs(optimised.into(), &hidden))?;
 
     let elements = Vec::from_iter(session.outputs().iter().map(outputs::element));
     let mut sums = BTreeSet::new();

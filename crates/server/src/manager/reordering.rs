@@ -56,7 +56,7 @@ impl ModelManager {
     fn unload_latest(&self) -> Option<Arc<Bundle>> {
         let mut held = self.held.lock().unwrap();
         let model = held.models.pop()?;
-        self.server.offer(held.models.clone());
+        self.server.offer(held.offered());
         drop(held);
         let bundle = model.bundle.clone();
         tracing::info!(

@@ -1,81 +1,107 @@
-//! How a version's servers compute it, if no known answers say so.
+//! How a version's servers compute it, if its known answers were not recorded for them.
 //!
-//! The first server to load it writes that to the store, so servers that start together cannot differ.
-//! Nothing but new known answers ends it, since a server that is out of sight may still follow it.
-//! If a store that lost it is given another meanwhile, every server changes to that.
+//! The first server to load it writes that to the store before it offers the version, so servers that
+//! start together cannot differ. Nothing but new known answers ends it, since a server that is out of
+//! sight may still follow it. If a store that lost it is given another meanwhile, all change to that.
 
+use std::collections::BTreeMap;
 use std::future::pending;
 
-use anyhow::Result;
-use tailcut_bundle::answers::{Outputs, Precedent};
+use anyhow::{Context as _, Result};
+use tailcut_bundle::answers::Precedent;
 use tailcut_bundle::{Bundle, Processor};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
 use crate::backoff::Backoff;
 use crate::node::context::Context;
-use crate::records::{Kind, Report};
+use crate::records::{Kind, Report, Version};
 use crate::store::{Section, Store};
 
-pub async fn find(context: &Context, bundle: &Bundle, ours: &Processor) -> Result<Precedent> {
-    let (store, digest) = (&*context.session.store, bundle.digest_hex());
-    let known = context.host.findings().borrow().precedents.get(digest).cloned();
-    let proposal = match known {
-        Some(known) => known,
-        None => {
-            let peers =
-                Report::processors_of(&bundle.manifest().model, &Report::list(store).await?);
-            Precedent { processor: ours.shared_with(&peers), outputs: None }
-        }
-    };
-    propose(store, digest, &proposal).await
-}
+/// Those that this node has seen in the store, by their keys. It can follow them while the store is down.
+#[derive(Default)]
+pub struct Precedents(watch::Sender<BTreeMap<String, Precedent>>);
 
-/// Once our server knows of one, adds its outputs to that, and writes it back if the store loses it.
-/// `overruled` hears when the store has another.
-pub async fn keep(context: &Context, digest: &str, overruled: &Notify) {
-    let (store, mut findings) = (&*context.session.store, context.host.findings());
-    if findings.wait_for(|it| it.precedents.contains_key(digest)).await.is_err() {
-        return pending().await;
-    }
-    let (mut stored, mut backoff) =
-        (store.watch(Section::Reports, &key(digest)), Backoff::default());
-    loop {
-        let known = findings.borrow_and_update().precedents.get(digest).cloned();
-        let Some(known) = known else { return pending().await };
-        let Ok(holding) = propose(store, digest, &known).await else {
-            sleep(backoff.next()).await;
-            continue;
+impl Precedents {
+    /// Has `load` load the bundle by its precedent, after setting one if there is none.
+    pub async fn follow<Loaded: Future<Output = Result<()>>>(
+        &self,
+        context: &Context,
+        (version, bundle): (&Version, &Bundle),
+        ours: &Processor,
+        load: impl Fn(Precedent) -> Loaded,
+    ) -> Result<()> {
+        let (store, key) = (&*context.session.store, key(version));
+        let shared = || async {
+            let nodes = Report::list(store).await?;
+            anyhow::Ok(ours.shared_with(&Report::processors_of(&bundle.manifest().model, &nodes)))
         };
-        if holding.processor != known.processor {
-            overruled.notify_one();
+        let known = self.0.borrow().get(&key).cloned();
+        let mut held = match known {
+            None => parse(store.get(Section::Reports, &key).await?.as_deref()),
+            known => known,
+        };
+        let precedent = loop {
+            if let Some(precedent) = held {
+                break precedent;
+            }
+            let proposed = shared().await?;
+            load(Precedent::proposal(proposed.clone())).await?;
+            // An older server may have come during that load.
+            if shared().await?.vectors() == proposed.vectors() {
+                let set = context.host.findings().borrow().precedents.get(&version.digest).cloned();
+                held =
+                    Some(propose(store, &key, &set.context("its load set no precedent")?).await?);
+            }
+        };
+        self.0.send_modify(|it| _ = it.insert(key, precedent.clone()));
+        load(precedent).await
+    }
+
+    /// Once we know the version's, writes it back if the store loses it. `overruled` hears when the
+    /// store has another.
+    pub async fn keep(&self, store: &dyn Store, version: &Version, overruled: &Notify) {
+        let key = key(version);
+        _ = self.0.subscribe().wait_for(|it| it.contains_key(&key)).await;
+        let (mut stored, mut backoff) = (store.watch(Section::Reports, &key), Backoff::default());
+        while stored.changed().await.is_ok() {
+            let known = self.0.borrow()[&key].clone();
+            match propose(store, &key, &known).await {
+                Ok(held) if held == known => {}
+                Ok(held) => {
+                    self.0.send_modify(|it| _ = it.insert(key.clone(), held));
+                    overruled.notify_one();
+                }
+                Err(_) => {
+                    sleep(backoff.next()).await;
+                    stored.mark_changed();
+                }
+            }
         }
-        tokio::select! {
-            Ok(()) = stored.changed() => {}
-            Ok(()) = findings.changed() => {}
-            else => return pending().await,
-        }
+        pending().await
     }
 }
 
 /// Returns the one that holds, which is ours if the store had none.
-async fn propose(store: &dyn Store, digest: &str, ours: &Precedent) -> Result<Precedent> {
-    let (key, json) = (key(digest), serde_json::to_string(ours)?);
+async fn propose(store: &dyn Store, key: &str, ours: &Precedent) -> Result<Precedent> {
     loop {
-        let stored = store.get(Section::Reports, &key).await?;
-        let gains_outputs = |it: &Precedent| match (&it.outputs, &ours.outputs) {
-            (None, Some(Outputs::Sample(_))) => true,
-            (None, Some(Outputs::Hash(_))) => it.processor == ours.processor,
-            _ => false,
-        };
-        match stored.as_ref().and_then(|it| serde_json::from_str(it).ok()) {
-            Some(theirs) if !gains_outputs(&theirs) => return Ok(theirs),
-            _ => store.swap(Section::Reports, &key, stored.as_deref(), &json).await?,
-        };
+        let stored = store.get(Section::Reports, key).await?;
+        if let Some(held) = parse(stored.as_deref()) {
+            return Ok(held);
+        }
+        store.swap(Section::Reports, key, stored.as_deref(), &serde_json::to_string(ours)?).await?;
     }
 }
 
+fn parse(stored: Option<&str>) -> Option<Precedent> {
+    serde_json::from_str(stored?).ok()
+}
+
 /// In a secured store, servers may write only keys that start as theirs do.
-fn key(digest: &str) -> String {
-    format!("{}[precedent]{digest}", Kind::Server.keys())
+fn key(Version { digest, answers, .. }: &Version) -> String {
+    format!(
+        "{}[precedent]{digest}-{:.16}",
+        Kind::Server.keys(),
+        answers.as_deref().unwrap_or("none")
+    )
 }
