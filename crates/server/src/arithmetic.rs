@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Error, Result, anyhow, bail};
-use tailcut_bundle::answers::{Bound, KnownAnswers, Precedent};
+use tailcut_bundle::answers::{Bound, KnownAnswers, Precedent, Summary};
 use tailcut_bundle::{Bundle, Processor};
 use tailcut_core::{Code, Digest, Role};
 use tailcut_fleet::Findings;
@@ -176,6 +176,7 @@ impl Arithmetic {
         }
         self.findings.send_modify(|it| {
             it.precedents.insert(digest.into(), precedent);
+            it.outputs.extend(outputs_to_confirm(bundle).map(|it| (digest.into(), it)));
             it.arithmetic.remove(digest);
             it.arithmetic.extend(note.map(|it| (digest.into(), it)));
         });
@@ -186,7 +187,7 @@ impl Arithmetic {
         let (own, command) = (bundle.own_answers(), command(bundle));
         let Some((known, own)) = bundle.answers().zip(own) else {
             return Some(format!(
-                "has no known answers, so its servers are held only to their own outputs; run {command}"
+                "has no known answers, so its servers are held only to each other's outputs; run {command}"
             ));
         };
         if own.processor() != processor() {
@@ -214,6 +215,12 @@ pub fn stays_the_same(loaded: &Bundle, new: &Bundle) -> bool {
 /// Whether the copy that is loaded keeps to the precedent that the store has for the `new` one.
 pub fn keeps_precedent(loaded: &Bundle, new: &Bundle) -> bool {
     new.precedent().is_none_or(|it| it.allows(&computed_as(loaded)))
+}
+
+/// What another machine must have given too, before this copy is offered.
+pub fn outputs_to_confirm(loaded: &Bundle) -> Option<Summary> {
+    let summary = || loaded.own_answers().map(|it| Summary::of(loaded, it)).unwrap_or_default();
+    (loaded.answers().is_none() && loaded.precedent().is_some()).then(summary)
 }
 
 fn computed_as(loaded: &Bundle) -> Precedent {

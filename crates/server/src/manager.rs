@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tailcut_bundle::Bundle;
+use tailcut_bundle::answers::Summary;
 use tailcut_bundle::memory::{self, NoMemory};
 use tailcut_fleet::{Announcement, Findings, GRACE, Host, Partners, Pushes};
 use tokio::sync::{Notify, watch};
@@ -56,6 +57,8 @@ struct Held {
     on_trial: BTreeSet<String>,
     /// Those of the models that frontends are not told of, since they may yet have to change.
     held_back: BTreeSet<String>,
+    /// See [`Host::confirm`].
+    confirmed: BTreeMap<String, Summary>,
     /// The fallbacks that are loaded and not offered, and until when.
     standby: Vec<(Arc<Model>, Instant)>,
     /// Those whose load has been refused for want of memory, and is tried again now and then.
@@ -68,7 +71,13 @@ struct Held {
 
 impl Held {
     fn offered(&self) -> Vec<Arc<Model>> {
-        let is_offered = |it: &&Arc<Model>| !self.held_back.contains(it.bundle.digest_hex());
+        let is_offered = |model: &&Arc<Model>| {
+            let digest = model.bundle.digest_hex();
+            let is_confirmed =
+                |own| self.confirmed.get(digest).is_some_and(|it| it.agrees_with(&own));
+            !self.held_back.contains(digest)
+                && arithmetic::outputs_to_confirm(&model.bundle).is_none_or(is_confirmed)
+        };
         self.models.iter().filter(is_offered).cloned().collect()
     }
 
@@ -132,6 +141,14 @@ impl ModelManager {
             held.models.push(model);
             self.server.offer(held.offered());
         }
+    }
+
+    /// So that `status` no longer reports them.
+    fn forget_doubts(&self, is_over: impl Fn(&str) -> bool) {
+        self.server.findings.send_if_modified(|findings| {
+            findings.confirmed.extract_if(.., |digest, it| it.is_err() && is_over(digest)).count()
+                > 0
+        });
     }
 
     fn hold_back(&self, digest: &str, is_held_back: bool) {
@@ -227,6 +244,21 @@ impl Host for ModelManager {
         self.server.findings.subscribe()
     }
 
+    fn confirm(&self, digest: &str, outputs: Result<Summary, String>) {
+        let held = &mut *self.held.lock().unwrap();
+        let (findings, ours) = (&self.server.findings, || Some(outputs.clone()));
+        if findings
+            .send_if_modified(|it| it.confirmed.insert(digest.into(), outputs.clone()) != ours())
+        {
+            held.confirmed.remove(digest);
+            match outputs {
+                Ok(outputs) => drop(held.confirmed.insert(digest.into(), outputs)),
+                Err(why) => tracing::warn!("not serving bundle {digest}: {why}"),
+            }
+            self.server.offer(held.offered());
+        }
+    }
+
     fn pushes(&self) -> Pushes {
         self.server.pushes.clone()
     }
@@ -242,6 +274,7 @@ impl Host for ModelManager {
     fn keep(&self, wanted: BTreeSet<String>, elsewhere: BTreeSet<String>) {
         self.server.backend.iter().for_each(|it| it.forget_unless(|it| wanted.contains(it)));
         self.order.retain(|it| wanted.contains(it));
+        self.forget_doubts(|it| !wanted.contains(it));
         let held = &mut *self.held.lock().unwrap();
         held.too_large.retain(|it| wanted.contains(it));
         (held.wanted, held.elsewhere) = (wanted, elsewhere);
@@ -285,6 +318,7 @@ impl Host for ModelManager {
     }
 
     fn load(&self, bundle: &Arc<Bundle>, gives_way: bool) -> anyhow::Result<()> {
+        self.forget_doubts(|it| it == bundle.digest_hex() && bundle.answers().is_some());
         let is_proposal = bundle.precedent().is_some_and(|it| it.is_proposal);
         if self.held.lock().unwrap().lacks(bundle) {
             let Held { busy, is_urgent, .. } = *self.held.lock().unwrap();

@@ -7,6 +7,7 @@
 mod comparing;
 mod precedent;
 mod stored;
+mod summary;
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use tailcut_core::{Code, Role};
 pub use self::comparing::Bound;
 pub use self::precedent::Precedent;
 pub use self::stored::{Known, KnownAnswers};
+pub use self::summary::Summary;
 use crate::{Bundle, Output};
 
 /// Of the model, and at least of the parity model. It is a prime, so that copies which take turns

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tailcut_core::{Code, Role};
 
-use super::KnownAnswers;
+use super::{KnownAnswers, Summary};
 use crate::{Bundle, Processor};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -11,8 +11,8 @@ pub struct Precedent {
     pub processor: Processor,
     /// See [`KnownAnswers::plan`].
     plan: Option<u64>,
-    /// For a model with steps, a hash of all that the probes showed.
-    bits: Option<String>,
+    /// For a model with steps, what the probes showed.
+    bits: Option<Summary>,
     /// The store does not hold it yet, so no query may be answered by it.
     #[serde(skip)]
     pub is_proposal: bool,
@@ -20,7 +20,7 @@ pub struct Precedent {
 
 impl Precedent {
     pub fn of(bundle: &Bundle, answers: &KnownAnswers) -> Self {
-        let bits = bundle.has_steps(Role::Model).then(|| answers.hash_of_bits());
+        let bits = bundle.has_steps(Role::Model).then(|| Summary::of(bundle, answers));
         Self { plan: answers.plan, bits, ..Self::unrecorded(answers.processor()) }
     }
 
@@ -37,7 +37,7 @@ impl Precedent {
     pub fn allows(&self, own: &Self) -> bool {
         let has_same_sums = self.processor.vectors() == own.processor.vectors()
             || self.plan.is_some() && self.plan == own.plan;
-        self.processor == own.processor
-            || has_same_sums && (self.bits.is_none() || self.bits == own.bits)
+        let is_ours = |bits: &Summary| own.bits.as_ref().is_some_and(|it| it.agrees_with(bits));
+        self.processor == own.processor || has_same_sums && self.bits.as_ref().is_none_or(is_ours)
     }
 }

@@ -120,15 +120,6 @@ impl KnownAnswers {
         self.answers[..super::COUNT].iter().any(|it| it.has_output)
     }
 
-    /// Of the model's own outputs, and its trace.
-    pub(super) fn hash_of_bits(&self) -> String {
-        let outputs =
-            self.answers[..super::COUNT].iter().map(|it| Known { sensitivity: 0.0, ..it.clone() });
-        let mut bytes = Vec::from_iter(outputs.flat_map(|it| it.encode_length_delimited_to_vec()));
-        bytes.extend(self.trace.iter().flat_map(|it| it.to_le_bytes()));
-        format!("{:.16}", crate::sha256(&bytes).to_string())
-    }
-
     /// The one that they were computed as.
     pub fn processor(&self) -> Processor {
         Processor::of(&self.recorder.platform)

@@ -169,6 +169,12 @@ async fn report_findings(context: Arc<Context>) {
     let mut findings = context.host.findings();
     findings.mark_changed();
     while findings.changed().await.is_ok() {
-        context.report.send_modify(|report| report.findings = findings.borrow_and_update().clone());
+        let mut findings = findings.borrow_and_update().clone();
+        let doubts = findings
+            .confirmed
+            .iter()
+            .filter_map(|(digest, it)| Some((digest.clone(), it.clone().err()?)));
+        findings.withdrawn.extend(doubts);
+        context.report.send_modify(|report| report.findings = findings);
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tailcut_bundle::Bundle;
+use tailcut_bundle::answers::Summary;
 use tailcut_core::frontend::{FailedRecheck, Ring, Suspect};
 use tokio::sync::watch;
 
@@ -46,6 +47,10 @@ pub trait Host: Send + Sync + 'static {
     fn load(&self, _bundle: &Arc<Bundle>, _gives_way: bool) -> Result<()> {
         Ok(())
     }
+
+    /// A bundle with no known answers is offered only while its outputs are those confirmed here. The
+    /// error says why none are.
+    fn confirm(&self, _digest: &str, _outputs: Result<Summary, String>) {}
 
     fn findings(&self) -> watch::Receiver<Findings> {
         watch::Sender::default().subscribe()

@@ -1,6 +1,7 @@
 //! Getting one version from the bundle store into a node.
 
 mod precedent;
+mod witnesses;
 
 use std::collections::BTreeSet;
 use std::future::pending;
@@ -61,13 +62,14 @@ impl Loader {
         let overruled = &Notify::new();
         let loading = async {
             let _pin = self.pin(&version).await;
-            self.try_until_loaded(&version, urgent, &attempts).await;
+            let mut bundle = self.try_until_loaded(&version, urgent, &attempts).await;
             loop {
                 tokio::select! {
                     () = self.mend_cache(&version) => {}
+                    () = witnesses::keep(&self.context, &bundle), if self.needs_witnesses(&bundle) => {}
                     () = overruled.notified() => {}
                 }
-                self.try_until_loaded(&version, true, &attempts).await;
+                bundle = self.try_until_loaded(&version, true, &attempts).await;
             }
         };
         tokio::join!(
@@ -81,7 +83,7 @@ impl Loader {
         version: &Version,
         urgent: bool,
         attempts: &watch::Sender<Attempt>,
-    ) {
+    ) -> Arc<Bundle> {
         if !urgent {
             sleep(SPREAD.mul_f64(rand::random())).await;
         }
@@ -89,8 +91,9 @@ impl Loader {
         loop {
             let error = match self.try_once(version, urgent).await {
                 Ok(bundle) => {
-                    attempts.send_replace(Some(Ok(bundle)));
-                    return self.tried.notify_one();
+                    attempts.send_replace(Some(Ok(bundle.clone())));
+                    self.tried.notify_one();
+                    return bundle;
                 }
                 Err(error) => error,
             };
@@ -150,6 +153,11 @@ impl Loader {
         self.context.session.me.kind == Kind::Server
     }
 
+    fn needs_witnesses(&self, bundle: &Bundle) -> bool {
+        let is_held_to_others = self.context.session.me.processor().is_some();
+        is_held_to_others && bundle.needs_a_precedent() && bundle.answers().is_none()
+    }
+
     /// The version's bundle, with its known answers if we need them.
     async fn fetch(&self, version: &Version, gives_way: bool) -> Result<Bundle> {
         let Version { digest, stored_in, answers, .. } = version.clone();
@@ -187,6 +195,10 @@ impl Loader {
                 self.precedents.follow(&self.context, (version, &bundle), &ours, load).await?;
             }
             None => self.hand_over(bundle.clone(), gives_way).await?,
+        }
+        if self.needs_witnesses(&bundle) {
+            // If the store is down, the last verdict stands until it is back.
+            _ = witnesses::judge(&self.context, &bundle).await;
         }
         let manifest = bundle.manifest();
         tracing::info!("loaded version {} of {}", manifest.version, manifest.model);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use tailcut_bundle::answers::{Precedent, Summary};
 
 use super::counts::Counts;
 use super::layout::CELL_KEYS;
@@ -120,7 +121,13 @@ pub struct Findings {
     pub arithmetic: BTreeMap<String, String>,
     /// By bundle: the precedent that a server's latest load would set.
     #[serde(skip)]
-    pub precedents: BTreeMap<String, tailcut_bundle::answers::Precedent>,
+    pub precedents: BTreeMap<String, Precedent>,
+    /// What a server gave for the probes of each bundle that has no known answers.
+    #[serde(skip)]
+    pub outputs: BTreeMap<String, Summary>,
+    /// For those bundles: the outputs that it may serve with, or why it may not.
+    #[serde(skip)]
+    pub confirmed: BTreeMap<String, Result<Summary, String>>,
     /// A frontend's recent dispute, after which a server that may be wrong stayed in service.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unsettled: Option<String>,
