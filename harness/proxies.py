@@ -107,10 +107,11 @@ class Relay:
         body = {"inputs": [tensor | {"data": batch.ravel().tolist()}], "parameters": more}
         self.post(path, json.dumps(body).encode(), receipt=receipt, token=token)
 
-    def post(self, path: str, body: bytes, *, receipt=None, token=None):
+    def post(self, path: str, body: bytes, *, receipt=None, token=None, kind=None):
         self.calls += 1
         shown = b"\1" + counted(receipt) if receipt else b"\0"
         headers = f"authorization:Bearer {token}\n".encode() if token else b""
+        headers += f"content-type:{kind}\n".encode() if kind else b""
         request = b"\0" + counted(b"POST", path.encode(), headers)
         head = b"\0" + varint(self.calls) + 2 * varint(time.monotonic_ns()) + shown + request
         self.send(head, body)

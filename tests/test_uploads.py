@@ -35,11 +35,10 @@ def test_curls_form_gets_the_bare_photos_answer(fleet, tmp_path, photo):
             assert json.loads(subprocess.check_output(command)) == request(fleet, PATIENT, photo)[1]
 
 
-def test_a_form_must_hold_one_photo_and_none_of_our_parameters(fleet):
+def test_a_form_must_hold_a_photo_and_none_of_our_parameters(fleet):
     for body in [form((FILE, PHOTO)), form(("name=x", PHOTO)), b"hi\r\n" + form((FILE, PHOTO))]:
         assert request(fleet, PATIENT, body, FORM) == request(fleet, PATIENT, PHOTO)
     for body, phrase in [
-        (form((FILE, PHOTO), (FILE, PHOTO)), "has 2 files"),
         (form(), "has 0 files"),
         (form((FILE, PHOTO))[:-9], "not a whole form"),
         (form((FILE, PHOTO), *[("name=x", b"")] * 64), "up to 64 fields"),

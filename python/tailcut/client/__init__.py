@@ -8,9 +8,10 @@ See docs/client.md.
 
 from .asynchronous import AsyncClient
 from .blocking import Client
-from .outcomes import Answer, BadRequest, Classified, Embedded, Refused, Results
+from .outcomes import Album, Answer, BadRequest, Classified, Embedded, Refused, Results
 
 __all__ = [
+    "Album",
     "Answer",
     "AsyncClient",
     "BadRequest",

@@ -9,15 +9,19 @@ from typing import Any, overload
 import numpy as np
 
 from .connection import Response
-from .messages import A, Request, check_parameters, decode, model_path, tensors
-from .outcomes import Answer, BadRequest, Classified, Embedded, Refused, Results
+from .messages import A, Inquiry, Request, check_parameters, decode, model_path, tensors
+from .outcomes import Album, Answer, BadRequest, Classified, Embedded, Refused, Results
 from .owner import Owner
-from .photos import Photo, Upload, file_of, one_answer, results
+from .photos import Photo, Photos, Upload, album, file_of, outcome
 from .proxy import Proxy
+from .shrinking import Advice, advice_in
 
 # The event loop's timers round up to a millisecond, so we give up that much early.
 TIMER_SLACK_S = 0.001
 LONGEST_DEADLINE_S = 60
+# A model's advice may change with its version, so it is asked for again after this long.
+ADVICE_LASTS_S = 10
+ADVICE_DEADLINE_S = 2
 
 
 class AsyncClient:
@@ -49,6 +53,7 @@ class AsyncClient:
         self._token = token.strip() if token else None
         names = [frontends] if isinstance(frontends, str) else list(frontends)
         self._proxy = Proxy(names, tls, patience)
+        self._advice: dict[str, tuple[float, Advice | None]] = {}
         self._calls = 0
         self._no_calls = asyncio.Event()
         self._is_open = False
@@ -103,12 +108,14 @@ class AsyncClient:
         return await self._call(request, tensors, give_up_at)
 
     @overload
+    async def classify(self, photo: Photos, **options: Any) -> Album: ...
+    @overload
     async def classify(self, photo: Photo, *, models: Sequence[str], **options: Any) -> Results: ...
     @overload
     async def classify(
         self, photo: Photo, *, models: None = None, **options: Any
     ) -> Classified: ...
-    async def classify(self, photo: Photo, **options: Any) -> Any:
+    async def classify(self, photo: Photo | Photos, **options: Any) -> Any:
         """Returns the labels for a path, a file's bytes or a PIL image.
 
         It takes `top` and the options of `infer`, but for `outputs`. Unless `since` is given, the
@@ -117,43 +124,77 @@ class AsyncClient:
         With `models`, each as `NAME` or `NAME/VERSION`, one upload serves them all. Each has its
         own deadline in the fleet, unless the call or the client was given one. It raises only if
         none answers.
+
+        A list of photos is one request too, and gives a list. It raises only if none is answered.
+
+        With `shrink=True`, a large photo is first made as small as the model's metadata advises.
+        That needs Pillow, and changes a few labels.
         """
         return await self._upload("classify", photo, **options)
 
     @overload
+    async def embed(self, photo: Photos, **options: Any) -> Album: ...
+    @overload
     async def embed(self, photo: Photo, *, models: Sequence[str], **options: Any) -> Results: ...
     @overload
     async def embed(self, photo: Photo, *, models: None = None, **options: Any) -> Embedded: ...
-    async def embed(self, photo: Photo, **options: Any) -> Any:
+    async def embed(self, photo: Photo | Photos, **options: Any) -> Any:
         """As `classify`, for a photo's embedding. `output` names one of several."""
         return await self._upload("embed", photo, **options)
+
+    async def advice(
+        self, models: Sequence[str] | None = None, version: str | None = None
+    ) -> Advice | None:
+        """How far a photo may be shrunk for all of these models, or None if it should not be."""
+        listed = models.split(",") if isinstance(models, str) else models or []
+        named = [name.strip().partition("/")[::2] for name in listed] or [
+            (self.model, version or "")
+        ]
+        each = [await self._advice_at(model_path(model, it or None)) for model, it in named]
+        return max(it for it in each if it) if all(each) else None
+
+    async def _advice_at(self, path: str) -> Advice | None:
+        until, advice = self._advice.get(path, (0, None))
+        if until < monotonic():
+            give_up_at = self._begin(ADVICE_DEADLINE_S, None, {})
+            advice = await self._call(Inquiry(path, self._token), advice_in, give_up_at)
+            self._advice[path] = monotonic() + ADVICE_LASTS_S, advice
+        return advice
 
     async def _upload(
         self,
         route: str,
-        photo: Photo,
+        photo: Photo | Photos,
         *,
+        shrink: bool = False,
         deadline: float | None = None,
         since: float | None = None,
         version: str | None = None,
         models: Sequence[str] | None = None,
         **parameters: Any,
-    ) -> Answer | Results:
+    ) -> object:
         check_parameters(parameters)
         if models is not None and version is not None:
             raise BadRequest("bad_input", "with `models`, write a version as NAME/VERSION")
         # A fork's child has none of the threads that would read the photo.
         self._owner.check()
-        file = photo if isinstance(photo, bytes) else await asyncio.to_thread(file_of, photo)
+        advice = await self.advice(models, version) if shrink else None
+        is_album = isinstance(photo, list | tuple)
+        files: list[Any] = [*photo] if isinstance(photo, list | tuple) else [photo]
+        if not files:
+            return []
+        if advice or not all(isinstance(file, bytes) for file in files):
+            files = await asyncio.to_thread(lambda: [file_of(it, advice) for it in files])
+        read: Callable[[Response, str], object] = album if is_album else outcome
         if models is None:
             path = f"{model_path(self.model, version)}/{route}"
-            upload = Upload(path, self._token, parameters, file, has_deadline=True)
-            return await self._call(upload, one_answer, self._begin(deadline, since, parameters))
+            upload = Upload(path, self._token, parameters, files, has_deadline=True)
+            return await self._call(upload, read, self._begin(deadline, since, parameters))
         parameters["models"] = models if isinstance(models, str) else ",".join(models)
         has_deadline = deadline is not None or self._has_deadline
-        upload = Upload(f"/{route}", self._token, parameters, file, has_deadline)
+        upload = Upload(f"/{route}", self._token, parameters, files, has_deadline)
         deadline = deadline if has_deadline else LONGEST_DEADLINE_S
-        return await self._call(upload, results, self._begin(deadline, since, parameters))
+        return await self._call(upload, read, self._begin(deadline, since, parameters))
 
     def _begin(
         self, deadline: float | None, since: float | None, parameters: dict[str, Any]
@@ -167,7 +208,10 @@ class AsyncClient:
         return (since or monotonic()) + deadline - TIMER_SLACK_S
 
     async def _call(
-        self, request: Request | Upload, read: Callable[[Response, str], A], give_up_at: float
+        self,
+        request: Request | Upload | Inquiry,
+        read: Callable[[Response, str], A],
+        give_up_at: float,
     ) -> A:
         self._calls += 1
         self._no_calls.clear()
@@ -184,7 +228,7 @@ class AsyncClient:
             if not self._calls:
                 self._no_calls.set()
 
-    async def _ask(self, request: Request | Upload, give_up_at: float) -> Response:
+    async def _ask(self, request: Request | Upload | Inquiry, give_up_at: float) -> Response:
         async with asyncio.timeout(time_left(give_up_at)):
             return await self._proxy.connections.exchange(
                 lambda: request.encode(give_up_at - monotonic()),

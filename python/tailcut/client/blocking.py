@@ -12,9 +12,9 @@ from weakref import WeakSet
 import numpy as np
 
 from .asynchronous import AsyncClient
-from .outcomes import Answer, Classified, Embedded, Results
+from .outcomes import Album, Answer, Classified, Embedded, Results
 from .owner import FORKED, Owner
-from .photos import Photo, file_of
+from .photos import Photo, Photos, file_of
 
 T = TypeVar("T")
 
@@ -66,25 +66,46 @@ class Client:
 
     def submit(self, batch: np.ndarray, **options: Any) -> Future[Answer]:
         """`infer` without the wait. Leave `batch` unchanged until the outcome has come."""
-        return self._submit(self._client.infer, batch, options)
+        return self._submit(self._client.infer, batch, {"since": monotonic()} | options)
 
+    @overload
+    def classify(self, photo: Photos, **options: Any) -> Album: ...
     @overload
     def classify(self, photo: Photo, *, models: Sequence[str], **options: Any) -> Results: ...
     @overload
     def classify(self, photo: Photo, *, models: None = None, **options: Any) -> Classified: ...
-    def classify(self, photo: Photo, **options: Any) -> Any:
+    def classify(self, photo: Photo | Photos, **options: Any) -> Any:
         """As `AsyncClient.classify`."""
-        self._check_may_wait()
-        return self._submit(self._client.classify, file_of(photo), options).result()
+        return self._upload(self._client.classify, photo, options)
 
+    @overload
+    def embed(self, photo: Photos, **options: Any) -> Album: ...
     @overload
     def embed(self, photo: Photo, *, models: Sequence[str], **options: Any) -> Results: ...
     @overload
     def embed(self, photo: Photo, *, models: None = None, **options: Any) -> Embedded: ...
-    def embed(self, photo: Photo, **options: Any) -> Any:
+    def embed(self, photo: Photo | Photos, **options: Any) -> Any:
         """As `AsyncClient.embed`."""
+        return self._upload(self._client.embed, photo, options)
+
+    def _upload(
+        self,
+        call: Callable[..., Coroutine[Any, Any, T]],
+        photo: Photo | Photos,
+        options: dict[str, Any],
+    ) -> T:
+        """Photos are read and shrunk on the caller's thread, before the deadline begins."""
         self._check_may_wait()
-        return self._submit(self._client.embed, file_of(photo), options).result()
+        advice = None
+        if options.pop("shrink", False):
+            version = {"version": options.get("version")}
+            advice = self._submit(self._client.advice, options.get("models"), version).result()
+        files: bytes | list[bytes]
+        if isinstance(photo, list | tuple):
+            files = [file_of(it, advice) for it in photo]
+        else:
+            files = file_of(photo, advice)
+        return self._submit(call, files, {"since": monotonic()} | options).result()
 
     def _check_may_wait(self) -> None:
         if current_thread() is self._thread:
@@ -96,7 +117,6 @@ class Client:
         self, call: Callable[..., Coroutine[Any, Any, T]], query: object, options: dict[str, Any]
     ) -> Future[T]:
         self._owner.check()
-        options.setdefault("since", monotonic())
         with self._lock:
             if self._is_closed:
                 raise RuntimeError("the client is closed")

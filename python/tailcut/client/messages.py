@@ -5,7 +5,7 @@ import hashlib
 import json
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any, ClassVar, TypeVar
 from urllib.parse import quote
 
 import numpy as np
@@ -98,6 +98,19 @@ def post(path: str, token: str | None, body: Sequence[bytes], headers: str = "")
     headers += f"content-digest: sha-256=:{base64.b64encode(digest.digest()).decode()}:\r\n"
     headers += f"content-length: {sum(map(len, body))}\r\n"
     return b"".join([f"POST {path} HTTP/1.1\r\nhost: tailcut\r\n{headers}\r\n".encode(), *body])
+
+
+@dataclass
+class Inquiry:
+    """A request that runs no model."""
+
+    path: str
+    token: str | None
+    parameters: ClassVar[dict[str, Any]] = {}
+
+    def encode(self, _seconds_left: float) -> bytes:
+        headers = f"authorization: Bearer {self.token}\r\n" if self.token else ""
+        return f"GET {self.path} HTTP/1.1\r\nhost: tailcut\r\n{headers}\r\n".encode()
 
 
 def decode(response: Response, read: Callable[[Response, str], A]) -> A:

@@ -71,3 +71,6 @@ class BadRequest(Failure):
 
 Results = dict[str, Classified | Embedded | Failure]
 """By model. A model without labels gives its embedding, and a failure is not raised."""
+
+Album = list[Classified | Embedded | Results | Failure]
+"""By photo, in the order given. A failure is not raised."""

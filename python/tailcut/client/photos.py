@@ -3,6 +3,7 @@
 import io
 import json
 import os
+import secrets
 import struct
 import threading
 import zlib
@@ -15,12 +16,14 @@ import numpy as np
 
 from .connection import Response
 from .messages import failure, microseconds, post
-from .outcomes import BadRequest, Classified, Embedded, Results
+from .outcomes import Album, BadRequest, Classified, Embedded, Failure, Results
+from .shrinking import Advice
 
 if TYPE_CHECKING:
     from PIL.Image import Image
 
 Photo: TypeAlias = Union[str, os.PathLike[str], bytes, bytearray, memoryview, "Image"]
+Photos: TypeAlias = list[Any] | tuple[Photo, ...]
 
 ORIENTATION = 0x112
 # A frontend takes a little more by default. Compressing is slow, so it is only to get under this.
@@ -39,15 +42,15 @@ _renew_locks()
 os.register_at_fork(after_in_child=_renew_locks)
 
 
-def file_of(photo: Photo) -> bytes:
-    if isinstance(photo, bytes | bytearray | memoryview):
-        return bytes(photo)
+def file_of(photo: Photo, advice: Advice | None = None) -> bytes:
     if isinstance(photo, str | os.PathLike):
-        return Path(photo).read_bytes()
+        photo = Path(photo).read_bytes()
+    if isinstance(photo, bytes | bytearray | memoryview):
+        return advice.shrunk(bytes(photo)) if advice else bytes(photo)
     if not hasattr(photo, "getexif"):
         raise BadRequest("bad_input", "pass a photo's path, its file's bytes, or a PIL image")
     with _reading[id(photo) % len(_reading)]:
-        return _unread_jpeg(photo) or _encoded(photo)
+        return (advice.jpeg_of(photo) if advice else None) or _unread_jpeg(photo) or _encoded(photo)
 
 
 def _unread_jpeg(image: "Image") -> bytes | None:
@@ -109,7 +112,7 @@ class Upload:
     path: str
     token: str | None
     parameters: dict[str, Any]
-    file: bytes
+    files: list[bytes]
     has_deadline: bool
     """If not, each model has its own."""
 
@@ -118,17 +121,34 @@ class Upload:
             "timeout": microseconds(seconds_left) if self.has_deadline else None
         }
         query = urlencode({name: value for name, value in given.items() if value is not None})
-        return post(f"{self.path}?{query}", self.token, [self.file])
+        if len(self.files) == 1:
+            return post(f"{self.path}?{query}", self.token, self.files)
+        boundary = secrets.token_hex(16)
+        head = (
+            f'--{boundary}\r\ncontent-disposition: form-data; name="file"; filename="photo"\r\n\r\n'
+        )
+        form = [part for file in self.files for part in (head.encode(), file, b"\r\n")]
+        kind = f"content-type: multipart/form-data; boundary={boundary}\r\n"
+        return post(f"{self.path}?{query}", self.token, [*form, f"--{boundary}--".encode()], kind)
 
 
-def one_answer(response: Response, frontend: str) -> Classified | Embedded:
-    return _answer(json.loads(response.body), frontend)
+def outcome(response: Response, frontend: str) -> Classified | Embedded | Results | Failure:
+    return _of_photo(json.loads(response.body), frontend)
 
 
-def results(response: Response, frontend: str) -> Results:
+def album(response: Response, frontend: str) -> Album:
+    body = json.loads(response.body)
+    return [_of_photo(photo, frontend) for photo in body.get("photos", [body])]
+
+
+def _of_photo(body: dict[str, Any], frontend: str) -> Classified | Embedded | Results | Failure:
+    if "error" in body:
+        return failure(body)
+    if "results" not in body:
+        return _answer(body, frontend)
     return {
         model: failure(marks) if "error" in marks else _answer(marks, frontend)
-        for model, marks in json.loads(response.body)["results"].items()
+        for model, marks in body["results"].items()
     }
 
 

@@ -4,6 +4,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use serde_json::{Value, json};
+use tailcut_bundle::manifest::{InputSpec, Recipe};
 use tailcut_bundle::others::{ANY_SIZE, TensorSpec};
 use tailcut_bundle::{Bundle, Layout, Manifest};
 
@@ -14,6 +16,24 @@ use tailcut_transport::grpc::proto::{
     DataType, ModelConfig, ModelIndex, ModelInput, ModelMetadataResponse, ModelOutput,
     ModelStatisticsResponse, ServerMetadataResponse, TensorMetadata,
 };
+
+/// How an app can shrink a photo and keep nearly all of the model's labels (journal 3921). A filter that
+/// does not antialias picks single pixels, so its model needs the photo as it is.
+fn photo_advice(input: &InputSpec) -> Value {
+    let size = input.size();
+    let recipe = input.recipe.unwrap_or(Recipe::implied(input.resize, [size.height, size.width]));
+    let short_side = (3 * recipe.resize_to[0].max(recipe.resize_to[1])).div_ceil(2);
+    if input.tensors_only || !recipe.interpolation.antialiases() {
+        return json!({});
+    }
+    json!({
+        "photo_short_side": short_side.to_string(),
+        "photo_filter": "lanczos",
+        "photo_format": "jpeg",
+        "photo_quality": "95",
+        "photo_subsampling": "4:4:4",
+    })
+}
 
 impl Edge {
     pub(super) fn server_metadata(&self) -> ServerMetadataResponse {
@@ -46,6 +66,13 @@ impl Edge {
             inputs: vec![image],
             outputs: outputs.collect(),
         }
+    }
+
+    /// With the protocol's `properties`, which Triton's gRPC messages lack.
+    pub(super) fn model_metadata_for_http(&self, bundle: &Bundle) -> Value {
+        let mut metadata = json!(self.model_metadata(bundle));
+        metadata["properties"] = photo_advice(&bundle.manifest().input);
+        metadata
     }
 
     /// As Triton would describe the same file.

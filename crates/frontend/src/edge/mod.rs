@@ -109,7 +109,7 @@ struct Caller {
     /// That of a gRPC call or of a request for several models, which holds beside the request's own.
     timeout: Option<Duration>,
     trace_parent: Option<Parent>,
-    /// Which of its request's models this is for.
+    /// Which of its request's models this is for, plus `MOST_MODELS` for each photo before its own.
     part: usize,
 }
 

@@ -14,6 +14,7 @@ use tailcut_bundle::{Bundle, Input};
 use tailcut_core::Digest;
 use tailcut_core::frontend::{Claim, ServerId, Tenant};
 use tailcut_core::protocol::Tag;
+use tailcut_transport::models::MOST_MODELS;
 use tailcut_transport::relay::ToProxy;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::UnboundedSender;
@@ -35,7 +36,7 @@ pub enum Outgoing {
 struct Receipt {
     secret: [u8; 32],
     bundle: [u8; 32],
-    /// A row and a server, for each job. A request for several models has a row for each.
+    /// A row and a server, for each job. A request for several models or photos has a row for each.
     jobs: Vec<(u32, u64)>,
     /// The bundles of its other models, which follow all else.
     #[serde(skip)]
@@ -49,6 +50,7 @@ impl Receipt {
     }
 
     fn bundle_of(&mut self, part: usize) -> &mut [u8; 32] {
+        let part = part % MOST_MODELS;
         self.more_bundles.resize(self.more_bundles.len().max(part), [0; 32]);
         if part == 0 { &mut self.bundle } else { &mut self.more_bundles[part - 1] }
     }

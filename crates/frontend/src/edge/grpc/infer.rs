@@ -77,10 +77,12 @@ pub(super) async fn answer(
             several::check(&asked)?;
             let (list, id) = (std::mem::take(&mut asked.model_name), asked.id.clone());
             let prepare =
-                move |name: &str, target| Ok((request(name, target, &asked, 1)?, response));
+                move |name: &str, target, _| Ok((request(name, target, &asked, 1)?, response));
             let memory = edge.memory_of(caller.tenant);
-            let outcomes = Box::pin(edge.answer_several(&list, caller, prepare)).await?;
-            let outcomes = outcomes.into_iter().map(|(name, it)| (name, it.map(|it| it.0)));
+            let models = crate::edge::several::listed(&list)?;
+            let outcomes = Box::pin(edge.answer_several(&models, 1, caller, prepare)).await?;
+            let outcomes = outcomes.into_iter().map(|it| it.map(|it| it.0));
+            let outcomes = models.iter().map(|it| it.name).zip(outcomes);
             Ok(memory.lease().end_with(encode(several::merge(&list, id, outcomes)?)))
         }
     }

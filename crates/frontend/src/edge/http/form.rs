@@ -1,4 +1,4 @@
-//! Finds the photo in a body of `multipart/form-data` (RFC 7578), without copying it.
+//! Finds the photos in a body of `multipart/form-data` (RFC 7578), without copying them.
 
 use bytes::Bytes;
 use hyper::HeaderMap;
@@ -6,7 +6,7 @@ use hyper::header::CONTENT_TYPE;
 use memchr::memmem;
 use mime::Mime;
 use tailcut_transport::BACKGROUND;
-use tailcut_transport::error::Error;
+use tailcut_transport::error::{Error, Reason};
 
 use crate::edge::options::check_misplaced;
 
@@ -20,12 +20,13 @@ pub fn boundary(headers: &HeaderMap) -> Option<String> {
     (kind.type_() == mime::MULTIPART).then(boundary)
 }
 
-/// The form's only file, or else its only field.
-pub fn photo(body: &Bytes, boundary: &str) -> Result<Bytes, Error> {
-    let mut fields = fields(body, boundary).ok_or_else(|| {
+/// The form's files, of which there may be `most`, or else its only field.
+pub fn photos(body: &Bytes, boundary: &str, most: usize) -> Result<Vec<Bytes>, Error> {
+    let mut fields = fields(body, boundary, most).ok_or_else(|| {
         Error::bad_input(format!(
-            "the body is not a whole form of up to {MOST_FIELDS} fields, with the boundary in its \
-             Content-Type; send it as `curl -F file=@photo.jpg` or `--data-binary @photo.jpg` does"
+            "the body is not a whole form of up to {MOST_FIELDS} fields and its files, with the \
+             boundary in its Content-Type; send it as `curl -F file=@photo.jpg` or \
+             `--data-binary @photo.jpg` does"
         ))
     })?;
     if fields.len() > 1 {
@@ -39,13 +40,14 @@ pub fn photo(body: &Bytes, boundary: &str) -> Result<Bytes, Error> {
         }
         fields.retain(|field| field.is_file);
     }
-    match &fields[..] {
-        [only] => Ok(body.slice_ref(only.content)),
-        _ => Err(Error::bad_input(format!(
-            "the form has {} files; send one photo in a request",
-            fields.len()
-        ))),
+    if fields.is_empty() {
+        return Err(Error::bad_input("the form has 0 files; give each photo's field a `filename`"));
     }
+    if fields.len() > most {
+        let advice = format!("the form has over {most} files; send fewer, or raise `--max-batch`");
+        return Err(Error::new(Reason::TooLarge, advice));
+    }
+    Ok(fields.iter().map(|field| body.slice_ref(field.content)).collect())
 }
 
 /// Forms have an `id` and a `priority` for other things too.
@@ -63,16 +65,21 @@ struct Field<'a> {
     content: &'a [u8],
 }
 
-fn fields<'a>(body: &'a [u8], boundary: &str) -> Option<Vec<Field<'a>>> {
+/// It stops at the first file too many.
+fn fields<'a>(body: &'a [u8], boundary: &str, most_files: usize) -> Option<Vec<Field<'a>>> {
     let delimiter = format!("\r\n--{boundary}");
     let split = |bytes: &'a [u8], text: &str| {
         memmem::find(bytes, text.as_bytes()).map(|at| (&bytes[..at], &bytes[at + text.len()..]))
     };
     let (mut fields, (_, mut rest)) = (Vec::new(), split(body, delimiter.trim_start())?);
-    while !rest.starts_with(b"--") {
+    let mut files = 0;
+    while !rest.starts_with(b"--") && files <= most_files {
         let part;
-        (part, rest) = split(rest, &delimiter).filter(|_| fields.len() < MOST_FIELDS)?;
-        fields.push(field(split(part, "\r\n")?.1)?);
+        (part, rest) = split(rest, &delimiter)?;
+        files += usize::from(fields.push_mut(field(split(part, "\r\n")?.1)?).is_file);
+        if fields.len() - files >= MOST_FIELDS {
+            return None;
+        }
     }
     Some(fields).filter(|_| !boundary.is_empty())
 }

@@ -6,6 +6,7 @@ use hyper::http::request::Parts;
 use serde::Serialize;
 use serde_json::value::to_raw_value;
 use tailcut_transport::error::Error;
+use tailcut_transport::models::Listed;
 
 use super::embedding::{self, Embedding};
 use super::labels::{self, Labels};
@@ -14,7 +15,7 @@ use crate::edge::options::Options;
 use crate::edge::reply::Reply;
 use crate::edge::request::{Images, Request, Target};
 use crate::edge::workers::Work;
-use crate::edge::{Caller, Edge};
+use crate::edge::{Caller, Edge, several};
 
 const DEFAULT_TOP: usize = 5;
 
@@ -78,15 +79,18 @@ pub async fn answer(
             }
         }
     }
-    let file = match form::boundary(&head.headers) {
+    let listed = list.as_deref().map(several::listed).transpose()?;
+    let most = (edge.settings.max_batch as usize / listed.as_ref().map_or(1, Vec::len)).max(1);
+    let files = match form::boundary(&head.headers) {
         Some(boundary) => {
             let work = (file.len() > LIGHT_BODY_BYTES).then_some(Work::Tensor);
             let timeout = || options.timeout().unwrap_or(edge.usual_timeout_at(head, model));
-            edge.parse(work, caller, timeout, move || form::photo(&file, &boundary)).await?
+            edge.parse(work, caller, timeout, move || form::photos(&file, &boundary, most)).await?
         }
-        None => file,
+        None => vec![file],
     };
-    let prepare = move |listed: &str, target: Target| {
+    let count = files.len();
+    let prepare = move |listed: &str, target: Target, photo: usize| {
         let manifest = target.bundle.manifest();
         // Among several, a model that has no labels gives its embedding.
         let embeds = gives == Gives::Embedding || !listed.is_empty() && manifest.output.is_absent();
@@ -102,14 +106,19 @@ pub async fn answer(
             };
             json.expect("its keys are strings")
         };
-        let images = Images::Photos(vec![file.clone()]);
+        let images = Images::Photos(vec![files[photo].clone()]);
         Ok((Request::new(target, id.as_deref(), options, selection, images)?, write))
     };
-    if let Some(list) = list {
-        return Ok(models::response(&Box::pin(edge.answer_several(&list, caller, prepare)).await?));
+    let model = match (model, &listed) {
+        (None, None) => edge.catalog.oldest()?,
+        _ => model.unwrap_or_default().into(),
+    };
+    if listed.is_some() || count > 1 {
+        let models = listed.unwrap_or_else(|| vec![Listed { name: "", model: &model, version }]);
+        let outcomes = Box::pin(edge.answer_several(&models, count, caller, prepare)).await?;
+        return Ok(models::response(&models, &outcomes));
     }
-    let model = model.map_or_else(|| edge.catalog.oldest(), |it| Ok(it.into()))?;
-    let (request, write) = prepare("", edge.target(&model, version, caller.earlier_bundle(0))?)?;
+    let (request, write) = prepare("", edge.target(&model, version, caller.earlier_bundle(0))?, 0)?;
     // It holds the photo, which is freed once it has been decoded.
     drop(prepare);
     let file = request.rows[0].clone();
