@@ -170,7 +170,7 @@ def test_each_stream_has_its_own_files_deadline_tenant_and_results(tmp_path):
 
 
 def test_the_simulator_names_what_it_cannot_play(tmp_path):
-    file = workload(tmp_path, '{ kind = "link", target = "server", at_s = 0, mbit = 50 }')
+    file = workload(tmp_path, '{ kind = "link", target = "server", at_s = 0, loss = 0.1 }')
     result = tailcut("sim", file, "--set=traffic.retries=1", "--set=network.loss=0.01")
     assert result.returncode == 1
     assert "`network.loss`, or `traffic.retries`, or `link` faults" in result.stderr

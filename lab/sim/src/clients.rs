@@ -30,7 +30,7 @@ impl World<'_> {
         let (cut, excused) = (condition.cut, condition.last_held_up >= START + request.due);
         if !excused
             && proxy_call.is_none()
-            && self.latency(&request) > self.workload.deadline() + 2 * HOP
+            && self.latency(&request) > self.workload.deadline_of(request.stream) + 2 * HOP
         {
             self.violation(frontend, "responded after the deadline");
         }
@@ -72,7 +72,8 @@ impl World<'_> {
     }
 
     pub fn record(&mut self, request: &Request, ending: Ending, cause: Cause) {
-        self.clients.tally.record(request.home, request.due, self.latency(request), ending, cause);
+        let Request { home, stream, due, .. } = *request;
+        self.clients.tally.record((home, stream), due, self.latency(request), ending, cause);
     }
 
     /// Accounts for the queries that are still open when the run ends.
@@ -80,7 +81,7 @@ impl World<'_> {
         for frontend in 0..self.frontends.len() {
             let node = &mut self.frontends[frontend];
             let held_up_lately = node.condition.paused
-                || self.now - node.condition.last_held_up <= self.workload.deadline();
+                || self.now - node.condition.last_held_up <= self.workload.longest_deadline();
             let backlog = std::mem::take(&mut node.condition.backlog);
             for (_, Accepted { request, proxy_call, deadline, .. }) in
                 std::mem::take(&mut node.accepted)

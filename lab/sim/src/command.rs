@@ -10,7 +10,7 @@ use tailcut_core::frontend::{Config, Policy};
 use tailcut_workload::{Client, Job, Service, Workload, WorkloadArgs, share, table};
 
 use crate::faults::playable;
-use crate::{Settings, simulate};
+use crate::{Machines, Settings, simulate};
 
 /// A bundle measures no spread, and a real model's time is never the same twice.
 const ASSUMED_SIGMA: f64 = 0.1;
@@ -56,6 +56,16 @@ pub struct Assumptions {
     /// The largest share of answers that may be rebuilt because no server has room or time for the model itself.
     #[arg(long, value_name = "SHARE", default_value_t = Config::DEFAULT_MOST_REBUILT, value_parser = share)]
     most_rebuilt: f32,
+    /// What a query's input takes on a link, where the workload caps one [default: a photo's pixels, as the bundle resizes it].
+    #[arg(long, value_name = "BYTES")]
+    input_bytes: Option<u32>,
+    /// The share of each core that a shared host gives to others, in bursts. `top` shows it as `st`.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = stolen)]
+    stolen: f64,
+}
+
+fn stolen(text: &str) -> anyhow::Result<f64> {
+    text.parse().ok().filter(|it| (0.0..=0.9).contains(it)).context("give a share from 0 to 0.9")
 }
 
 fn milliseconds(text: &str) -> anyhow::Result<Duration> {
@@ -124,8 +134,9 @@ impl Assumptions {
 
     fn settings_for(&self, bundle: &Bundle, policy: Policy) -> Settings {
         let measured_cost = bundle.parity_cost().into();
-        let parity = bundle.roles().filter(|role| role.is_parity());
-        let jobs = parity.map(|role| Job::Parity { size: bundle.work(role).into(), measured_cost });
+        let parity = || bundle.roles().filter(|role| role.is_parity());
+        let jobs =
+            parity().map(|role| Job::Parity { size: bundle.work(role).into(), measured_cost });
         Settings {
             policy,
             client: self.client,
@@ -140,6 +151,13 @@ impl Assumptions {
             on_cores: false,
             repeat_images: false,
             poison: None,
+            machines: Machines {
+                input_bytes: self
+                    .input_bytes
+                    .map_or(bundle.manifest().input.shape.iter().product(), |it| it as usize),
+                parity_bytes: parity().map(|role| bundle.input_bytes(role)).collect(),
+                stolen: self.stolen,
+            },
         }
     }
 }

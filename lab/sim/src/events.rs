@@ -16,6 +16,7 @@ pub enum Event {
     Due {
         home: usize,
         image: u32,
+        stream: u16,
     },
     Request {
         frontend: usize,
@@ -44,6 +45,9 @@ pub enum Event {
     Tick(Node),
     /// The node has spent the CPU time of its last events.
     Idle(Node),
+    /// The node's host takes its core.
+    Steal(Node),
+    GiveBack(Node),
     Fault(Node, Change),
     /// A restarted node has its bundles, and opens its port.
     Boot(Node),
@@ -56,6 +60,8 @@ pub struct Request {
     /// The frontend that the client belongs to, which may not be the one that it reached.
     pub home: usize,
     pub due: Duration,
+    /// Its place in `traffic.streams`.
+    pub stream: u16,
     /// Mostly random, so it also names the query.
     pub input: u64,
 }

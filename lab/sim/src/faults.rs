@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tailcut_workload::{Change, FaultKind, Node, Target, Thief, Workload};
+use tailcut_workload::{Change, Node, Thief, Workload};
 
 use crate::events::Event;
 use crate::world::World;
@@ -14,30 +14,15 @@ const FETCH_TIME: Duration = Duration::from_millis(200);
 /// A new frontend fails its readiness probe until its links are up.
 const CONNECT_TIME: Duration = Duration::from_millis(100);
 
-/// Refuses a workload with anything that is not simulated. A neighbour on a real model's cores
-/// becomes the slowdown that it causes.
-pub fn playable(mut workload: Workload) -> Result<Workload> {
-    let has_real_model = workload.has_real_model();
-    for fault in workload.faults.iter_mut().filter(|it| it.kind == FaultKind::Starve) {
-        let is_simple = fault.target != Some(Target::Frontend) && fault.by != Some(Thief::Quota);
-        if has_real_model && is_simple {
-            fault.kind = FaultKind::Slow;
-            fault.factor = fault.share.map(|share| 1.0 / (1.0 - share));
-        }
-    }
+/// Refuses a workload with anything that is not simulated.
+pub fn playable(workload: Workload) -> Result<Workload> {
     let Workload { fleet, network, traffic, faults, .. } = &workload;
-    let has = |kind| faults.iter().any(|fault| fault.kind == kind);
     let keys = [
         ("`fleet.tls`", fleet.tls),
         ("`network.loss`", network.loss > 0.0),
-        ("`network.mbit`", network.mbit.is_some()),
         ("`traffic.retries`", traffic.retries > 0),
-        ("`traffic.streams`", !traffic.streams.is_empty()),
-        ("`link` faults", has(FaultKind::Link)),
-        (
-            "`starve` faults on frontends, by quota or with an injected delay",
-            has(FaultKind::Starve),
-        ),
+        ("`link` faults with `loss`", faults.iter().any(|fault| fault.loss.is_some())),
+        ("`starve` faults by quota", faults.iter().any(|fault| fault.by == Some(Thief::Quota))),
     ];
     let refused = Vec::from_iter(keys.into_iter().filter(|it| it.1).map(|it| it.0));
     ensure!(
@@ -71,6 +56,8 @@ impl World<'_> {
             Event::Tick(node) | Event::Boot(node) => ([None; 2], node),
             Event::Due { .. }
             | Event::Idle(_)
+            | Event::Steal(_)
+            | Event::GiveBack(_)
             | Event::Poison(_)
             | Event::ProxyTick(_)
             | Event::Fault(..) => {
@@ -88,18 +75,22 @@ impl World<'_> {
             Change::Pause => (condition.paused, condition.held_up_at) = (true, now),
             Change::Cut => (condition.cut, condition.held_up_at) = (true, now),
             Change::Slow { factor } => condition.slowdown = Some(factor),
-            // `playable` has refused these, or turned them into others.
-            Change::Starve { .. } | Change::Link { .. } => {}
+            Change::Starve { share, .. } => {
+                condition.starved = share;
+                self.plan_theft(node);
+            }
+            Change::Link { mbit, .. } => condition.link.mbit = mbit,
             // The new server takes the old one's place among the frontends' links.
             Change::Replace => {}
             Change::StallModel | Change::ResumeModel => {
-                self.set_model_stalled(node, change == Change::StallModel)
+                condition.is_model_stalled = change == Change::StallModel
             }
             Change::Resume => condition.paused = false,
             Change::Reconnect => (condition.cut, condition.reconnected_at) = (false, now),
             Change::Kill => {
                 (condition.dead, condition.paused, condition.slowdown) = (true, false, None);
-                self.set_model_stalled(node, false);
+                condition.starved = 0.0;
+                condition.is_model_stalled = false;
                 match node {
                     Node::Frontend(index) => self.kill_frontend(index),
                     Node::Server(index) => self.kill_server(index),
@@ -111,6 +102,7 @@ impl World<'_> {
                 self.agenda.add(now + BOOT_TIME + FETCH_TIME * u32::from(wipe), Event::Boot(node));
             }
         }
+        self.set_model_clock(node);
     }
 
     pub fn boot(&mut self, node: Node) -> Option<Node> {

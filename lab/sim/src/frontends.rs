@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use smallvec::SmallVec;
 use tailcut_core::client::{FromClient, FromFrontend};
-use tailcut_core::frontend::{Action, Cause, Config, Event, Frontend, Query, ServerId};
+use tailcut_core::frontend::{Action, Cause, Config, Event, Frontend, Query, ServerId, Tenant};
 use tailcut_core::protocol::{Job, Tag, ToServer};
 use tailcut_core::{Point, Time};
 use tailcut_workload::{Ending, Node};
@@ -65,20 +65,24 @@ impl World<'_> {
         let (version, arrived) = proxy_call
             .as_ref()
             .map_or((node.version, arrived), |it| (it.receipt.version, it.arrived));
+        let (timeout, streams) =
+            (self.workload.deadline_of(request.stream), &self.workload.traffic.streams);
+        let tenant =
+            streams.iter().position(|it| it.tenant == streams[usize::from(request.stream)].tenant);
         let query = Query {
             client: request.input,
             code: self.codes[version].clone(),
             input: Symbol::One(request.input),
             claim: proxy_call.as_ref().map(|proxy_call| proxy_call.claim(request.input)),
-            deadline: arrived + self.workload.deadline(),
-            tenant: Default::default(),
+            deadline: arrived + timeout,
+            tenant: Tenant(tenant.unwrap_or(0) as u64),
             batch: None,
             priority: Default::default(),
             exact_only: false,
             min_confidence: 0.0,
             most_rebuilt: self.settings.most_rebuilt,
         };
-        let was_read_late = self.now - (START + request.due) > self.workload.deadline() / 4;
+        let was_read_late = self.now - (START + request.due) > timeout / 4;
         let deadline = query.deadline;
         node.accepted.insert(
             request.input,
@@ -178,13 +182,13 @@ impl World<'_> {
         let input = u64::from_le_bytes(std::array::from_fn(|at| tag.0[at]));
         let server = ServerId::of(&server.to_string());
         let accepted = self.frontends[frontend].accepted.get_mut(&input);
-        let Some(proxy_call) = accepted.and_then(|accepted| accepted.proxy_call.as_mut()) else {
+        let Some(Accepted { request, proxy_call: Some(proxy_call), .. }) = accepted else {
             return;
         };
         proxy_call.receipt.servers.push(server);
         let (channel, id, receipt) =
             (proxy_call.channel, proxy_call.id, proxy_call.receipt.clone());
-        let (timeout, server) = (self.workload.deadline(), server.point());
+        let (timeout, server) = (self.workload.deadline_of(request.stream), server.point());
         let held = self.now - proxy_call.received;
         self.relay(
             channel,

@@ -1,11 +1,11 @@
 //! Plays a workload in virtual time, on the same frontend and server code that production runs.
 //!
-//! What is modelled: the network's delay, inference time, faults, and a rollout's timetable.
-//! What is not: CPU time, the operating system's hiccups, and the control plane's own failures.
+//! What is modelled: the network's delay and rate, inference time, stolen CPU, faults, and a rollout's
+//! timetable. What is not: decoding, lost packets, and the control plane's own failures.
 //!
 //! Each module uses only those before it: `events` and `nodes` are data, which the `world` holds.
-//! The `network` delays, and `clients` judge. Then come the drivers (`servers`, `frontends` and
-//! `proxies`), what happens to them (`traffic`, `rollout` and `faults`), and last the loop, `run`.
+//! The `network` and `steal` delay, and `clients` judge. Then come the drivers (`servers`, `frontends`
+//! and `proxies`), what happens to them (`traffic`, `rollout` and `faults`), and last the loop, `run`.
 
 mod agenda;
 mod clients;
@@ -22,12 +22,13 @@ mod rollout;
 mod run;
 mod servers;
 mod settings;
+mod steal;
 mod symbols;
 mod traffic;
 mod world;
 
 pub use run::Report;
-pub use settings::{Harm, Poison, Settings};
+pub use settings::{Harm, Machines, Poison, Settings};
 use tailcut_workload::Workload;
 
 /// The same workload and settings always give the same report.

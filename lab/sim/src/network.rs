@@ -1,4 +1,5 @@
-//! TCP, as far as it matters here: connections that deliver in order, after a delay.
+//! TCP, as far as it matters here: connections that deliver in order, after a delay, over links that
+//! carry so many bytes a second.
 
 use std::time::Duration;
 
@@ -6,6 +7,7 @@ use rand::Rng;
 use rand_distr::Exp1;
 use tailcut_core::client::FromClient;
 use tailcut_core::protocol::{ToFrontend, ToServer, Update};
+use tailcut_core::{Role, Time};
 use tailcut_workload::{Node, Workload};
 
 use crate::events::{Event, Packet, Relayed};
@@ -16,25 +18,50 @@ use crate::world::World;
 pub const HOP: Duration = Duration::from_micros(100);
 /// A round trip for TCP and one for TLS, and then the end of the handshake is on its way.
 const LEGS_TO_OPEN: usize = 5;
+/// What a message has besides any input.
+const HEADER_BYTES: usize = 100;
+/// Bits on a wire for each byte of a TCP stream.
+const WIRE_BITS: f64 = 8.0 * 1538.0 / 1448.0;
 
 impl World<'_> {
     pub fn transmit(&mut self, connection: usize, packet: Packet) {
-        let has_row = matches!(packet, Packet::ToServer(ToServer::Run(_)));
+        let role =
+            if let Packet::ToServer(ToServer::Run(job)) = &packet { Some(job.role) } else { None };
         if self.is_measuring() {
             let heartbeat =
                 matches!(packet, Packet::ToFrontend(ToFrontend { update: Update::Heartbeat, .. }));
             self.counters.messages += 1;
-            self.counters.jobs += u64::from(has_row);
+            self.counters.jobs += u64::from(role.is_some());
             self.counters.heartbeats += u64::from(heartbeat);
         }
         let Connection { frontend, server, .. } = self.connections[connection];
         let legs = if matches!(packet, Packet::Open) { LEGS_TO_OPEN } else { 1 };
         let delay: Duration =
-            (0..legs).map(|_| self.send(frontend, Node::Server(server), has_row)).sum();
+            (0..legs).map(|_| self.send(frontend, Node::Server(server), role.is_some())).sum();
+        let mut ends = [Some(Node::Server(server)), Some(Node::Frontend(frontend))];
+        ends.rotate_left(packet.is_for_server().into());
+        let carried = self.carry(ends, role);
         let arrival =
             &mut self.connections[connection].last_arrival[usize::from(packet.is_for_server())];
-        *arrival = (self.now + delay).max(*arrival);
+        *arrival = (carried + delay).max(*arrival);
         self.agenda.add(*arrival, Event::Packet { connection, packet });
+    }
+
+    /// When the sender's link and the receiver's will both have carried a message, which may have the
+    /// input of a job in some `role`. A proxy is no node, and its link has no limit.
+    fn carry(&mut self, ends: [Option<Node>; 2], role: Option<Role>) -> Time {
+        let bytes = HEADER_BYTES + role.map_or(0, |role| self.settings.machines.bytes_of(role));
+        let (mut starts, mut carried, usual) = (self.now, self.now, self.workload.network.mbit);
+        for (way, node) in ends.into_iter().enumerate() {
+            let Some(link) = node.map(|node| &mut self.condition(node).link) else { continue };
+            let Some(mbit) = link.mbit.into_iter().chain(usual).reduce(f64::min) else { continue };
+            // Its first packets cross the second link while its last are still on the first.
+            starts = starts.max(link.free_at[way]);
+            link.free_at[way] =
+                starts + Duration::from_secs_f64(bytes as f64 * WIRE_BITS / mbit / 1e6);
+            carried = carried.max(link.free_at[way]);
+        }
+        carried
     }
 
     /// Counts a message between a frontend and the place of another node, and returns its delay.
@@ -59,8 +86,11 @@ impl World<'_> {
         // A proxy is in the zone of the frontend whose share of the traffic it has.
         let delay = self.send(frontend, Node::Frontend(proxy), has_row);
         let way = usize::from(message.is_for_frontend());
+        let mut ends = [Some(Node::Frontend(frontend)), None];
+        ends.rotate_left(way);
+        let carried = self.carry(ends, has_row.then_some(Role::Model));
         let arrival = &mut self.channels[channel].last_arrival[way];
-        *arrival = (self.now + delay).max(*arrival);
+        *arrival = (carried + delay).max(*arrival);
         self.agenda.add(*arrival, Event::Relayed { channel, message });
     }
 }

@@ -24,6 +24,13 @@ pub struct Condition {
     pub cut: bool,
     /// Since when it has been spending CPU time, and so reading nothing.
     pub busy_since: Option<Time>,
+    /// The share of its cores that a neighbour takes.
+    pub starved: f64,
+    /// Whether its thread's core has been taken, and until when it next will be.
+    pub is_stolen: bool,
+    pub theft_ends: Time,
+    pub is_model_stalled: bool,
+    pub link: Link,
     pub reconnected_at: Time,
     pub slowdown: Option<f64>,
     pub ready_at: Time,
@@ -37,9 +44,17 @@ pub struct Condition {
     pub alarm: Option<Time>,
 }
 
+#[derive(Default)]
+pub struct Link {
+    /// What a fault has capped it at.
+    pub mbit: Option<f64>,
+    /// When it will have carried all that is queued, outwards and inwards.
+    pub free_at: [Time; 2],
+}
+
 impl Condition {
     pub fn is_deaf(&self) -> bool {
-        self.paused || self.busy_since.is_some()
+        self.paused || self.is_stolen || self.busy_since.is_some()
     }
 
     /// Whether a load balancer would send queries here.

@@ -26,7 +26,9 @@ impl World<'_> {
 
     pub fn call_proxy(&mut self, request: Request) {
         let (id, arrived) = (CallId(request.input), self.now);
-        let call = client::Event::Call { id, caller: request, request, arrived, timeout: None };
+        let timeout = Some(self.workload.deadline_of(request.stream))
+            .filter(|&it| it != self.workload.deadline());
+        let call = client::Event::Call { id, caller: request, request, arrived, timeout };
         self.tell_proxy(request.home, call);
     }
 
@@ -64,7 +66,9 @@ impl World<'_> {
                     let (ending, cause) =
                         outcome.map_or((Ending::Refused, Cause::OwnPause), |reply| reply.response);
                     // Unless the frontend that knows the deadline is alive, the proxy must keep it.
-                    if self.now - (START + caller.due) > self.workload.deadline() * 2 {
+                    if self.now - (START + caller.due)
+                        > self.workload.deadline_of(caller.stream) * 2
+                    {
                         self.violation(caller.home, "has a proxy that let the deadline pass");
                     }
                     self.record(&caller, ending, cause);

@@ -48,6 +48,7 @@ impl World<'_> {
         for node in servers.chain((0..self.frontends.len()).map(Node::Frontend)) {
             self.agenda.add(Time::ZERO, Event::Boot(node));
             self.schedule_rollouts(node);
+            self.plan_theft(node);
         }
         for fault in self.workload.fault_schedule(self.servers.len(), 0) {
             self.agenda.add(START + fault.at, Event::Fault(fault.node, fault.change));
@@ -58,7 +59,7 @@ impl World<'_> {
         (0..self.frontends.len()).for_each(|frontend| self.schedule_next_query(frontend));
         self.agenda.add(START, Event::Poison(0));
 
-        let end = START + self.workload.end() + 2 * self.workload.deadline();
+        let end = START + self.workload.end() + 2 * self.workload.longest_deadline();
         while let Some((at, event)) = self.agenda.pop().filter(|(at, _)| *at <= end) {
             self.now = at;
             if let Some(node) = self.deliver(event) {
@@ -75,8 +76,8 @@ impl World<'_> {
             return None;
         }
         match event {
-            Event::Due { home, image } => {
-                self.send_query(home, image);
+            Event::Due { home, image, stream } => {
+                self.send_query(home, image, stream);
                 self.schedule_next_query(home);
             }
             Event::Poison(turn) => self.send_poison(turn),
@@ -102,6 +103,13 @@ impl World<'_> {
                 if condition.busy_since.take().is_some_and(|since| now - since > SWAMPED) {
                     condition.last_held_up = now;
                 }
+                self.release_backlog(node);
+            }
+            Event::Steal(node) => self.condition(node).is_stolen = true,
+            Event::GiveBack(node) => {
+                self.plan_theft(node);
+                self.condition(node).is_stolen = false;
+                self.condition(node).last_held_up = self.now;
                 self.release_backlog(node);
             }
             Event::Boot(node) => return self.boot(node),

@@ -76,7 +76,6 @@ impl World<'_> {
         self.servers[index].core.as_ref()?.next_tick()
     }
 
-    /// Their time runs on through a pause of the process, as it would on an accelerator.
     fn start_together(&mut self, server: usize, batch: &mut Vec<Started>) {
         let (is_measuring, node) = (self.is_measuring(), &mut self.servers[server]);
         let jobs = Vec::from_iter(batch.iter().map(|started| started.job));
@@ -87,6 +86,12 @@ impl World<'_> {
         if is_measuring {
             self.counters.spent.add(&jobs, time);
         }
+        let time = if self.settings.on_cores {
+            time + self.stolen_from(Node::Server(server), time)
+        } else {
+            time
+        };
+        let node = &mut self.servers[server];
         let due = node.clock.read(self.now - Time::ZERO) + time;
         for Started { lane, job, result, .. } in batch.drain(..) {
             node.started += 1;
@@ -120,9 +125,12 @@ impl World<'_> {
         None
     }
 
-    pub fn set_model_stalled(&mut self, node: Node, stalled: bool) {
+    /// A pause of the process stops its cores. An accelerator runs on.
+    pub fn set_model_clock(&mut self, node: Node) {
         let Node::Server(index) = node else { return };
         let node = &mut self.servers[index];
+        let stalled =
+            node.condition.is_model_stalled || node.condition.paused && self.settings.on_cores;
         node.clock.set_stalled(stalled, self.now - Time::ZERO);
         node.stalled.drain(..).for_each(|end| self.agenda.add(self.now, end));
     }

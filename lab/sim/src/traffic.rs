@@ -1,6 +1,7 @@
 //! The clients send the workload's queries.
 
 use rand::Rng;
+use tailcut_workload::Arrival;
 
 use crate::events::{Event, Request};
 use crate::network::HOP;
@@ -10,15 +11,19 @@ use crate::world::{START, World};
 
 impl World<'_> {
     pub fn schedule_next_query(&mut self, home: usize) {
-        if let Some(arrival) = self.clients.arrivals[home].next() {
-            self.agenda.add(START + arrival.due, Event::Due { home, image: arrival.image });
+        if let Some(Arrival { due, image, stream }) = self.clients.arrivals[home].next() {
+            self.agenda.add(START + due, Event::Due { home, image, stream });
         }
     }
 
     /// Like a load balancer, this passes over frontends that are dead, silent or not yet ready.
-    pub fn send_query(&mut self, home: usize, image: u32) {
-        let request =
-            Request { home, due: self.elapsed(), input: query_of(image, self.rng.random()) };
+    pub fn send_query(&mut self, home: usize, image: u32, stream: u16) {
+        let request = Request {
+            home,
+            due: self.elapsed(),
+            stream,
+            input: query_of(image, self.rng.random()),
+        };
         if !self.proxies.is_empty() {
             return self.call_proxy(request);
         }
@@ -35,7 +40,7 @@ impl World<'_> {
     pub fn send_poison(&mut self, turn: usize) {
         let Some(Poison { every, .. }) = self.settings.poison else { return };
         if self.elapsed() < self.workload.end() {
-            self.send_query(turn % self.frontends.len(), POISON);
+            self.send_query(turn % self.frontends.len(), POISON, 0);
             self.agenda.add(self.now + every, Event::Poison(turn + 1));
         }
     }

@@ -130,13 +130,13 @@ impl Tally {
     /// what to blame if it was missed.
     pub fn record(
         &mut self,
-        frontend: usize,
+        (frontend, stream): (usize, u16),
         due: Duration,
         latency: Duration,
         ending: Ending,
         cause: Cause,
     ) {
-        let only = Attempt { frontend, stream: 0, first_due: due, is_first: true, is_last: true };
+        let only = Attempt { frontend, stream, first_due: due, is_first: true, is_last: true };
         self.record_attempt(only, latency, ending, cause);
     }
 

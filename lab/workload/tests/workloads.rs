@@ -257,15 +257,15 @@ fn a_missed_query_is_infinitely_slow() {
     let workload = workload("");
     let (ms, second) = (Duration::from_millis, Duration::from_secs);
     let (mut tally, mut other) = (Tally::new(&workload), Tally::new(&workload));
-    tally.record(0, second(9), ms(1), Ending::Broken, Cause::Socket);
+    tally.record((0, 0), second(9), ms(1), Ending::Broken, Cause::Socket);
     (0..995).for_each(|_| {
-        tally.record(0, second(10), ms(2), Ending::Exact { good: 1.0 }, Cause::Socket)
+        tally.record((0, 0), second(10), ms(2), Ending::Exact { good: 1.0 }, Cause::Socket)
     });
-    other.record(1, second(11), ms(60), Ending::Reconstructed { good: 0.0 }, Cause::Socket);
-    other.record(1, second(11), ms(61), Ending::Exact { good: 1.0 }, Cause::Socket);
-    other.record(1, second(11), ms(61), Ending::Refused, Cause::NoRoom);
-    other.record(1, second(11), ms(1), Ending::Refused, Cause::NoRoom);
-    other.record(1, second(12), ms(1), Ending::Broken, Cause::Socket);
+    other.record((1, 0), second(11), ms(60), Ending::Reconstructed { good: 0.0 }, Cause::Socket);
+    other.record((1, 0), second(11), ms(61), Ending::Exact { good: 1.0 }, Cause::Socket);
+    other.record((1, 0), second(11), ms(61), Ending::Refused, Cause::NoRoom);
+    other.record((1, 0), second(11), ms(1), Ending::Refused, Cause::NoRoom);
+    other.record((1, 0), second(12), ms(1), Ending::Broken, Cause::Socket);
     tally.merge(&other);
 
     let spent = Spent { query_runs: 1000, query_ns: 32_000, parity_runs: 250, parity_ns: 2_000 };

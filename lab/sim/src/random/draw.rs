@@ -218,7 +218,7 @@ mod tests {
         let format = include_str!("../../../../workloads/README.md");
         let example = format.split("```").nth(1).unwrap().lines();
         for (key, _) in example.filter_map(|line| line.trim_start_matches("# ").split_once(" = ")) {
-            // That is for `starve`, which the simulator leaves out.
+            // That is for `starve`, whose quotas the simulator leaves out.
             assert!(key == "by" || all.contains(&format!("\n{key} = ")), "`{key}` is never drawn");
         }
     }
