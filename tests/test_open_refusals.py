@@ -19,7 +19,6 @@ from test_reloads import frontend_with
 from test_true_refusals import PHOTO
 
 
-@open_bug("each model is admitted as a request of its own, so the first ones fill the share")
 def test_a_tenants_lone_request_for_several_models_is_answered(nodes, tokens):  # noqa: F811
     for name in "xyz":
         nodes.run("deploy", copy_of(DEMO_BUNDLE, nodes.folder / name, model=name))
@@ -32,7 +31,7 @@ def test_a_tenants_lone_request_for_several_models_is_answered(nodes, tokens):  
         return [it.get("kind") or it["reason"] for it in body.get("results", {"": body}).values()]
 
     wait_until(lambda: outcomes("bo") == ["exact"] * 3, "answers for a tenant with no share")
-    final_check(all("overloaded" not in (seen := outcomes("ann")) for _ in range(20)), seen)
+    assert all("overloaded" not in (seen := outcomes("ann")) for _ in range(20)), seen
 
 
 @open_bug("it has never seen its servers, so it cannot tell their pause from their end")

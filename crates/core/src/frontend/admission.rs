@@ -85,8 +85,11 @@ struct Queries {
     running: Vec<(Admitted, Time)>,
     /// The rows still to come of a request that was admitted whole.
     promised: usize,
-    /// Whether its latest request is a batch that came when it had no other unanswered.
+    /// Its latest request, if that has several rows or models.
+    request: Option<u64>,
+    /// Whether that came when it had no other unanswered, and whether when it had none running.
     is_alone: bool,
+    is_first: bool,
 }
 
 /// Held by a query until it is answered, or its client has gone.
@@ -105,12 +108,13 @@ impl Shares {
         Self(shares.iter().map(|&(tenant, it)| (tenant, share(it))).collect())
     }
 
-    /// Gives `None` for a tenant with no share. `rows` is the size of the request whose first row
-    /// this is. `outlook` gives the room that there is for the query, and when it should be done.
+    /// Gives `None` for a tenant with no share. A query that is the first row for its model `opens` so
+    /// many rows of a [request](super::Query::batch). `outlook` gives the room that there is for the
+    /// query, and when it should be done.
     pub fn admit(
         &mut self,
         (tenant, priority): (Tenant, Priority),
-        rows: Option<usize>,
+        opens: Option<(usize, Option<u64>)>,
         outlook: impl FnOnce() -> (Option<Capacity>, Time),
         now: Time,
     ) -> Result<Option<Admitted>, Refusal> {
@@ -122,14 +126,17 @@ impl Shares {
         }
         let yielding = if priority.yields() { background.running.len() as f32 } else { 0.0 };
         let used = live.running.len() as f32 + yielding;
-        let Queries { running, promised, is_alone } =
+        let Queries { running, promised, request, is_alone, is_first } =
             if priority.yields() { background } else { live };
         let (room, done_at) = outlook();
-        if let Some(rows) = rows {
-            *is_alone = rows > 1 && running.iter().all(|(query, _)| !query.is_held());
+        if let Some((rows, id)) = opens {
+            if std::mem::replace(request, id) != id || id.is_none() {
+                *is_alone = id.is_some() && running.iter().all(|(query, _)| !query.is_held());
+                *is_first = running.is_empty();
+            }
             // One request is no flood, and must not be refused for the load of its own first rows.
             let fits = room.is_some_and(|it| rows as f32 <= it.reached * (1.0 - it.in_use));
-            *promised = if running.is_empty() && fits { rows } else { 0 };
+            *promised = if *is_first && fits { rows } else { 0 };
         }
         // Servers that can stop background jobs leave them out of their load.
         let is_over = |it: Capacity| {
@@ -224,11 +231,10 @@ mod tests {
     fn one_request_that_fits_in_the_idle_lanes_is_admitted_whole() {
         let admitted = |requests: &[usize]| {
             let (mut shares, mut jobs) = (Shares::new(&[(ANN, 0.25)]), 0);
-            for rows in
-                requests.iter().flat_map(|&it| (0..it).map(move |row| (row == 0).then_some(it)))
-            {
+            let rows = |(id, &it)| (0..it).map(move |row| (row == 0).then_some((it, Some(id))));
+            for opens in (0..).zip(requests).flat_map(rows) {
                 let outlook = || (room(40.0, jobs as f32 / 40.0), at(32));
-                jobs += usize::from(shares.admit(LIVE, rows, outlook, at(0)).is_ok());
+                jobs += usize::from(shares.admit(LIVE, opens, outlook, at(0)).is_ok());
             }
             jobs
         };

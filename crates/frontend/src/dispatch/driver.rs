@@ -289,7 +289,8 @@ impl Driver {
         let bundle = query.code.digest();
         let done_at = || now + self.core.service_time(bundle).unwrap_or_default();
         let outlook = || (self.core.room(bundle, now), done_at());
-        let admitted = self.shares.admit((query.tenant, query.priority), rows, outlook, now);
+        let opens = rows.map(|rows| (rows, query.batch));
+        let admitted = self.shares.admit((query.tenant, query.priority), opens, outlook, now);
         admitted.map(|counted| query.client.counted = counted).is_ok()
     }
 
