@@ -23,6 +23,7 @@ mod config;
 pub(crate) mod congestion;
 mod context;
 mod cpu_only;
+mod fairness;
 mod groups;
 mod pauses;
 mod plan;

@@ -261,7 +261,10 @@ impl<C: Code, T> Tasks<C, T> {
             let task = &self.table[&id];
             let Schedule { timing, expires, .. } = task.schedule;
             let needs = Needs { lane: Some(lane), ..task.needs() };
-            let (slack, hold) = ((expires - timing.median) - now, timing.round_trip + timing.grace);
+            let (slack, hold) = (
+                (expires - timing.median - task.head_start) - now,
+                timing.round_trip + timing.grace,
+            );
             (needs, Reservation { priority: lane.priority, slack, hold, may_stop: lane.may_stop })
         });
         let waiting = self.backlog.queues.values().map(BTreeSet::len).sum();

@@ -338,6 +338,7 @@ impl<C: Code, T> Tasks<C, T> {
                 if task.priority != Priority::BACKGROUND =>
             {
                 version.budget.crowded_out();
+                self.fairness.refuse(task.tenant, &task.schedule, now);
                 version.is_owed_a_turn = task.makes_way()
                     && version.had_a_lane_at < task.schedule.began
                     && !self.cx.servers.hold_a_lane_for(task.code.digest());

@@ -34,6 +34,7 @@ use super::checks::Checks;
 use super::config::Config;
 use super::congestion::Congestion;
 use super::context::Context;
+use super::fairness::Fairness;
 use super::groups::{Group, Groups};
 use super::pauses::Pauses;
 use super::plan::{Rules, Schedule, Use};
@@ -70,6 +71,7 @@ pub struct Tasks<C: Code, T> {
     timers: Timers,
     pub(super) pauses: Pauses,
     congestion: Congestion,
+    fairness: Fairness,
 }
 
 impl<C: Code, T> Tasks<C, T> {
@@ -91,6 +93,7 @@ impl<C: Code, T> Tasks<C, T> {
             timers: Timers::default(),
             pauses: Pauses::default(),
             congestion: Congestion::default(),
+            fairness: Fairness::default(),
             config,
         }
     }
@@ -144,9 +147,15 @@ impl<C: Code, T> Tasks<C, T> {
             self.arriving = Some((batch, now + BETWEEN_ROWS.min(schedule.slack / 8)));
         }
         let kept_back = query.batch.and_then(|it| self.cx.servers.kept_from(it, code.digest()));
+        let head_start = if query.priority.yields() {
+            Duration::ZERO
+        } else {
+            self.fairness.admit(tenant, &schedule)
+        };
         let id = self.add(Task {
             kept_back: kept_back.into_iter().collect(),
             tenant,
+            head_start,
             priority: query.priority,
             request: query.batch,
             fingerprint,

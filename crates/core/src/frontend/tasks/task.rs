@@ -27,6 +27,8 @@ pub struct Task<C: Code, T> {
     pub plan: Plan,
     pub priority: Priority,
     pub order: Order,
+    /// In the backlog: see [`fairness`](crate::frontend::fairness).
+    pub head_start: Duration,
     /// Whose input it is.
     pub tenant: Tenant,
     /// The request that it is a row of: see [`Query::batch`](crate::frontend::Query::batch).
@@ -146,6 +148,7 @@ impl<C: Code, T> Task<C, T> {
             plan,
             priority: Priority::LIVE,
             order: Order::ByDeadline,
+            head_start: Duration::ZERO,
             tenant: Tenant::default(),
             request: None,
             may_rebuild: false,
@@ -180,7 +183,8 @@ impl<C: Code, T> Task<C, T> {
 
     /// Its place in the backlog.
     pub fn due(&self) -> Time {
-        if self.order == Order::First { self.schedule.began } else { self.schedule.expires }
+        let Schedule { began, expires, .. } = self.schedule;
+        (if self.order == Order::First { began } else { expires }) - self.head_start
     }
 
     /// Any server that it has not tried, and may use.

@@ -1,0 +1,84 @@
+//! Keeps one tenant's flood from getting the others' queries refused, with nothing to configure.
+//!
+//! Under overload, the less lane time a tenant has lately claimed beside the largest, the further ahead
+//! of its deadline its query stands in the backlog. So the queries that wait until they are refused are
+//! the largest tenant's, and two floods get about equal time. A head start is short, so that a query
+//! which can wait for long still leaves the lanes to those that cannot.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::api::Tenant;
+use super::plan::Schedule;
+use crate::Time;
+
+/// Lane time is forgotten over about this long.
+const MEMORY: Duration = Duration::from_secs(1);
+/// The head start of a tenant that has claimed nothing.
+const MOST_TURNS_AHEAD: u32 = 8;
+/// There is overload once what was lately refused comes to this share of all claims. Short of
+/// that, the order of deadlines misses fewest.
+const OVERLOAD: f32 = 0.02;
+/// Beyond this many tenants, all are forgotten.
+const REMEMBERED: usize = 4096;
+
+#[derive(Default)]
+pub struct Fairness {
+    /// The lane time of each tenant's queries, but for those that were refused.
+    claims: FxHashMap<Tenant, Recent>,
+    largest: (Tenant, Recent),
+    all: Recent,
+    refused: Recent,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Recent {
+    seconds: f32,
+    as_of: Time,
+}
+
+impl Recent {
+    fn at(self, now: Time) -> f32 {
+        self.seconds * (-(now - self.as_of).div_duration_f32(MEMORY)).exp()
+    }
+
+    fn add(&mut self, seconds: f32, now: Time) {
+        *self = Self { seconds: (self.at(now) + seconds).max(0.0), as_of: now };
+    }
+}
+
+impl Fairness {
+    /// Counts a new query, and returns its head start.
+    pub fn admit(&mut self, tenant: Tenant, schedule: &Schedule) -> Duration {
+        let (turn, now) = (schedule.timing.turn, schedule.began);
+        let own = self.claim(tenant, turn.as_secs_f32(), now);
+        let share = own / self.largest.1.at(now);
+        let is_overloaded = self.refused.at(now) >= OVERLOAD * self.all.at(now);
+        if is_overloaded && share < 1.0 {
+            (MOST_TURNS_AHEAD * turn).mul_f32(1.0 - share)
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// A query has been refused for want of room.
+    pub fn refuse(&mut self, tenant: Tenant, schedule: &Schedule, now: Time) {
+        let claim = Recent { seconds: schedule.timing.turn.as_secs_f32(), as_of: schedule.began };
+        self.claim(tenant, -claim.at(now), now);
+        self.refused.add(claim.seconds, now);
+    }
+
+    fn claim(&mut self, tenant: Tenant, seconds: f32, now: Time) -> f32 {
+        if self.claims.len() > REMEMBERED {
+            *self = Self::default();
+        }
+        self.all.add(seconds, now);
+        let own = self.claims.entry(tenant).or_default();
+        own.add(seconds, now);
+        if tenant == self.largest.0 || own.seconds >= self.largest.1.at(now) {
+            self.largest = (tenant, *own);
+        }
+        own.seconds
+    }
+}
