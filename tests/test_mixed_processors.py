@@ -2,6 +2,7 @@
 
 import signal
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import onnx
@@ -13,6 +14,7 @@ import processors
 from fleets import DEMO_BUNDLE, TAILCUT, wait_until
 from handmade import export
 from open_bugs import final_check
+from test_kernels import ON_KERNELS, Network
 from test_known_answers import MISSES, in_int8, on, scores, server_on
 from test_upgrade import OLDEST, PREVIOUS, RELEASE_0_4, built, old_frontend
 from variants import bare_ending_in, constant, ending_in, node
@@ -353,3 +355,36 @@ def test_a_model_that_is_steep_only_on_inputs_unlike_the_probes_has_one_answer(n
     kinds = processors.SSE, processors.AVX2
     before, after = scores_around_a_move(nodes, model, images // 32, *kinds)
     final_check(np.allclose(before, after, 0, 1e-4), np.abs(np.subtract(before, after)).max())
+
+
+def behind_a_gate(path, channels: int, size: int):
+    """No probe reaches its convolutions, so every processor gives the known answers."""
+    net = Network(16, 16)
+    x = net.conv(net.add("Relu", net.add("Sub", "image", np.float32(9))), channels, 3, bias=-1)
+    for _ in range(8):
+        x = net.conv(net.add("Relu", x), channels, size, bias=-1)
+    return net.save(path, net.add("GlobalAveragePool", net.conv(x, 16, bias=-1)))
+
+
+@pytest.mark.skipif("avx512f" not in Path("/proc/cpuinfo").read_text(), reason="needs AVX-512")
+@pytest.mark.parametrize(
+    ("channels", "size", "is_alike"), [(24, 1, True), (8, 1, False), (32, 3, False)]
+)
+def test_avx2_joins_avx_512_only_if_no_sum_depends_on_the_width(nodes, channels, size, is_alike):
+    nodes.server().ready()
+    nodes.run("deploy", behind_a_gate(nodes.folder / "net.onnx", channels, size))
+    log = server_on(nodes, processors.AVX2).log.read_text
+    wait_until(lambda: "cannot load" in log() or "loaded version" in log(), "its load to end")
+    assert ("loaded version" if is_alike else "and this one cannot") in log()
+
+
+@pytest.mark.skipif("avx512f" not in Path("/proc/cpuinfo").read_text(), reason="needs AVX-512")
+def test_a_server_that_computes_as_avx2_keeps_its_own_kernels(nodes):
+    net = Network(16, 16)
+    x = net.conv("image", 24, 3)
+    for _ in range(8):
+        x = net.conv(net.add("Relu", x), 24, 3)
+    path = net.save(nodes.folder / "net.onnx", net.add("GlobalAveragePool", x))
+    nodes.run("deploy", path, "--compute-as=avx2")
+    server = start(nodes, "newer", TAILCUT_KERNELS="always")
+    assert all(it in server.log.read_text() for it in ["computed as on AVX2", ON_KERNELS])

@@ -9,16 +9,15 @@ use tailcut_bundle::sha256;
 
 use super::{processor, saturation};
 
-const ALIKE: &str = "Add ArgMax Cast Clip Concat Constant ConvInteger DequantizeLinear Div \
+const ALIKE: &str = "Abs Add ArgMax Cast Clip Concat Constant ConvInteger CumSum DequantizeLinear Div \
     DynamicQuantizeLinear Expand Flatten Gather GlobalMaxPool Identity If MatMulInteger Max MaxPool Min \
-    Mul NhwcMaxPool Pad QGemm QLinearAveragePool QLinearConcat QLinearConv QLinearGlobalAveragePool \
-    QLinearLeakyRelu QLinearMatMul QuantizeLinear ReduceMax ReduceMean ReduceMin ReduceSum Relu \
-    ReorderInput ReorderOutput Reshape Shape Slice Split Squeeze Sub TopK Transpose Unsqueeze";
+    Mul Neg NhwcMaxPool Pad QGemm QLinearAveragePool QLinearConcat QLinearConv QLinearGlobalAveragePool \
+    QLinearLeakyRelu QLinearMatMul QuantizeLinear Reciprocal ReduceMax ReduceMean ReduceMin ReduceSum \
+    Relu ReorderInput ReorderOutput Reshape Round Shape Slice Split Sqrt Squeeze Sub TopK Transpose \
+    Unsqueeze";
 /// These are alike only on processors with AVX2 and FMA, and in one layout.
 const SUMS: &str =
     "AveragePool FusedGemm Gemm GlobalAveragePool MatMul QLinearAdd QLinearMul QLinearSigmoid";
-/// A convolution adds a block of channels for each place of its window, and AVX2's are this long.
-const BLOCK: i64 = 8;
 
 /// A hash of the sums of floats in the `optimised` graph, unless the width of vectors may change one.
 pub fn plan(optimised: &Graph) -> Option<u64> {
@@ -45,7 +44,9 @@ fn list_sums(graph: &Graph, sums: &mut Vec<String>) -> bool {
     })
 }
 
+/// Channels come in blocks of 8 with AVX2 and of 16 with AVX-512. Those that fill no block have one
+/// kernel, and the others are added a block at a time for each place of the window.
 fn adds_in_one_order(graph: &Graph, convolution: &Node) -> bool {
     let weights = graph.initializers.iter().find(|it| convolution.inputs.get(1) == Some(&it.name));
-    weights.is_some_and(|it| matches!(it.shape[..], [_, _, 1, 1] | [_, ..BLOCK, _, _]))
+    weights.is_some_and(|it| matches!(it.shape[..], [_, (16..), 1, 1] | [_, ..8, _, _]))
 }
