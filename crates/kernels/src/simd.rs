@@ -67,7 +67,12 @@ macro_rules! has {
 
 /// ONNX Runtime stores channels of floats in blocks of so many.
 pub fn runtime_block() -> usize {
-    if has!("avx512f") { 16 } else { 8 }
+    // A process that computes as an older processor hides AVX-512 after `has!` has read it.
+    #[cfg(target_arch = "x86_64")]
+    if has!("avx512f") && std::arch::x86_64::__cpuid_count(7, 0).ebx & 1 << 16 != 0 {
+        return 16;
+    }
+    8
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
