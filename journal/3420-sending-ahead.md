@@ -1,6 +1,6 @@
 # 3420. Sending jobs ahead of their lanes
 
-**This design is not in the product yet.** It is [a patch](3420-sending-ahead.patch), which has had no independent check. Two of the core's tests change in it, and one of them gets an easier round trip.
+The [patch](3420-sending-ahead.patch) is the design as it was first measured. Release 0.6 goes further, and reserves nothing (3750).
 
 ## The problem
 [2900](2900-where-the-lanes-time-goes.md) found a sixth of all lanes' time idle under grants on a slow network. On twelve machines, release 0.5 missed 25% to 35% at four fifths of its servers' rate.

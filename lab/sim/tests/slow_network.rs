@@ -64,3 +64,47 @@ fn frontends_do_not_all_choose_the_server_that_looked_emptiest() {
     // Eight seeds give 0.033 to 0.039, and over 0.22 if frontends go by the reports alone.
     assert!(turned_away < 0.045, "{turned_away} jobs for each query");
 }
+
+/// Servers of four cores that are 7 ms from their frontends.
+fn play_on_far_cores(job_ms: u32, more: &str) -> Report {
+    let text = format!(
+        "seed = 1\nduration_s = 8\nwarmup_s = 3\ndeadline_ms = 62
+        service = {{ lanes = 4, median_ms = {job_ms}, sigma = 0.1 }}
+        network = {{ round_trip_ms = 7 }}\n{more}"
+    );
+    let mut settings = Flags::parse_from(["sim"]).assumptions.settings(Policy::Resend).unwrap();
+    settings.on_cores = true;
+    let report = simulate(&text.parse().unwrap(), &settings);
+    assert_eq!(report.summary.violations, 0);
+    report
+}
+
+const FOUR_SERVERS: &str = "fleet = { servers = 4, spare = 0.0, frontends = 6, racks = 4 }";
+
+#[test]
+fn far_cores_that_are_four_fifths_busy_answer_nearly_every_query_exactly() {
+    let report =
+        play_on_far_cores(22, &format!("{FOUR_SERVERS}\ntraffic = {{ qps = [[0, 576]] }}"));
+    assert!(report.summary.missed < 0.005, "{}", report.summary.missed);
+}
+
+#[test]
+fn far_cores_stay_at_work_in_a_flood_and_few_rows_are_sent_in_vain() {
+    let report =
+        play_on_far_cores(10, &format!("{FOUR_SERVERS}\ntraffic = {{ qps = [[0, 4800]] }}"));
+    let Report { summary, jobs, .. } = report;
+    let share = summary.counts.exact as f64 / (8.0 * 1600.0);
+    assert!(share > 0.9 && jobs < 0.6, "{share} of the full rate, {jobs} jobs for each query");
+}
+
+#[test]
+fn jobs_that_are_sent_ahead_leave_their_zone_only_when_it_is_full() {
+    let play = |weights| {
+        let fleet = "fleet = { servers = 6, spare = 0.0, frontends = 6, racks = 6, zones = 3 }";
+        let traffic = format!("traffic = {{ qps = [[0, 540]], zone_weights = {weights} }}");
+        play_on_far_cores(22, &format!("{fleet}\n{traffic}")).summary
+    };
+    let (even, uneven) = (play("[1, 1, 1]"), play("[6, 1, 1]"));
+    assert!(even.cross_zone < 0.02, "{}", even.cross_zone);
+    assert!(uneven.missed < 0.005, "{}", uneven.missed);
+}

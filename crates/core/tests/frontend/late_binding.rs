@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailcut_core::Role;
 use tailcut_core::frontend::{Event, Policy, Priority, Refusal, Tenant};
 use tailcut_core::protocol::{DropReason, Load, Update};
+use tailcut_core::{Code, Role};
 
 use crate::cores::on_cores;
 use crate::harness::{DEADLINE_MS, Harness, LANES, Multiply, Outcome, Sent};
@@ -200,6 +200,11 @@ fn a_patient_query_that_is_turned_away_again_and_again_ends_up_in_a_queue() {
 fn a_free_lane_is_reserved_first_where_others_share_it_and_the_network_is_slow() {
     for (others, is_reserved) in [(0, false), (1, true)] {
         let h = &mut idle();
+        // With more lanes to a server, a job would be sent ahead.
+        for server in 0..h.servers.len() {
+            let bundles = h.versions.iter().map(|it| it.digest()).collect();
+            h.tell(h.link_to(server), Update::Serving { lanes: 2, bundles });
+        }
         (h.round_trip, h.load.others) = (Duration::from_millis(3), 0);
         h.warm_up_with(200, 32);
         h.load.others = others;

@@ -38,7 +38,8 @@ fn silent(h: &Harness) -> usize {
 #[test]
 fn a_server_that_pauses_with_only_a_reservation_is_suspected_in_time_to_use_another() {
     let h = &mut Stream::new(32.0, CPU, cpu()).settled();
-    h.round_trip = Duration::from_millis(3);
+    // Any further, and the job would be sent ahead, as in the next test.
+    h.round_trip = Duration::from_micros(900);
     h.warm_up_with(200, 12);
     h.load.others = 1;
     h.run_until(h.now_ms() + 50, &[]);
@@ -51,6 +52,28 @@ fn a_server_that_pauses_with_only_a_reservation_is_suspected_in_time_to_use_anot
     assert_eq!(silent(h), 1);
     let other = h.reserved.iter().find(|it| it.0 != paused[0]).expect("another is asked").0;
     h.tell(other, Update::Granted);
+    h.answer(5);
+    assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
+    h.run_until(h.now_ms() + 1, &[]);
+    assert_eq!(silent(h), 0);
+}
+
+#[test]
+fn a_job_that_was_sent_ahead_to_a_paused_server_is_sent_to_another_in_time() {
+    let h = &mut Stream::new(32.0, CPU, cpu()).settled();
+    h.round_trip = Duration::from_millis(3);
+    h.warm_up_with(200, 12);
+    h.load.others = 1;
+    h.run_until(h.now_ms() + 50, &[]);
+    h.reserved.clear();
+    h.query(5);
+    let paused = [h.sent.pop().expect("it asks nobody first").link];
+
+    while h.sent.is_empty() && h.outcome(5).is_none() {
+        h.run_until(h.now_ms() + 1, &paused);
+    }
+    h.run_until(h.now_ms() + 12, &paused);
+    assert!(silent(h) == 1 && h.reserved.is_empty());
     h.answer(5);
     assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
     h.run_until(h.now_ms() + 1, &[]);

@@ -14,8 +14,10 @@ pub struct Flight {
     pub extra: bool,
     pub cpu_only: bool,
     pub priority: Priority,
-    /// It was sent to a lane that should be free, and would not queue.
+    /// It was sent to a lane that should be free, or to a short queue for one.
     pub had_lane: bool,
+    /// For how long it was expected to queue, if it was sent ahead of its lane.
+    pub planned_wait: Duration,
     pub sent_at: Time,
     /// For how long it is taken to hold its lane.
     pub turn: Duration,
@@ -42,6 +44,7 @@ impl Flight {
             cpu_only: job.cpu_only,
             priority: job.priority,
             had_lane: false,
+            planned_wait: Duration::ZERO,
             sent_at: job.sent_at,
             turn: Duration::ZERO,
             expires,

@@ -74,6 +74,11 @@ impl Servers {
         servers.min_by_key(|it| ServerId(it.point().0 ^ salt).point().0)
     }
 
+    /// The lanes of the bundle's smallest server.
+    pub fn fewest_lanes(&self, bundle: Digest) -> Option<u16> {
+        self.links.iter().filter(|link| link.serves(bundle)).map(|link| link.lanes).min()
+    }
+
     pub fn are_on_cores(&self, bundle: Digest) -> bool {
         self.links.iter().any(|link| link.serves(bundle) && link.is_on_cores())
     }

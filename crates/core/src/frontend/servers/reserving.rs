@@ -57,6 +57,12 @@ impl Servers {
         self.links.iter().any(|link| link.would_stop().is_some())
     }
 
+    /// Whether work that yields fills the fleet. A spot check yields too, but is on one server.
+    pub fn most_have_jobs_to_stop(&self) -> bool {
+        let full = self.links.iter().filter(|link| link.would_stop().is_some());
+        2 * full.count() > self.in_service()
+    }
+
     pub fn has_job_to_stop(&self, id: LinkId) -> bool {
         self.link(id).is_some_and(|link| link.would_stop().is_some())
     }

@@ -13,6 +13,10 @@ use crate::{Digest, Time, WASTEFUL_TURNS};
 /// It may well be idle, and if it is not, it says so at once.
 const UNKNOWN_WAIT: f32 = 0.3;
 
+/// Frontends that send jobs ahead would all choose the shortest queue. So chance lengthens each by
+/// up to this many jobs.
+const QUEUE_NOISE: f32 = 2.0;
+
 /// A hot frontend has hundreds of links. It compares only this many, if one of them has nothing
 /// against it.
 const ENOUGH_CHOICE: usize = 64;
@@ -50,6 +54,8 @@ pub struct LaneNeeds {
     pub can_ask_first: bool,
     /// Whether it takes a lane from a job that yields.
     pub may_stop: bool,
+    /// If set, a place in a queue that is no longer than this will do for a lane.
+    pub queue_depth: Option<Duration>,
 }
 
 impl Needs<'_> {
@@ -137,12 +143,21 @@ pub fn route(
     now: Time,
 ) -> Option<Route> {
     let Needs { turn, blind, .. } = *needs;
+    let queue_depth = needs.lane.and_then(|it| it.queue_depth);
+    let has_place = |link: &Link| match (needs.lane, queue_depth) {
+        (None, _) => true,
+        (Some(it), None) => link.has_lane_for(it.priority, it.can_ask_first, it.may_stop),
+        (_, Some(depth)) => {
+            let wait = link.wait(link.fullness(turn, now), turn, now);
+            !link.is_suspect() && wait.is_some_and(|it| it <= depth)
+        }
+    };
     let first = if links.len() > ENOUGH_CHOICE { rng.random_range(0..links.len()) } else { 0 };
     let links = links[first..].iter().chain(&links[..first]);
     let mut cost = |link: &Link| {
         let fullness = if blind { 0.0 } else { link.fullness(turn, now) };
         let toll = if blind { Duration::ZERO } else { link.toll(fullness, turn, now) };
-        let is_ready = blind || needs.lane.is_some();
+        let is_ready = blind || needs.lane.is_some() && queue_depth.is_none();
         let wait = if is_ready { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
         let may_be_too_long = wait.is_none_or(|it| it > needs.safe_wait);
         let passing = may_be_too_long.then(|| link.wait_if_passing(needs.safe_wait)).flatten();
@@ -152,6 +167,8 @@ pub fn route(
         let too_full = wait.unwrap_or_default() + lag > needs.safe_wait + allowance(link);
         // A job that is in danger spares no other.
         let counted = if too_full && link.would_stop().is_some() { Duration::ZERO } else { toll };
+        let jobs = queue_depth.map(|_| QUEUE_NOISE * rng.random::<f32>());
+        let noise = jobs.map_or(Duration::ZERO, |it| (turn / link.lanes.into()).mul_f32(it));
         let cost = Cost {
             suspect: link.is_suspect(),
             leaving: !link.wanted,
@@ -161,7 +178,7 @@ pub fn route(
                 .iter()
                 .filter(|it| it.rack == link.rack && !too_full)
                 .count(),
-            delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + counted) + lag,
+            delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + counted) + lag + noise,
             load: fullness + handicap + rng.random::<f32>() * link.noise(),
         };
         (
@@ -181,11 +198,7 @@ pub fn route(
     let mut best_of = |is_remote: bool| {
         let mut rated = (links.clone())
             .filter(|link| link.remote.is_some() == is_remote)
-            .filter(|link| {
-                needs
-                    .lane
-                    .is_none_or(|it| link.has_lane_for(it.priority, it.can_ask_first, it.may_stop))
-            })
+            .filter(|link| has_place(link))
             .filter(|link| needs.allow(link))
             .map(&mut cost);
         let mut best = rated.next()?;

@@ -153,6 +153,7 @@ impl<C: Code, T> Tasks<C, T> {
         LaneNeeds {
             priority: if is_modest { Priority::PATIENT } else { *priority },
             may_stop: self.may_stop_others(id, now),
+            queue_depth: self.queue_depth(id),
             can_ask_first: self.flights_of(id).next().is_none(),
             most_lag: ((schedule.expires - schedule.timing.median) - now) / 2,
             may_leave_zone: now >= schedule.began + schedule.safe_wait()
@@ -240,6 +241,7 @@ impl<C: Code, T> Tasks<C, T> {
             Err(Refusal::Overloaded)
         } else if is_review
             || !self.binds_late(id)
+            || self.queue_depth(id).is_some()
             || self.cx.servers.has_lane_for(priority, self.may_stop_others(id, now))
         {
             self.next_job(id, why, now)
@@ -255,6 +257,11 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn reserve_lanes(&mut self, now: Time) {
         let Some(&(.., most_urgent)) = self.backlog.first().first() else { return };
+        if let Some(depth) = self.queue_depth(most_urgent) {
+            // Queues shorten with no word from their servers.
+            self.backlog.next_ping = Some(now + depth / 2);
+            return;
+        }
         let round_trip = self.table[&most_urgent].schedule.timing.round_trip;
         let first = self.backlog.first().into_iter().map(|(.., id)| (id, self.lane_needs(id, now)));
         let first = SmallVec::<[_; 8]>::from_iter(first).into_iter().map(|(id, lane)| {

@@ -45,7 +45,10 @@ impl<C: Code, T> Tasks<C, T> {
                 if ran_on == RanOn::CpuAfterFailure {
                     self.inputs_of(&flight).for_each(|input| self.cx.cpu_only.flag(input, now));
                 } else if !(flight.cpu_only && ran_on == RanOn::Cpu) {
-                    let sample = Sample { total: now - flight.sent_at, queued, ran };
+                    // A job's odds are reckoned from the start that was planned for it.
+                    let planned = flight.planned_wait.min(queued);
+                    let total = now - (flight.sent_at + planned);
+                    let sample = Sample { total, queued: queued - planned, ran };
                     self.time_job(link, &flight, sample, now);
                 }
                 if self.checks.rechecks.job_ran(&mut self.cx, (link, job), Some(&output), now) {

@@ -3,13 +3,14 @@
 //! 1. It is admitted here, becomes a [`task`], and gets its [plan](super::plan).
 //! 2. Each of its jobs is [sent](sending) by one rule: the most faithful job that can still be in
 //!    time, on the server where that can start soonest. On CPUs it waits in the [backlog] until a
-//!    server has a lane for it. Many [copies] of one input wait for the first.
+//!    server has a lane for it, or it can be sent [ahead]. Many [copies] of one input wait for the first.
 //! 3. If it is still unanswered at the time planned, it gets a second job, or a seat in a
 //!    [group](covering), whose parity query is a task too.
 //! 4. We [hear](hearing) of each job's end, or of its server's silence, and send another if need be.
 //! 5. It [ends](ending) with its exact output, with a reconstruction once that is overdue, or else
 //!    with a refusal. A reconstruction is [checked](super::checks) afterwards.
 
+mod ahead;
 mod backlog;
 mod confirming;
 mod copies;
@@ -165,6 +166,7 @@ impl<C: Code, T> Tasks<C, T> {
             ..Task::new(code, Role::Model, input, schedule, plan)
         });
 
+        self.review_distance(id, now);
         self.make_way(id, now);
 
         // Members never wait for their group: only the parity query does.

@@ -21,7 +21,7 @@ pub struct Backlog {
     /// By when each is due. None is empty.
     pub queues: BTreeMap<QueueId, BTreeSet<(Time, JobId)>>,
     pub is_due_a_review: bool,
-    /// When a server that one of them waits for will have been quiet for too long.
+    /// When a server that one of them waits for will have been quiet for too long, or its queue shorter.
     pub next_ping: Option<Time>,
 }
 

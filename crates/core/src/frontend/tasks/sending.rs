@@ -34,6 +34,8 @@ pub(super) struct Attempt {
     start_by: Time,
     /// Whether its server has a lane for it, as far as we know.
     has_lane: bool,
+    /// Whether it is sent [ahead](super::ahead) of that lane's coming free.
+    is_ahead: bool,
 }
 
 impl<C: Code, T> Tasks<C, T> {
@@ -99,7 +101,11 @@ impl<C: Code, T> Tasks<C, T> {
     ) -> Result<Option<(Route, Attempt)>, Refusal> {
         let binds_late = self.binds_late(id);
         if binds_late && let Ok(route) = self.route(id, why, true, now) {
-            return Ok(Some((route, self.on_a_lane(id, route.lag, now).0)));
+            let attempt = match self.queue_depth(id) {
+                Some(_) => self.in_a_short_queue(id, why, &route, now)?,
+                None => self.on_a_lane(id, route.lag, now).0,
+            };
+            return Ok(Some((route, attempt)));
         }
         let route = self.route(id, why, false, now)?;
         // Only healthy servers get reservations, and suspects are better than none. But one that is
@@ -143,21 +149,42 @@ impl<C: Code, T> Tasks<C, T> {
             longest_wait,
             start_by: schedule.last_start,
             has_lane: true,
+            is_ahead: false,
         };
         (attempt, is_hopeless)
     }
 
-    /// A query's own job has just been given a lane.
-    fn plan_backup(&mut self, id: JobId, now: Time) {
+    /// The best job for the route's queue.
+    fn in_a_short_queue(
+        &self,
+        id: JobId,
+        why: Why,
+        route: &Route,
+        now: Time,
+    ) -> Result<Attempt, Refusal> {
+        let (attempt, is_hopeless) = self.on_a_lane(id, route.lag + route.wait, now);
+        // A backup that queued would make other queries need one too.
+        if !route.wait.is_zero() && (is_hopeless || why == Why::Precaution) {
+            return Err(Refusal::Overloaded);
+        }
+        let wait = if attempt.role.is_parity() { route.wait_if_first } else { route.wait };
+        let (timing, expires) = (attempt.schedule.timing, attempt.schedule.expires);
+        let safe = (expires - timing.nearly_all) - (now + route.lag);
+        let longest_wait = safe.max(wait + timing.round_trip);
+        Ok(Attempt { wait, longest_wait, is_ahead: true, ..attempt })
+    }
+
+    /// A query's own job has been given a lane, from `start`.
+    fn plan_backup(&mut self, id: JobId, start: Time) {
         let task @ Task { schedule, .. } = &self.table[&id];
         let version = self.cx.versions.get(task.code.digest()).expect("its job has been sent");
         let may_shrink = self.may_shrink(task, version, true, 0.0);
         // Timers are late too, and a job must be encoded.
         let margin = schedule.timing.grace.as_secs_f32() / 4.0;
         let choice =
-            version.late_choice(schedule.expires - now).filter(|_| task.plan.seat.is_none());
+            version.late_choice(schedule.expires - start).filter(|_| task.plan.seat.is_none());
         if let Some(age) = choice.and_then(|it| it.backup_after(may_shrink, margin)) {
-            self.timers.set(now + age, Timer::Cover(id));
+            self.timers.set(start + age, Timer::Cover(id));
         }
     }
 
@@ -185,6 +212,7 @@ impl<C: Code, T> Tasks<C, T> {
             longest_wait,
             start_by: schedule.last_start,
             has_lane: false,
+            is_ahead: false,
         };
         let has_other = self.counted_on(id) > 0;
         // A deadline that is too short for the model is no want of room. The plan sees to that.
@@ -240,7 +268,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     fn send(&mut self, id: JobId, route: Route, attempt: Attempt, now: Time) {
-        let Attempt { role, schedule, wait, longest_wait, start_by, has_lane } = attempt;
+        let Attempt { role, schedule, wait, longest_wait, start_by, has_lane, is_ahead } = attempt;
         let task = &self.table[&id];
         // A job that we have written off still takes up a lane, so its replacement is extra work.
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
@@ -281,8 +309,12 @@ impl<C: Code, T> Tasks<C, T> {
                 self.stats.count_group(1);
             }
         }
-        let heartbeat = task.plan.heartbeat;
-        let Schedule { timing, expires, .. } = schedule;
+        let (mut heartbeat, Schedule { mut timing, expires, .. }) = (task.plan.heartbeat, schedule);
+        if is_ahead {
+            // A stalled server is sent more jobs until it is noticed, and they have less time to spare.
+            timing.grace = timing.grace.saturating_sub(timing.round_trip);
+            heartbeat = heartbeat.map(|it| it / 2);
+        }
         let overdue = (overdue_at - now).saturating_sub(timing.round_trip + timing.grace);
         let quiet = overdue.min(SLOWEST_HEARTBEAT) * task.plan.is_one_heartbeat_enough.into();
         // One that is long overdue must show before it expires whether its server or its model is slow.
@@ -312,15 +344,24 @@ impl<C: Code, T> Tasks<C, T> {
             overdue_at,
         });
         let hangs_at = now + wait + timing.overdue * timing.measured.into() + HANGS_AFTER;
-        let flight = Flight { had_lane: has_lane, hangs_at, watch, ..Flight::of(&job, expires) };
+        let planned_wait = wait * is_ahead.into();
+        let flight = Flight {
+            had_lane: has_lane,
+            planned_wait,
+            hangs_at,
+            watch,
+            ..Flight::of(&job, expires)
+        };
+        // A queue that hides the round trip moves at the pace of its jobs alone.
+        let turn = timing.turn.saturating_sub(timing.round_trip * is_ahead.into());
         self.cx.launch(
             route.place.link,
             job,
             flight,
-            Some(Pace { turn: timing.turn, round_trip: timing.round_trip }),
+            Some(Pace { turn, round_trip: timing.round_trip }),
         );
         if has_lane && is_alone && role == Role::Model {
-            self.plan_backup(id, now);
+            self.plan_backup(id, now + wait);
         }
     }
 

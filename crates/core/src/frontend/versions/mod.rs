@@ -42,6 +42,8 @@ pub struct Version<C> {
     pub tenants: Tenants,
     /// A query that made way has missed while none had a lane, so the next goes first.
     pub is_owed_a_turn: bool,
+    /// Whether its servers are so far that its jobs queue there, and reserve no lanes.
+    pub sends_ahead: bool,
     /// When such a query was last answered.
     pub had_a_lane_at: Time,
     /// Sizes with less agreement than this are never used.
@@ -333,6 +335,7 @@ impl<C: Code> Versions<C> {
                 budget: Budget::new(self.spare, self.rules),
                 least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
                 is_owed_a_turn: false,
+                sends_ahead: false,
                 had_a_lane_at: Time::ZERO,
                 queries: 0,
                 copies: 0,
