@@ -8,6 +8,7 @@
 #![expect(unsafe_code, reason = "the kernels use vector instructions, and check no bounds")]
 
 mod convolution;
+pub mod crew;
 mod layers;
 mod network;
 mod planner;
@@ -16,6 +17,7 @@ mod quantised;
 mod separable;
 mod simd;
 mod tensor;
+mod transformer;
 mod weights;
 #[cfg(target_arch = "x86_64")]
 mod x86;
@@ -23,6 +25,7 @@ mod x86;
 pub use network::{Network, WorkingSpace};
 pub use planner::{Evaluate, Split};
 pub use simd::InstructionSet;
+pub use transformer::{Encoder, EncoderSpace};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {

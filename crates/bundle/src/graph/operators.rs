@@ -181,6 +181,10 @@ impl Call<'_> {
                 let shape = apart(shape, from(axis(-1))?)?;
                 self.given().skip(1).try_fold(shape, |shape, it| broadcast(&shape, &it.shape))
             }
+            "MatMulInteger" if self.given().skip(2).all(|it| it.shape.is_empty()) => {
+                product(shape, &self.input(1)?.shape)
+            }
+            "CumSum" => apart(shape, self.numbers("axis", 1)?),
             "Gemm" if node.int("transA").unwrap_or(0) == 0 => {
                 let bias = self.input(2).map_or(&[][..], |bias| &bias.shape);
                 broadcast(&along(shape, [1])?, bias)

@@ -1,4 +1,6 @@
-//! Giving a model's convolutions to our own kernels, if they reproduce the runtime's bits sooner.
+//! Giving most of a model to our own kernels, if they reproduce the runtime's bits sooner.
+
+mod body;
 
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -11,10 +13,12 @@ use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::answers::stripes;
 use tailcut_bundle::onnx::with_outputs;
 use tailcut_bundle::others::Element;
-use tailcut_bundle::{Bundle, Datatype, InputTensor, Output, floats};
+use tailcut_bundle::{Bundle, Datatype, InputTensor, MODEL_FILE, Output, floats};
 use tailcut_core::Role;
-use tailcut_kernels::{Failure, InstructionSet, Network, WorkingSpace};
+use tailcut_kernels::crew::Threads;
+use tailcut_kernels::{Encoder, Failure, InstructionSet, Network};
 
+use self::body::Body;
 use super::{Alignment, Device, Split, outputs, processor, run_session, value};
 use crate::library;
 
@@ -26,26 +30,64 @@ const WINS: usize = 4;
 const MARGIN: f32 = 1.03;
 /// Set to `always`, it leaves out that race.
 const CHOICE: &str = "TAILCUT_KERNELS";
+const NO_KERNELS: &str = "this processor has no kernels";
+
+/// Kernels that give the runtime's bits, the model of what follows them, and its outputs for the probes.
+type Compared = (Kernels, Vec<u8>, Vec<Output>);
 
 pub struct Kernels {
-    network: Network,
-    space: Option<WorkingSpace>,
+    body: Body,
+    /// That share each run, if it is a transformer's.
+    threads: usize,
     /// What the last run found, until someone asks.
     was_whole: Option<bool>,
 }
 
 impl Kernels {
-    fn new(network: Network) -> Self {
-        Self { network, space: None, was_whole: None }
+    fn new(body: Body) -> Self {
+        Self { body, threads: 1, was_whole: None }
     }
 
     /// With the session for the rest of the model. The error says why the runtime must do it all.
     pub fn open(bundle: &Bundle) -> Result<Split> {
+        Self::open_with(bundle, 1)
+    }
+
+    /// The same, for so many threads in each inference.
+    pub fn open_with(bundle: &Bundle, threads: usize) -> Result<Split> {
+        ensure!(bundle.manifest().input.datatype == Datatype::Fp32, "its input is not in floats");
+        let (mut kernels, head, expected) = if bundle.graph(Role::Model).is_convolutional {
+            ensure!(threads == 1, "its convolutions would have only one thread");
+            Self::of_convolutions(bundle)?
+        } else {
+            Self::of_transformer(bundle)?
+        };
+        let mut head = Device::ONE_CORE.seal(library::environment()?, head)?;
+        ensure!(
+            probe(bundle, Some(&mut kernels), &mut head.0)? == expected,
+            "they give other bits"
+        );
+        Ok((Self { threads, ..kernels }, head))
+    }
+
+    /// No race is needed, since the runtime takes several times as long for this form.
+    fn of_transformer(bundle: &Bundle) -> Result<Compared> {
+        let (graph, device) = (bundle.graph(Role::Model), Device::ONE_CORE);
+        ensure!(graph.rounds_coarsely && !graph.is_opaque, "it is no plain network in int8");
+        let set = InstructionSet::available().find(is_shown).context(NO_KERNELS)?;
+        let shape = bundle.manifest().input.shape[..].try_into()?;
+        let (encoder, head) = Encoder::split(bundle.read_verified(MODEL_FILE)?.into(), shape, set)?;
+        let whole = with_outputs(device.read(bundle, Role::Model)?, &[encoder.output_name()]);
+        let mut whole = device.open(library::environment()?, &Bytes::from(whole))?;
+        let mut kernels = Self::new(Body::Transformer(encoder, None));
+        kernels.compare_with(&mut whole, bundle)?;
+        Ok((kernels, head, probe(bundle, None, &mut whole)?))
+    }
+
+    fn of_convolutions(bundle: &Bundle) -> Result<Compared> {
         let (graph, input) = (bundle.graph(Role::Model), &bundle.manifest().input);
-        ensure!(graph.is_convolutional && !graph.may_hang, "it is no plain convolutional network");
-        ensure!(input.datatype == Datatype::Fp32, "its input is not in floats");
-        let set =
-            instruction_set(graph.rounds_coarsely).context("this processor has no kernels")?;
+        ensure!(!graph.may_hang, "it is no plain convolutional network");
+        let set = instruction_set(graph.rounds_coarsely).context(NO_KERNELS)?;
 
         let (environment, device) = (library::environment()?, Device::ONE_CORE);
         let (mut whole, optimised) =
@@ -62,18 +104,14 @@ impl Kernels {
             Network::split(optimised.clone(), input.shape[..].try_into()?, set, &evaluate)?;
         let names = Vec::from_iter(stem.iter().chain([&network]).map(Network::output_name));
         let mut body = device.open(environment, &with_outputs(optimised.into(), &names))?;
-        stem.map_or(Ok(()), |it| Self::new(it).compare_with(&mut body, bundle))?;
-        let mut kernels = Self::new(network);
+        stem.map_or(Ok(()), |it| {
+            Self::new(Body::Convolutions(it, None)).compare_with(&mut body, bundle)
+        })?;
+        let mut kernels = Self::new(Body::Convolutions(network, None));
         kernels.compare_with(&mut body, bundle)?;
         let is_wanted = std::env::var_os(CHOICE).is_some_and(|it| it == "always");
         ensure!(is_wanted || kernels.outrun(&mut body, bundle)?, "the runtime is quicker");
-        drop(body);
-        let mut head = device.seal(environment, head)?;
-        ensure!(
-            probe(bundle, Some(&mut kernels), &mut head.0)? == expected,
-            "they give other bits"
-        );
-        Ok((kernels, head))
+        Ok((kernels, head, expected))
     }
 
     /// On the convolutions' own output, since a head may give one answer for very different ones.
@@ -106,13 +144,10 @@ impl Kernels {
     }
 
     pub fn run(&mut self, image: &InputTensor, stop: &AtomicBool) -> Result<InputTensor<'_>> {
-        let space = match &mut self.space {
-            Some(space) => space,
-            none => none.insert(self.network.working_space()?),
-        };
+        let crew = Threads(self.threads);
         let result = match bytemuck::try_cast_slice(&image.data) {
-            Ok(aligned) => self.network.run(aligned, space, stop),
-            Err(_) => self.network.run(&Vec::from_iter(floats(&image.data)), space, stop),
+            Ok(aligned) => self.body.run(aligned, (&crew, stop))?,
+            Err(_) => self.body.run(&Vec::from_iter(floats(&image.data)), (&crew, stop))?,
         };
         self.was_whole = (!matches!(result, Err(Failure::Stopped))).then_some(result.is_ok());
         Ok(result?)
@@ -120,12 +155,13 @@ impl Kernels {
 
     /// Its size, if it has changed. After a whole run that takes no further reading.
     pub fn change(&mut self) -> Option<usize> {
-        let is_whole = self.was_whole.take().unwrap_or_else(|| self.network.is_whole());
-        (!is_whole).then_some(self.network.bytes())
+        let is_whole = self.was_whole.take().unwrap_or_else(|| self.body.is_whole());
+        (!is_whole).then_some(self.body.bytes())
     }
 
     pub fn forget_runs(&mut self) {
-        (self.space, self.was_whole) = (None, None);
+        self.body.free_working_space();
+        self.was_whole = None;
     }
 }
 
@@ -144,14 +180,17 @@ fn cpu_time(work: impl FnOnce() -> Result<()>) -> Result<Duration> {
     Ok((clock_gettime(ClockId::ThreadCPUTime) - start).try_into()?)
 }
 
+fn is_shown(set: &InstructionSet) -> bool {
+    processor().has(match set {
+        InstructionSet::Avx2 => "avx2",
+        InstructionSet::AvxVnni => "avxvnni",
+        InstructionSet::Avx512 => "avx512vnni",
+    })
+}
+
 /// None where the runtime has quicker instructions than our kernels do.
 fn instruction_set(is_int8: bool) -> Option<InstructionSet> {
     let processor = processor();
-    let is_shown = |set: &InstructionSet| match set {
-        InstructionSet::Avx2 => processor.has("avx2"),
-        InstructionSet::AvxVnni => processor.has("avxvnni"),
-        InstructionSet::Avx512 => processor.has("avx512vnni"),
-    };
     InstructionSet::available().find(is_shown).filter(|&set| {
         let quicker: &[_] = match (set, is_int8) {
             (InstructionSet::Avx2, false) | (InstructionSet::AvxVnni, _) => &["avx512f"],

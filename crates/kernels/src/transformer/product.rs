@@ -1,0 +1,236 @@
+//! Multiplying tokens in bytes by weights. All places count 32-bit words.
+
+use super::blocks::Reader;
+use crate::simd::Vector;
+
+/// Outputs that are made together.
+pub const PANEL: usize = 64;
+/// Tokens that are multiplied together.
+pub const ROWS: usize = 6;
+pub const LARGEST_GROUP: usize = 1024;
+/// The most words in a vector, and those in a line of the cache.
+pub const WIDEST: usize = 16;
+/// How far the weights are fetched ahead of their use.
+const AHEAD: usize = 16 << 10;
+
+/// A panel has, for each group of inputs, its weights with four inputs to a word, and their sums. Then
+/// come its scales, its biases, and perhaps one row that is for whoever takes the outputs.
+///
+/// The input has a table for each group, whose rows are a token's bytes, their offset and their step.
+#[derive(Clone, Copy, Hash, PartialEq)]
+pub struct Matrix {
+    pub group: usize,
+    pub groups: usize,
+}
+
+impl Matrix {
+    pub fn row_words(self) -> usize {
+        self.group / 4 + 2
+    }
+
+    /// Within an input of so many `tokens`.
+    pub fn place(self, tokens: usize, group: usize, token: usize) -> usize {
+        (group * tokens.next_multiple_of(ROWS) + token) * self.row_words()
+    }
+}
+
+/// A table's first word, and the distance between its rows.
+pub type Rows = (*const f32, usize);
+
+/// The sums of products of [`ROWS`] rows of `words` words, by `N` vectors of columns.
+#[inline(always)]
+pub unsafe fn tile<V: Vector, const N: usize, const OF_BYTES: bool>(
+    (rows, row_step): Rows,
+    (columns, column_step): Rows,
+    words: usize,
+) -> [[V; N]; ROWS] {
+    unsafe {
+        std::hint::assert_unchecked(words > 0);
+        let mut sums = [[V::splat(0.0); N]; ROWS];
+        for word in 0..words {
+            let mut weights = [V::splat(0.0); N];
+            for (n, weight) in weights.iter_mut().enumerate() {
+                *weight = V::load(columns.add(word * column_step + n * V::LANES));
+            }
+            for (row, sums) in sums.iter_mut().enumerate() {
+                let x = V::splat(*rows.add(row * row_step + word));
+                for (sum, &weight) in sums.iter_mut().zip(&weights) {
+                    *sum = match OF_BYTES {
+                        true => sum.add_byte_products(x, weight),
+                        false => sum.add_half_products(x, weight),
+                    };
+                }
+            }
+        }
+        sums
+    }
+}
+
+/// The low 16 bits of two integers, in one word.
+#[inline(always)]
+pub unsafe fn pair<V: Vector>(low: V, high: V) -> V {
+    unsafe { low.and(V::splat_bits(0xffff)).or(high.shift_left(V::splat_bits(16))) }
+}
+
+/// For a `pick` whose order does not matter.
+#[inline(always)]
+pub unsafe fn reduce<V: Vector>(vector: V, pick: impl Fn(f32, f32) -> f32) -> f32 {
+    let mut lanes = [0.0; WIDEST];
+    unsafe { vector.store(lanes.as_mut_ptr()) };
+    for half in [8, 4, 2, 1] {
+        if half < V::LANES {
+            for lane in 0..half {
+                lanes[lane] = pick(lanes[lane], lanes[lane + half]);
+            }
+        }
+    }
+    lanes[0]
+}
+
+#[inline(always)]
+pub fn larger(a: f32, b: f32) -> f32 {
+    if a > b { a } else { b }
+}
+
+#[inline(always)]
+pub fn prefetch(_line: *const f32) {
+    #[cfg(target_arch = "x86_64")]
+    crate::x86::prefetch(_line);
+}
+
+/// Two neighbouring vectors of the outputs of two neighbouring tokens.
+pub struct Outputs<V> {
+    pub token: usize,
+    /// Within the panel.
+    pub column: usize,
+    pub values: [[V; 2]; 2],
+    /// The panel's last row, from `column` on.
+    pub extra: *const f32,
+}
+
+#[derive(Clone, Copy)]
+pub struct Product<'a> {
+    pub matrix: Matrix,
+    pub input: *const f32,
+    /// The input's, and how many of those to multiply. The rest of a tile gives outputs of no use.
+    pub tokens: usize,
+    pub wanted: usize,
+    /// Room for [`PANEL`] words of each token.
+    pub totals: *mut f32,
+    pub weights: &'a Reader<'a>,
+}
+
+impl Product<'_> {
+    /// By the panel that is that block of the weights. `prepare` hears of a tile's first token a
+    /// little before `finish` gets its outputs.
+    #[inline(always)]
+    pub unsafe fn by<V: Vector>(
+        self,
+        block: usize,
+        prepare: impl Fn(usize),
+        finish: impl Fn(Outputs<V>),
+    ) {
+        unsafe {
+            self.weights.with::<V, _>(
+                block,
+                #[inline(always)]
+                move |panel| match V::LANES {
+                    WIDEST => self.in_tiles::<V, 4>(panel, prepare, finish),
+                    _ => self.in_tiles::<V, 2>(panel, prepare, finish),
+                },
+            );
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn in_tiles<V: Vector, const N: usize>(
+        self,
+        panel: *const f32,
+        prepare: impl Fn(usize),
+        finish: impl Fn(Outputs<V>),
+    ) {
+        let Self { matrix, input, tokens, wanted, totals, .. } = self;
+        let (words, step) = (matrix.group / 4, matrix.row_words());
+        let lines = ((words + 4) * PANEL / WIDEST).div_ceil(wanted.div_ceil(ROWS));
+        unsafe {
+            let scales = panel.add(matrix.groups * (words + 1) * PANEL);
+            for group in 0..matrix.groups {
+                let weights = panel.add(group * (words + 1) * PANEL);
+                let (mut ahead, is_last) =
+                    (weights.wrapping_add(AHEAD), group + 1 == matrix.groups);
+                for first in (0..wanted).step_by(ROWS) {
+                    for _ in 0..lines {
+                        prefetch(ahead);
+                        ahead = ahead.wrapping_add(WIDEST);
+                    }
+                    if is_last {
+                        prepare(first);
+                    }
+                    let rows = input.add(matrix.place(tokens, group, first));
+                    for column in (0..PANEL).step_by(N * V::LANES) {
+                        let (weights, totals) =
+                            (weights.add(column), totals.add(first * PANEL + column));
+                        let mut x = tile::<V, N, true>((rows, step), (weights, PANEL), words);
+                        each!(row < ROWS, n < N, {
+                            let [offset, size] = *rows.add(row * step + words).cast::<[f32; 2]>();
+                            let sums = V::load(weights.add(words * PANEL + n * V::LANES));
+                            let sum = x[row][n].to_floats().add(V::splat(offset).mul(sums));
+                            x[row][n] = sum.mul(V::splat(size));
+                        });
+                        if group > 0 {
+                            each!(row < ROWS, n < N, {
+                                x[row][n] =
+                                    V::load(totals.add(row * PANEL + n * V::LANES)).add(x[row][n]);
+                            });
+                        }
+                        if !is_last {
+                            each!(
+                                row < ROWS,
+                                n < N,
+                                x[row][n].store(totals.add(row * PANEL + n * V::LANES))
+                            );
+                            continue;
+                        }
+                        each!(row < ROWS, n < N, {
+                            let scale = scales.add(column + n * V::LANES);
+                            x[row][n] =
+                                x[row][n].mul(V::load(scale)).add(V::load(scale.add(PANEL)));
+                        });
+                        each!(down < ROWS / 2, across < N / 2, {
+                            let (row, n) = (2 * down, 2 * across);
+                            let column = column + n * V::LANES;
+                            finish(Outputs {
+                                token: first + row,
+                                column,
+                                values: [
+                                    [x[row][n], x[row][n + 1]],
+                                    [x[row + 1][n], x[row + 1][n + 1]],
+                                ],
+                                extra: scales.add(2 * PANEL + column),
+                            });
+                        });
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Two loops of at most six turns, written out. A tile stays in registers only if all of its
+/// indices are constants, and the compiler does not unroll a long body.
+macro_rules! each {
+    ($outer:ident < $outers:expr, $inner:ident < $inners:expr, $body:expr) => {
+        each!($outer < $outers, each!($inner < $inners, $body))
+    };
+    ($index:ident < $count:expr, $body:expr) => {
+        each!(@ $index, $count, $body, 0 1 2 3 4 5)
+    };
+    (@ $index:ident, $count:expr, $body:expr, $($turn:literal)*) => {{
+        const { assert!($count <= 6) };
+        $(let $index = std::convert::identity::<usize>($turn);
+        if const { $turn < $count } {
+            $body;
+        })*
+    }};
+}
+pub(super) use each;

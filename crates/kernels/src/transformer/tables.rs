@@ -1,0 +1,95 @@
+//! The memory that a run works in. All places count 32-bit words.
+
+use super::product::{LARGEST_GROUP, PANEL, ROWS, WIDEST};
+use crate::crew::MOST_THREADS;
+
+#[derive(Clone, Copy, Default, Hash)]
+pub struct Sizes {
+    pub image: [usize; 3],
+    /// Of a patch.
+    pub side: usize,
+    pub width: usize,
+    // Each is the most of any layer.
+    pub tokens: usize,
+    pub hidden: usize,
+    /// The channels of the fewest heads that fill whole panels.
+    pub span: usize,
+}
+
+/// One thread's view of a run's tables. Those of tokens have a row for each, in whole tiles.
+pub struct Tables {
+    pub image: *const f32,
+
+    // The pieces of a phase write to different parts of these.
+    pub stream: *mut f32,
+    pub attended: *mut f32,
+    /// The stream or what was attended, in bytes.
+    pub narrow: *mut f32,
+    /// The hidden channels in bytes, or the patches.
+    pub wide: *mut f32,
+
+    // These are the thread's own, and last for one piece.
+    pub totals: *mut f32,
+    pub floats: *mut f32,
+    pub queries: *mut f32,
+    pub keys: *mut f32,
+    pub values: *mut f32,
+    pub columns: *mut f32,
+    pub scores: *mut f32,
+}
+
+impl Sizes {
+    pub fn rows(&self) -> usize {
+        self.tokens.next_multiple_of(ROWS)
+    }
+
+    /// Of a row of patches' pixels, which has two to a word.
+    pub fn patch_words(&self) -> usize {
+        (self.image[0] * self.side * self.side).div_ceil(2)
+    }
+
+    /// The lengths of the shared tables and of each thread's, in the order of [`Tables`].
+    fn lengths(&self) -> ([usize; 4], [usize; 7]) {
+        let Self { width, hidden, span, image: [.., breadth], .. } = *self;
+        let (rows, columns) = (self.rows(), self.tokens.next_multiple_of(2 * WIDEST));
+        let as_bytes = |channels: usize| channels / 4 + 2 * channels / PANEL;
+        let shared = [width, width, as_bytes(width), as_bytes(hidden).max(self.patch_words())];
+        let floats = (rows * hidden.min(LARGEST_GROUP)).max(ROWS * width).max(breadth);
+        let halves = rows * span / 2;
+        let own =
+            [rows * PANEL, floats, halves, halves, halves, columns * span / 2, columns * ROWS];
+        let whole = |words: usize| words.next_multiple_of(WIDEST);
+        (shared.map(|it| whole(rows * it)), own.map(whole))
+    }
+
+    pub fn words(&self) -> usize {
+        let (shared, own) = self.lengths();
+        shared.iter().sum::<usize>() + MOST_THREADS * own.iter().sum::<usize>()
+    }
+
+    pub fn tables(&self, image: *const f32, mut next: *mut f32, slot: usize) -> Tables {
+        let (shared, own) = self.lengths();
+        let mut take = |words: usize| {
+            let start = next;
+            next = next.wrapping_add(words);
+            start
+        };
+        let [stream, attended, narrow, wide] = shared.map(&mut take);
+        take(slot * own.iter().sum::<usize>());
+        let [totals, floats, queries, keys, values, columns, scores] = own.map(take);
+        Tables {
+            image,
+            stream,
+            attended,
+            narrow,
+            wide,
+            totals,
+            floats,
+            queries,
+            keys,
+            values,
+            columns,
+            scores,
+        }
+    }
+}

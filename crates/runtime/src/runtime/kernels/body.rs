@@ -1,0 +1,60 @@
+//! The part of a model that our own kernels run, with its working space.
+
+use std::io;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::Result;
+use tailcut_bundle::InputTensor;
+use tailcut_kernels::crew::Crew;
+use tailcut_kernels::{Encoder, EncoderSpace, Failure, Network, WorkingSpace};
+
+pub enum Body {
+    Convolutions(Network, Option<WorkingSpace>),
+    Transformer(Encoder, Option<EncoderSpace>),
+}
+
+macro_rules! either {
+    ($body:expr, |$kernels:pat_param, $space:pat_param| $result:expr) => {
+        match $body {
+            Body::Convolutions($kernels, $space) => $result,
+            Body::Transformer($kernels, $space) => $result,
+        }
+    };
+}
+
+impl Body {
+    /// The outer error is a want of memory.
+    pub fn run(
+        &mut self,
+        image: &[f32],
+        (crew, stop): (&dyn Crew, &AtomicBool),
+    ) -> Result<Result<InputTensor<'_>, Failure>> {
+        Ok(match self {
+            Self::Convolutions(network, space) => {
+                network.run(image, made(space, || network.working_space())?, stop)
+            }
+            Self::Transformer(encoder, space) => {
+                encoder.run(image, made(space, || encoder.working_space())?, (crew, stop))
+            }
+        })
+    }
+
+    pub fn bytes(&self) -> usize {
+        either!(self, |kernels, _| kernels.bytes())
+    }
+
+    pub fn is_whole(&self) -> bool {
+        either!(self, |kernels, _| kernels.is_whole())
+    }
+
+    pub fn free_working_space(&mut self) {
+        either!(self, |_, space| *space = None)
+    }
+}
+
+fn made<T>(space: &mut Option<T>, make: impl FnOnce() -> io::Result<T>) -> io::Result<&mut T> {
+    Ok(match space {
+        Some(space) => space,
+        none => none.insert(make()?),
+    })
+}
