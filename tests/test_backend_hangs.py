@@ -61,7 +61,9 @@ def test_an_input_that_was_just_answered_hangs_no_more_jobs_than_a_new_one(nodes
     wait_for_links(fleet := nodes.frontend(policy="resend"), 8)
 
     def hangs_before_the_cpu_takes_over(image) -> int:
-        wait_until(lambda: not any(reason(fleet, it) for it in [*images[10:40], image]), "answers")
+        # A spot check or a re-send of its sound query may still be on its way when that is answered.
+        sound = [*images[10:30], image, *images[30:40]]
+        wait_until(lambda: not any(reason(fleet, it) for it in sound), "answers")
         harmful[:], hangs[:] = [image], []
         assert not any(reason(fleet, image) for _ in range(10))
         return len(hangs)
