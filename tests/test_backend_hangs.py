@@ -61,7 +61,7 @@ def test_an_input_that_was_just_answered_hangs_no_more_jobs_than_a_new_one(nodes
     wait_for_links(fleet := nodes.frontend(policy="resend"), 8)
 
     def hangs_before_the_cpu_takes_over(image) -> int:
-        # A spot check or a re-send of its sound query may still be on its way when that is answered.
+        # A spot check or a re-send of its sound query may arrive after that is answered.
         sound = [*images[10:30], image, *images[30:40]]
         wait_until(lambda: not any(reason(fleet, it) for it in sound), "answers")
         harmful[:], hangs[:] = [image], []

@@ -1,5 +1,6 @@
 """What a server seals: all that a flipped bit could spoil, and nothing that changes by itself."""
 
+import os
 import subprocess
 import threading
 import time
@@ -9,10 +10,11 @@ import numpy as np
 import onnx
 import pytest
 
-from bit_flips import flip
+from bit_flips import flip, written
 from clients import INFER, json_request, request
 from fleets import DEMO_BUNDLE, wait_until
 from nodes import ANY_PORT
+from processes import named, read
 from test_self_checks import A_FEW_CHECKS_S, cpu_s, deploy
 from variants import SLOW, UNIT_VECTOR, constant, ending_in, node, run
 
@@ -203,6 +205,45 @@ def test_a_fault_in_code_that_nothing_has_run_is_found(nodes):
     (server := nodes.server()).ready()
     flip_the_sigmoid(server)
     server.wait_for_log("code has changed in memory")
+
+
+def sealed_mappings(pid: int, names=("/tailcut", "/libonnxruntime.", "memfd:relocated")):
+    lines = [it for it in read(pid, "maps").splitlines() if any(name in it for name in names)]
+    spans = [it.split()[0] for it in lines if it.split()[1].startswith("r-")]
+    return [[int(it, 16) for it in span.split("-")] for span in spans]
+
+
+@pytest.mark.parametrize("name", ["/tailcut", "memfd:relocated"])
+def test_no_answer_leaves_with_a_fault_in_our_own_program_or_a_relocated_page(nodes, name):
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.server(lanes=1)).ready()
+    fleet = nodes.frontend()
+    for pid in named("worker", server.process.pid):
+        with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+            # No job would notice a change in the last byte.
+            place = sealed_mappings(pid, [name])[0][1] - 1
+            flipped = os.pread(memory.fileno(), 1, place)[0] ^ 1
+            os.pwrite(memory.fileno(), bytes([flipped]), place)
+    status, _ = request(fleet, INFER, json_request(BLACK))
+    assert status != 200 or "code has changed in memory" in server.log.read_text()
+    server.wait_for_log("code has changed in memory")
+
+
+def test_a_worker_keeps_few_pages_of_code_for_each_job_to_read(nodes, images):
+    nodes.run("deploy", DEMO_BUNDLE)
+    (server := nodes.server(lanes=1)).ready()
+    fleet = nodes.frontend()
+
+    def mapped_bytes(pid: int) -> int:
+        runs = [it for span in sealed_mappings(pid) for it in written(pid, *span)]
+        return sum(end - start for start, end in runs)
+
+    def are_few() -> bool:
+        request(fleet, INFER, json_request(images[:64]))
+        busiest = max(named("worker", server.process.pid), key=cpu_s)
+        return 0 < mapped_bytes(busiest) < 3 << 20
+
+    wait_until(are_few, "it to let go of the rest")
 
 
 def test_no_answer_of_a_slow_model_leaves_with_a_fault_in_the_code(nodes):

@@ -187,12 +187,6 @@ impl Runtime {
         self.sessions.iter_mut().for_each(|(_, seal)| seal.fill_masked(&mut states));
     }
 
-    pub fn seal_code(&self) -> CodeSeal {
-        let ours =
-            self.kernels.as_ref().map(|_| tailcut_kernels::Network::run as *const () as usize);
-        CodeSeal::take(ours.into_iter().chain([ort::api().GetErrorMessage as usize]))
-    }
-
     pub fn sealed_bytes(&self, role: Role) -> usize {
         self.sessions[usize::from(role.is_parity())].1.bytes()
     }

@@ -15,9 +15,12 @@ use rustix::process::{
 use tailcut_bundle::Bundle;
 use tailcut_core::{Code, Role, SizeId};
 use tailcut_runtime::recorder::record_here;
-use tailcut_runtime::{CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance};
+use tailcut_runtime::{
+    Alignment, CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance,
+};
 
 use super::channel::{Buffer, Channel};
+use super::failure::Damaged;
 use super::messages::{Ending, Load, Progress, Reply, Run, Started, describe};
 use super::system::{enter_idle_class, exit, fork, on_signal};
 use crate::priority::thread_cpu_time;
@@ -159,16 +162,26 @@ fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<(Loaded, 
         anyhow::Ok((Runtime::open_for_serving(&bundle, order.device)?, bundle))
     };
     let (runtime, bundle) = at_priority(order.in_idle_time, open)??;
-    let mut code = runtime.seal_code().into_reader();
-    let mut runtime = runtime.warm(|runtime, role, input| {
+    let mut code = CodeSeal::take()?.into_reader();
+    let runtime = runtime.warm(|runtime, role, input| {
         server.send(&Progress::Running { may_hang: bundle.graph(role).may_hang }, &[])?;
         code.part_new_pages();
         at_priority(order.in_idle_time, || runtime.run(role, input))?
     })?;
+    let mut loaded = Loaded { bundle, runtime, is_on_one_core: order.device == Device::ONE_CORE };
+    // The first brings pages in with their neighbours, and the second brings them back alone.
+    for _ in 0..2 {
+        server.send(
+            &Progress::Running { may_hang: loaded.bundle.graph(Role::Model).may_hang },
+            &[],
+        )?;
+        code.part_new_pages();
+        loaded.rehearse(&mut code, order.in_idle_time)?;
+    }
     let code = code.into_seal();
-    runtime.return_freed_memory();
+    loaded.runtime.return_freed_memory();
     allowance::limit_memory();
-    Ok((Loaded { bundle, runtime, is_on_one_core: order.device == Device::ONE_CORE }, code))
+    Ok((loaded, code))
 }
 
 /// The server learns of a loader's end from its socket, so no worker may hold that open.
@@ -190,10 +203,32 @@ impl Loaded {
         let is_whole =
             self.bundle.roles().take(2).all(|it| self.runtime.take_changes(it).is_empty());
         server.send(&Started { pid: getpid().as_raw_pid(), is_whole }, &[])?;
-        while let Ok((job @ Run { in_idle_time, .. }, _)) = server.receive() {
-            let reply = at_priority(in_idle_time, || self.run(job, &mut buffer, &mut code))?;
-            server.send(&postcard::to_slice(&reply, buffer.bytes())?.len(), &[])?;
-        }
+        while self.serve(&server, &mut buffer, &mut code)?.is_some() {}
+        Ok(())
+    }
+
+    /// Runs the server's next job, unless it has hung up. A loader and its workers must share this very code.
+    #[inline(never)]
+    fn serve(
+        &mut self,
+        server: &Channel,
+        buffer: &mut Buffer,
+        code: &mut CodeReader,
+    ) -> Result<Option<Reply>> {
+        let Ok((job @ Run { in_idle_time, .. }, _)) = server.receive() else { return Ok(None) };
+        let reply = at_priority(in_idle_time, || self.run(job, buffer, code))?;
+        server.send(&postcard::to_slice(&reply, buffer.bytes())?.len(), &[])?;
+        Ok(Some(reply))
+    }
+
+    /// Sends itself a job, to learn which pages of code a worker uses.
+    fn rehearse(&mut self, code: &mut CodeReader, in_idle_time: bool) -> Result<()> {
+        let ((ours, theirs), (mut buffer, _)) = (Channel::pair()?, Buffer::create()?);
+        let (input_bytes, alignment) = (self.bundle.input_bytes(Role::Model), Alignment::Aligned);
+        buffer.bytes()[..input_bytes].fill(1);
+        ours.send(&Run { parity_size: None, input_bytes, alignment, seed: 0, in_idle_time }, &[])?;
+        let reply = self.serve(&Channel(theirs), &mut buffer, code)?.context("its job was lost")?;
+        ensure!(reply.changes.is_empty() || self.runtime.may_change_itself(), Damaged::Weights);
         Ok(())
     }
 

@@ -1,14 +1,17 @@
 //! Checksums of the code and constants that run a model.
 //!
-//! An inference uses a small part of the library, and whatever it has used is mapped in. So each
-//! page has a checksum, and a reading skips the pages that the kernel says are not.
+//! A job uses a small part of our program and of ONNX Runtime, and whatever it has used is mapped in. So
+//! each page has a checksum, and a reading skips the pages that the kernel says are not (journal 3722).
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::Write;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::{io, ptr};
 
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::mm::{MapFlags, ProtFlags, mmap};
 use rustix::param::page_size;
 
 use super::checksum::{Piece, all_match};
@@ -18,6 +21,8 @@ const PAGEMAP: &str = "/proc/self/pagemap";
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const OF_FILE: u64 = 1 << 61;
+/// A page that is seldom used comes in with up to 511 others, which are let go after so many readings.
+const READINGS_PER_TRIM: u64 = 128;
 
 pub struct CodeSeal {
     /// The pages of each mapping.
@@ -27,10 +32,17 @@ pub struct CodeSeal {
 }
 
 impl CodeSeal {
-    /// Of each file that has code at one of these addresses.
-    pub(crate) fn take(addresses: impl Iterator<Item = usize>) -> Self {
-        let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
-        let spans = addresses.flat_map(|it| read_only_spans(&maps, it));
+    /// A process may take only one.
+    pub fn take() -> io::Result<Self> {
+        let maps = fs::read_to_string("/proc/self/maps")?;
+        let mut spans = Vec::new();
+        for address in [Self::take as *const () as usize, ort::api().GetErrorMessage as usize] {
+            let of_file = read_only_spans(&maps, address);
+            // What the dynamic linker has relocated comes last.
+            of_file.last().filter(|it| !it.1).map_or(Ok(()), |it| move_to_a_file(&it.0))?;
+            spans.extend(of_file.into_iter().map(|it| it.0));
+        }
+        spans.sort_by_key(|it| it.start);
         // SAFETY: the library is never unloaded.
         let mapping =
             |span| pages(&span).map(|page| unsafe { Piece::of(contents(page)) }).collect();
@@ -40,7 +52,7 @@ impl CodeSeal {
                  code, as `{PAGEMAP}` cannot be read: {error}"
             );
         }
-        Self { mappings: spans.map(mapping).collect(), used: Vec::new() }
+        Ok(Self { mappings: spans.into_iter().map(mapping).collect(), used: Vec::new() })
     }
 
     /// For the process that runs the inferences, since a forked one has a map of its own. It starts with
@@ -48,9 +60,7 @@ impl CodeSeal {
     pub fn into_reader(self) -> CodeReader {
         let (pagemap, sizes) = (File::open(PAGEMAP), File::open("/proc/self/statm"));
         self.used.iter().for_each(|&page| _ = std::hint::black_box(contents(page)[0]));
-        let mut unused = self.mapped_pages(&pagemap).of_file;
-        unused.retain(|page| self.used.binary_search(page).is_err());
-        unmap(&unused);
+        self.unmap_unused(&self.mapped_pages(&pagemap));
         CodeReader {
             seal: self,
             pagemap,
@@ -58,7 +68,13 @@ impl CodeSeal {
             mapped: Mapped::default(),
             listed_at: None,
             parted: [].into(),
+            readings: 0,
         }
+    }
+
+    fn unmap_unused(&self, mapped: &Mapped) {
+        let is_unused = |page: &usize| self.used.binary_search(page).is_err();
+        unmap(&Vec::from_iter(mapped.of_file.iter().copied().filter(is_unused)));
     }
 
     /// If the kernel does not say, every page counts as mapped in.
@@ -86,7 +102,7 @@ impl CodeSeal {
 #[derive(Default)]
 struct Mapped {
     pages: Vec<Piece>,
-    /// Only these may be unmapped. The others are private copies, such as relocated pages.
+    /// Only these may be unmapped. The others are private copies, such as a debugger makes.
     of_file: Vec<usize>,
 }
 
@@ -99,6 +115,7 @@ pub struct CodeReader {
     listed_at: Option<Counts>,
     /// The pages that no longer come in with their neighbours.
     parted: BTreeSet<usize>,
+    readings: u64,
 }
 
 /// A page is mapped in by a fault of this process. If a debugger does it, that shows in the sizes.
@@ -115,7 +132,14 @@ impl CodeReader {
         if counts.is_none() || counts != self.listed_at {
             (self.mapped, self.listed_at) = (self.seal.mapped_pages(&self.pagemap), counts);
         }
-        all_match(&self.mapped.pages)
+        let is_whole = all_match(&self.mapped.pages);
+        let is_learning = self.seal.used.is_empty();
+        if is_whole && !is_learning && self.readings.is_multiple_of(READINGS_PER_TRIM) {
+            self.seal.unmap_unused(&self.mapped);
+            self.listed_at = None;
+        }
+        self.readings += 1;
+        is_whole
     }
 
     /// Linux maps in many pages around each that is used, but never across a change in a mapping's advice.
@@ -155,6 +179,17 @@ impl CodeReader {
     }
 }
 
+/// Private pages can never be unmapped, and so would all be in every reading.
+fn move_to_a_file(span: &Range<usize>) -> io::Result<()> {
+    let file = File::from(memfd_create("relocated", MemfdFlags::CLOEXEC)?);
+    pages(span).try_for_each(|page| (&file).write_all(contents(page)))?;
+    let (start, flags) =
+        (ptr::with_exposed_provenance_mut(span.start), MapFlags::PRIVATE | MapFlags::FIXED);
+    // SAFETY: the same bytes take their place at one stroke, and neither can be written.
+    unsafe { mmap(start, span.len(), ProtFlags::READ, flags, &file, 0) }?;
+    Ok(())
+}
+
 fn unmap(pages: &[usize]) {
     for run in pages.chunk_by(|a, b| a + page_size() == *b) {
         advise(run[0]..run[0] + run.len() * page_size(), libc::MADV_DONTNEED);
@@ -175,8 +210,8 @@ fn contents(page: usize) -> &'static [u8] {
     unsafe { std::slice::from_raw_parts(ptr::with_exposed_provenance(page), page_size()) }
 }
 
-/// Of the file that is mapped at this address.
-fn read_only_spans(maps: &str, address: usize) -> Vec<Range<usize>> {
+/// Of the file that is mapped at this address, and whether each has code.
+fn read_only_spans(maps: &str, address: usize) -> Vec<(Range<usize>, bool)> {
     let mappings = Vec::from_iter(maps.lines().filter_map(|line| {
         let [span, mode, _, device, inode, _, ..] = Vec::from_iter(line.split_whitespace())[..]
         else {
@@ -184,8 +219,9 @@ fn read_only_spans(maps: &str, address: usize) -> Vec<Range<usize>> {
         };
         let number = |text| usize::from_str_radix(text, 16).ok();
         let (start, end) = span.split_once('-')?;
-        mode.starts_with("r-").then_some((number(start)?..number(end)?, (device, inode)))
+        mode.starts_with("r-")
+            .then_some(((number(start)?..number(end)?, mode.contains('x')), (device, inode)))
     }));
-    let ours = mappings.iter().find(|(span, _)| span.contains(&address)).map(|it| it.1);
+    let ours = mappings.iter().find(|((span, _), _)| span.contains(&address)).map(|it| it.1);
     mappings.into_iter().filter(|(_, file)| Some(*file) == ours).map(|(span, _)| span).collect()
 }

@@ -73,6 +73,7 @@ pub struct Seal {
     blocks: Vec<Sealed>,
     /// Theirs again, side by side for a quick reading.
     pieces: Vec<Piece>,
+    has_masks: bool,
 }
 
 struct Sealed {
@@ -95,7 +96,8 @@ impl Sealed {
 impl FromIterator<Sealed> for Seal {
     fn from_iter<I: IntoIterator<Item = Sealed>>(blocks: I) -> Self {
         let blocks = Vec::from_iter(blocks);
-        Self { pieces: blocks.iter().flat_map(|it| &it.pieces).copied().collect(), blocks }
+        let pieces = blocks.iter().flat_map(|it| &it.pieces).copied().collect();
+        Self { pieces, has_masks: blocks.iter().any(|it| !it.masked.is_empty()), blocks }
     }
 }
 
@@ -162,7 +164,7 @@ impl Seal {
 
     /// Overwrites the masked word of each operator that has just one, which is its generator's state.
     pub fn fill_masked(&mut self, mut word: impl FnMut() -> u64) {
-        for Sealed { block, masked, .. } in &self.blocks {
+        for Sealed { block, masked, .. } in self.blocks.iter().take_while(|_| self.has_masks) {
             if let [offset] = masked[..]
                 && offset + WORD <= block.len
             {
