@@ -17,7 +17,7 @@ from fleets import wait_until
 from handmade import export
 from test_known_answers import server_on
 
-ON_KERNELS = "its convolutions run on tailcut's kernels"
+ON_KERNELS = "it runs on tailcut's kernels"
 
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="the kernels are for x86")
 

@@ -6,6 +6,7 @@ pub mod eval;
 mod library;
 pub mod recorder;
 mod runtime;
+pub mod timing;
 
 pub use library::Library;
 pub use runtime::{

@@ -97,17 +97,20 @@ impl Runtime {
 
     /// The same, on our own kernels if they give the same bits sooner.
     pub fn open_for_serving(bundle: &Bundle, device: Device) -> Result<Self> {
-        let kernels = (device == Device::ONE_CORE).then(|| Kernels::open(bundle));
-        match &kernels {
-            Some(Ok(_)) => {
-                tracing::info!(bundle = %bundle.digest(), "its convolutions run on tailcut's kernels")
-            }
-            Some(Err(why)) => {
-                tracing::debug!(bundle = %bundle.digest(), "not on tailcut's kernels: {why:#}")
-            }
-            None => {}
-        }
-        Self::open_sealed(bundle, device, kernels.and_then(Result::ok))
+        let digest = bundle.digest();
+        Self::open_on_kernels(bundle, device)
+            .inspect(|_| tracing::info!(bundle = %digest, "it runs on tailcut's kernels"))
+            .or_else(|why| {
+                tracing::debug!(bundle = %digest, "not on tailcut's kernels: {why:#}");
+                Self::open(bundle, device)
+            })
+    }
+
+    /// The error says why a server leaves the model to the runtime.
+    pub fn open_on_kernels(bundle: &Bundle, device: Device) -> Result<Self> {
+        anyhow::ensure!(device.execution_provider == Provider::Cpu, "they run only on the CPU");
+        let split = Kernels::open(bundle, device.inference_threads.get())?;
+        Self::open_sealed(bundle, device, Some(split))
     }
 
     fn open_sealed(bundle: &Bundle, device: Device, split: Option<Split>) -> Result<Self> {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tailcut_bundle::{Bundle, Manifest, Size, demo_dir};
 use tailcut_core::Role;
 use tailcut_photo::Dataset;
-use tailcut_runtime::Runtime;
+use tailcut_runtime::{Runtime, timing};
 use tailcut_workload::{Stream, Workload};
 
 use crate::stamp::{JpegStamp, Stamp, TensorStamp};
@@ -58,8 +58,7 @@ impl BundleArgs {
 /// The median time of one query on this machine, over about a second, while so many run at once.
 pub fn inference_time(bundle: &Bundle, at_once: usize) -> Result<Times> {
     let input = vec![1; bundle.input_bytes(Role::Model)];
-    let mut runtimes =
-        (0..at_once).map(|_| Runtime::load(bundle)).collect::<Result<Vec<_>, _>>()?;
+    let mut runtimes = (0..at_once).map(|_| timing::load(bundle)).collect::<Result<Vec<_>, _>>()?;
     let end = Instant::now() + Duration::from_secs(1);
     let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
     let time = |runtime: &mut Runtime| {

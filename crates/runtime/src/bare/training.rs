@@ -4,15 +4,18 @@
 use std::fs;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use tailcut_bundle::Bundle;
 use tailcut_bundle::manifest::InputSpec;
 use tailcut_photo::Photo;
 
 use super::input::{self, Port};
 use super::{FormFlag, labels, outputs, source};
+use crate::{Runtime, timing};
 
 #[derive(clap::Subcommand)]
 pub enum Step {
@@ -68,6 +71,20 @@ pub enum Step {
         #[arg(long, value_parser = from_json::<InputSpec>)]
         input: InputSpec,
     },
+    /// Prints why the kernels do not run each bundle's model, and the times of all if they run any.
+    #[command(hide = true)]
+    TimeBundles { milliseconds: u64, bundles: Vec<PathBuf> },
+}
+
+fn time_bundles(folders: &[PathBuf], enough: Duration) -> Result<serde_json::Value> {
+    let bundles = folders.iter().map(Bundle::open).collect::<Result<Vec<_>, _>>()?;
+    let tried = Vec::from_iter(bundles.iter().map(timing::on_kernels));
+    let why_not = Vec::from_iter(tried.iter().map(|it| Some(format!("{:#}", it.as_ref().err()?))));
+    let mut loaded = Vec::new();
+    for (bundle, tried) in bundles.iter().zip(tried).filter(|_| why_not.contains(&None)) {
+        loaded.push((bundle, tried.or_else(|_| Runtime::load(bundle))?));
+    }
+    Ok(json!([why_not, timing::in_turns(&mut loaded, enough)?]))
 }
 
 fn from_json<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
@@ -128,6 +145,9 @@ impl Step {
                     out.write_all(&[row.is_some().into()])?;
                     out.write_all(&row.unwrap_or_default())?;
                 }
+            }
+            Self::TimeBundles { milliseconds, bundles } => {
+                write!(out, "{}", time_bundles(&bundles, Duration::from_millis(milliseconds))?)?;
             }
         }
         Ok(out.flush()?)

@@ -8,17 +8,17 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_pcg::Pcg64;
-use tailcut_bundle::{Bundle, Input};
-use tailcut_core::{Code, Role, SizeId};
+use tailcut_bundle::Bundle;
+use tailcut_core::{Code, SizeId};
 use tailcut_photo::Dataset;
 
-use crate::Runtime;
+use crate::timing;
 pub use summary::{SizeSummary, Summary};
 
 #[derive(Debug, clap::Args)]
@@ -97,41 +97,7 @@ pub fn evaluate(
     let albums = classes.values().flat_map(|images| images.chunks_exact(k)).collect();
     let one_class = measure(albums, &[full])?;
 
-    let (mut runtime, query) = (Runtime::load(bundle)?, data.input(random[0].image)?.into());
-    let times = sizes.iter().map(|&size| time(bundle, &mut runtime, size, &query));
-    let times = times.collect::<Result<Vec<_>, _>>()?;
-    Ok(Summary::new(bundle, data, &random, &one_class, &times))
-}
-
-/// One parity inference's time over one base inference's. The two take turns, so that a busy machine
-/// slows both alike, and the fastest tenth leaves out the runs that were disturbed.
-fn time(
-    bundle: &Bundle,
-    runtime: &mut Runtime,
-    size: SizeId,
-    query: &Input,
-) -> anyhow::Result<f64> {
-    const ROUNDS: std::ops::Range<usize> = 9..500;
-    const ENOUGH: Duration = Duration::from_secs(1);
-
-    let parity = bundle.encode(size, &vec![query.clone(); bundle.sizes()[size.index()].members]);
-    let mut time = |role, input: &Input| {
-        let start = Instant::now();
-        runtime.run(role, input.as_ref()).map(|_| start.elapsed())
-    };
-    let (mut base_times, mut parity_times) = (Vec::new(), Vec::new());
-    let start = Instant::now();
-    for round in 0..ROUNDS.end {
-        if round >= ROUNDS.start && start.elapsed() > ENOUGH {
-            break;
-        }
-        base_times.push(time(Role::Model, query)?);
-        parity_times.push(time(Role::Parity(size), &parity)?);
-    }
-    Ok(lowest_decile(parity_times).div_duration_f64(lowest_decile(base_times)))
-}
-
-fn lowest_decile(mut times: Vec<Duration>) -> Duration {
-    times.sort();
-    times[times.len() / 10]
+    let enough = Duration::from_secs(sizes.len() as u64);
+    let times = timing::in_turns(&mut [(bundle, timing::load(bundle)?)], enough)?;
+    Ok(Summary::new(bundle, data, &random, &one_class, &times[0].sizes))
 }

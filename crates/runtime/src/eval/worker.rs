@@ -5,7 +5,7 @@ use tailcut_bundle::{Bundle, Input, Output, top_class};
 use tailcut_core::{Code, Role, SizeId};
 use tailcut_photo::Dataset;
 
-use crate::Runtime;
+use crate::timing;
 
 /// An image that could be read, and what came of losing it.
 pub struct Sample {
@@ -33,7 +33,7 @@ pub fn measure(
     groups: &[&[usize]],
     sizes: &[SizeId],
 ) -> Result<Vec<Sample>> {
-    let (mut runtime, spec) = (Runtime::load(bundle)?, &bundle.manifest().output);
+    let (mut runtime, spec) = (timing::load(bundle)?, &bundle.manifest().output);
     let mut run = |role, input: &Input| -> Result<Output> {
         let output = runtime.run(role, input.as_ref())?;
         ensure!(

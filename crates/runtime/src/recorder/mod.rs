@@ -19,7 +19,7 @@ use tailcut_bundle::{Bundle, Processor};
 use tailcut_core::{Code, Role};
 
 use crate::runtime::{plan, trace};
-use crate::{Alignment, Device, Runtime, imitate, processor};
+use crate::{Alignment, Device, Runtime, imitate, processor, timing};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
 /// A model that may loop has this part of the timeout for each of its first runs.
@@ -172,8 +172,11 @@ pub fn run_recorder(args: RecorderArgs) -> Result<()> {
     if let Err(error) = imitate(&serde_json::from_str(&args.processor)?) {
         eprintln!("warning: some servers may be unable to reproduce its known answers: {error}");
     }
-    let (answers, took) =
-        record_here(&Bundle::open(args.bundle)?, Device::ONE_CORE, limit, &|_| ())?;
+    let bundle = Bundle::open(args.bundle)?;
+    let (answers, mut took) = record_here(&bundle, Device::ONE_CORE, limit, &|_| ())?;
+    if let Ok(mut runtime) = timing::on_kernels(&bundle) {
+        took = timing::of_model(&bundle, &mut runtime)?;
+    }
     let mut stdout = io::stdout();
     stdout.write_all(&(took.as_nanos() as u64).to_le_bytes())?;
     Ok(stdout.write_all(&answers.to_bytes()).and_then(|()| stdout.flush())?)

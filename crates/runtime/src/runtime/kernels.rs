@@ -49,12 +49,7 @@ impl Kernels {
     }
 
     /// With the session for the rest of the model. The error says why the runtime must do it all.
-    pub fn open(bundle: &Bundle) -> Result<Split> {
-        Self::open_with(bundle, 1)
-    }
-
-    /// The same, for so many threads in each inference.
-    pub fn open_with(bundle: &Bundle, threads: usize) -> Result<Split> {
+    pub fn open(bundle: &Bundle, threads: usize) -> Result<Split> {
         ensure!(bundle.manifest().input.datatype == Datatype::Fp32, "its input is not in floats");
         let (mut kernels, head, expected) = if bundle.graph(Role::Model).is_convolutional {
             ensure!(threads == 1, "its convolutions would have only one thread");

@@ -2,17 +2,15 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tailcut_bundle::{Bundle, demo_dir};
-use tailcut_core::Role;
 use tailcut_core::frontend::Policy;
 use tailcut_fleet::Model;
 use tailcut_fleet::commands::deploy::stored_among;
 use tailcut_fleet::store::Address;
 use tailcut_fleet::timing::{Timing, in_int8};
-use tailcut_runtime::{Runtime, bare};
+use tailcut_runtime::{bare, timing};
 use tailcut_workload::Workload;
 
 use super::check_unused;
@@ -180,14 +178,7 @@ fn request_to_try(bundle: &Bundle, source: &Path, deadline_ms: f64) -> Result<St
         manifest.output.is_absent() && manifest.other_outputs.iter().any(|it| it.is_vector());
     let route = if embeds { "/embed" } else { "/classify" };
 
-    let (mut runtime, input) = (Runtime::load(bundle)?, vec![1; bundle.input_bytes(Role::Model)]);
-    let mut least = Duration::MAX;
-    for _ in 0..3 {
-        let start = Instant::now();
-        runtime.run(Role::Model, &input)?;
-        least = least.min(start.elapsed());
-    }
-    let inference_ms = least.as_secs_f64() * 1e3;
+    let inference_ms = timing::of_model(bundle, &mut timing::load(bundle)?)?.as_secs_f64() * 1e3;
     let timing = Timing { inference_ms, deadline_ms, int8_time: manifest.int8_time() };
     eprintln!("note: on one core here, the model {timing}");
     if timing.fits() {
