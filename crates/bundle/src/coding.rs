@@ -220,8 +220,11 @@ impl Code for Bundle {
         output.clone()
     }
 
-    /// Every member must have passed [`InputSpec::check`](crate::manifest::InputSpec::check).
+    /// Every member must be a file, or have passed [`InputSpec::check`](crate::manifest::InputSpec::check).
     fn encode(&self, size: SizeId, members: &[Input]) -> Input {
+        if members.iter().any(|member| self.manifest().input.is_file(member.as_ref())) {
+            return self.unencoded(size, members);
+        }
         Input::parity(&self.queries[size.index()], members)
     }
 

@@ -14,7 +14,8 @@ pub const MAX_INPUT_BYTES: usize = (16 << 20) - 1024;
 const QUICK: Duration = Duration::from_micros(350);
 
 /// One query, or one parity query. As bytes, the first is a [row](crate::manifest::InputSpec::check),
-/// and the second is its [tensors](crate::Bundle::tensors), end to end.
+/// and the second is its [tensors](crate::Bundle::tensors), end to end. Either may hold
+/// [files](crate::files) instead.
 #[derive(Clone, Debug)]
 pub struct Input {
     data: Data,

@@ -9,6 +9,7 @@ mod bundle;
 mod code;
 mod coding;
 mod demo;
+mod files;
 pub mod form;
 mod graph;
 mod input;

@@ -17,14 +17,14 @@ pub struct Numerics {
 impl Class {
     /// Frontends of release 0.5 compare outputs only within one id, which their servers make a hash.
     pub const fn new(has_tolerance: bool, is_bit_exact: bool) -> Self {
-        Self { id: has_tolerance as u64, is_bit_exact }
+        Self { id: has_tolerance as u64, is_bit_exact, takes_files: false }
     }
 }
 
 impl Numerics {
     pub fn hear<O>(&mut self, update: &Update<O>) {
         match *update {
-            Update::Class(Class { id, is_bit_exact }) => {
+            Update::Class(Class { id, is_bit_exact, .. }) => {
                 (self.may_waver, self.is_loose) = (!is_bit_exact, id > 1)
             }
             Update::Tolerates(distance) if distance.is_finite() => self.tolerance = distance,

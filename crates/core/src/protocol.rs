@@ -279,6 +279,8 @@ pub struct Class {
     pub id: u64,
     /// Whether every run of an input gives the same bits.
     pub is_bit_exact: bool,
+    /// Whether its lanes decode photos' files. No server of version 6 does.
+    pub takes_files: bool,
 }
 
 /// Names a recheck, and the fence that follows if it fails.
@@ -453,6 +455,8 @@ pub enum DropReason {
     NotServing,
     /// The model raised an error or gave NaN for this input.
     Failed,
+    /// The lane could not decode a file in its input, and the model never ran.
+    Undecodable,
     /// This job, and no other, crashed or hung the worker process that ran it.
     Crashed,
     /// Its backend died, hung or gave an error with this job in it, and its CPU cannot be relied on to

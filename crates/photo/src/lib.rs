@@ -10,6 +10,7 @@ mod file;
 mod fit;
 mod heif;
 mod jpeg;
+mod lane;
 mod margins;
 mod meter;
 mod orientation;
@@ -29,6 +30,7 @@ pub use self::apart::{DecoderArgs, run_decoder};
 pub use self::dataset::Dataset;
 use self::file::{Encoding, Header};
 pub(crate) use self::fit::{Fit, image_of};
+pub use self::lane::{decode_job, suits_a_lane};
 pub use self::meter::Metered;
 use self::meter::{Allowance, Rationed};
 

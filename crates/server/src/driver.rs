@@ -11,7 +11,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tailcut_bundle::others::MAX_OUTPUT_BYTES;
 use tailcut_core::protocol::{
-    Class, DropReason, Load, RanOn, RecheckId, ToFrontend, ToServer, Update,
+    Class, DropReason, Load, RanOn, RecheckId, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::server::{Action, Event, PeerId, Rechecks, Server};
 use tailcut_core::{Digest, Output};
@@ -207,7 +207,13 @@ impl Driver {
                     continue;
                 }
                 Heard::Message(peer, ToServer::Summons(bundle)) => {
-                    for input in self.evidence.inputs(bundle) {
+                    // A frontend of version 6 would give a file to servers that fail on it.
+                    let is_old = self.links.version(peer) < Some(Version::V7);
+                    let code = self.model(bundle).map(|it| it.bundle.clone());
+                    let is_row = |it: &[u8]| {
+                        code.as_ref().is_some_and(|code| !code.manifest().input.is_file(it))
+                    };
+                    for input in self.evidence.inputs(bundle).filter(|it| !is_old || is_row(it)) {
                         let (load, update) = (Load::default(), Update::Appeals(bundle, input));
                         self.links.send(peer, &ToFrontend::<Output> { load, update });
                     }

@@ -157,7 +157,9 @@ impl Embedded {
         if let Failure::Damaged(damaged, _) = failure {
             return Mishap::Wrong(damaged.into());
         }
-        tracing::warn!(bundle = %self.bundle.digest(), ?role, "the model failed: {failure}");
+        if !matches!(failure, Failure::Undecodable) {
+            tracing::warn!(bundle = %self.bundle.digest(), ?role, "the model failed: {failure}");
+        }
         Mishap::Dropped(failure.drop_reason())
     }
 
@@ -314,9 +316,12 @@ fn check(
             match runner.run_probe(*role, input) {
                 // If the output is off, that tells more than the seal does.
                 Ok(output) | Err(Failure::Damaged(_, Some(output))) => Ok(output),
-                Err(failure @ (Failure::Failed(_) | Failure::Crashed | Failure::Endless(_))) => {
-                    Err(Wrong { how: failure.to_string(), is_steady: true }.into())
-                }
+                Err(
+                    failure @ (Failure::Failed(_)
+                    | Failure::Undecodable
+                    | Failure::Crashed
+                    | Failure::Endless(_)),
+                ) => Err(Wrong { how: failure.to_string(), is_steady: true }.into()),
                 Err(failure) => Err(failure.into_error()),
             }
         })

@@ -43,6 +43,8 @@ pub fn start<G: Gate + 'static>(
     let can_stop = settings.is_on_cores() && !settings.batches && gate.allows_stops();
     let jobs = Jobs::new(settings.workers(), can_stop, &mailbox)?;
     let class = Class::new(settings.tolerance.is_some(), settings.is_bit_exact());
+    // A backend or an accelerator may be far quicker than this machine's cores could decode.
+    let class = Class { takes_files: settings.is_on_cores(), ..class };
     let driver = Driver::new(settings, class, links, commands, jobs, Box::new(gate));
     let (findings, pushes) = (driver.findings.clone(), driver.pushes.clone());
     let partners = driver.partners.clone();

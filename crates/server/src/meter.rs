@@ -23,6 +23,7 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
             }
             Update::Dropped { why: DropReason::NotServing, .. } => jobs.not_serving += 1,
             Update::Dropped { why: DropReason::Failed, .. } => jobs.failed += 1,
+            Update::Dropped { why: DropReason::Undecodable, .. } => jobs.undecodable += 1,
             Update::Dropped { why: DropReason::BackendFailed | DropReason::Crashed, .. } => {
                 jobs.lost += 1
             }

@@ -32,9 +32,11 @@ pub struct Model {
 }
 
 impl Model {
-    /// Whether the job names this bundle, and a size that it has.
-    pub fn can_run<I>(&self, job: &Job<I>) -> bool {
-        self.bundle.digest() == job.bundle && self.bundle.roles().any(|role| role == job.role)
+    /// Whether the job names this bundle and a size that it has, and brings files only to our own workers.
+    pub fn can_run(&self, job: &Job<Bytes>) -> bool {
+        self.bundle.digest() == job.bundle
+            && self.bundle.roles().any(|role| role == job.role)
+            && (self.reference.is_none() || self.bundle.undecoded(job.role, &job.input).is_none())
     }
 
     /// Takes a frontend's word that we differ from other servers, unless our tolerance explains it.
@@ -148,7 +150,9 @@ impl Inference {
             (Err(Mishap::Dropped(DropReason::Failed)), Some(_)) => Err(Mishap::Declined),
             (result, _) => result,
         };
-        if result.as_ref().is_err_and(|it| !matches!(it, Mishap::Wrong(_))) {
+        if result.as_ref().is_err_and(|it| {
+            !matches!(it, Mishap::Wrong(_) | Mishap::Dropped(DropReason::Undecodable))
+        }) {
             model.examiner.check_soon();
         }
         let result = match result {

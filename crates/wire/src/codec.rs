@@ -57,6 +57,7 @@ const RECHECKING: u8 = 52;
 const FAILED_RECHECK: u8 = 53;
 const FENCE: u8 = 54;
 const LIFT: u8 = 55;
+const CLASS_WITH_FILES: u8 = 56;
 const EPOCHS: u8 = 60;
 const RESERVE: u8 = 70;
 const RELEASE: u8 = 71;
@@ -233,6 +234,9 @@ impl Encode for ToFrontend<Output> {
             Update::Done { job, ran_on: RanOn::CpuAfterFailure, .. } if version < Version::V7 => {
                 put_dropped(out, *job, DropReason::BackendFailed)
             }
+            Update::Dropped { job, why: DropReason::Undecodable } if version < Version::V7 => {
+                put_dropped(out, *job, DropReason::Failed)
+            }
             Update::Serving { lanes, bundles } => {
                 out.put_u8(SERVING);
                 out.put_u16_le(*lanes);
@@ -273,8 +277,9 @@ impl Encode for ToFrontend<Output> {
                 out.put_slice(&bundle.0);
                 out.put_slice(input);
             }
-            Update::Class(Class { id, is_bit_exact }) => {
-                out.put_u8(CLASS);
+            Update::Class(Class { id, is_bit_exact, takes_files }) => {
+                let takes_files = *takes_files && version >= Version::V7;
+                out.put_u8(if takes_files { CLASS_WITH_FILES } else { CLASS });
                 out.put_u64_le(*id);
                 out.put_u8((*is_bit_exact).into());
             }
@@ -345,14 +350,18 @@ impl Decode for ToFrontend<Output> {
                     6 if version < Version::V7 => DropReason::BackendFailed,
                     7 => DropReason::Crashed,
                     8 => DropReason::Overran,
+                    9 if version >= Version::V7 => DropReason::Undecodable,
                     _ => return Err(LinkError::Malformed),
                 },
             },
             TOLERATES => Update::Tolerates(rest.try_get_f32_le()?),
             APPEALS => Update::Appeals(get_digest(rest)?, std::mem::take(rest).into()),
-            CLASS => {
-                Update::Class(Class { id: rest.try_get_u64_le()?, is_bit_exact: get_flag(rest)? })
-            }
+            CLASS_WITH_FILES if version < Version::V7 => return Err(LinkError::Malformed),
+            tag @ (CLASS | CLASS_WITH_FILES) => Update::Class(Class {
+                id: rest.try_get_u64_le()?,
+                is_bit_exact: get_flag(rest)?,
+                takes_files: tag == CLASS_WITH_FILES,
+            }),
             RECHECKING => Update::Rechecking(get_digest(rest)?),
             FAILED_RECHECK => {
                 Update::FailedRecheck(get_digest(rest)?, RecheckId(rest.try_get_u64_le()?))
@@ -382,6 +391,7 @@ fn put_dropped(out: &mut Vec<u8>, job: JobId, why: DropReason) {
         DropReason::BackendFailed => 4,
         DropReason::Crashed => 7,
         DropReason::Overran => 8,
+        DropReason::Undecodable => 9,
     });
 }
 

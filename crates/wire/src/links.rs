@@ -15,6 +15,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
 use tailcut_core::Time;
+use tailcut_core::protocol::Version;
 
 use crate::clock::{Timer, now};
 use crate::{Decode, Encode, Link, LinkError};
@@ -104,6 +105,10 @@ impl<M: Decode, S: Read + Write + AsRawFd> Links<M, S> {
     pub fn remove(&mut self, id: u64) {
         // Closing the socket takes it out of epoll.
         self.links.remove(&id);
+    }
+
+    pub fn version(&self, id: u64) -> Option<Version> {
+        self.links.get(&id)?.version()
     }
 
     /// The bytes that the link has yet to write.

@@ -120,6 +120,22 @@ fn a_backends_failure_is_a_dropped_job_in_version_6() {
     assert_eq!(Reply::decode(Version::V6, &faulty).unwrap(), dropped);
 }
 
+#[test]
+fn version_6_hears_nothing_of_files() {
+    let class = |takes_files| Update::Class(Class { id: 4, is_bit_exact: true, takes_files });
+    let dropped = |why| Update::Dropped { job: JobId(7), why };
+    for (new, old) in [
+        (class(true), class(false)),
+        (dropped(DropReason::Undecodable), dropped(DropReason::Failed)),
+    ] {
+        for (version, heard) in [(Version::V6, old), (Version::V7, new.clone())] {
+            let mut bytes = Vec::new();
+            reply(new.clone()).encode(version, &mut bytes);
+            assert_eq!(Reply::decode(version, &bytes).unwrap().update, heard);
+        }
+    }
+}
+
 /// Checks that each message has these bytes, from version `since` on, and is in no version before.
 fn pin<M: Decode + Encode + PartialEq + std::fmt::Debug>(since: Version, messages: &[(&str, M)]) {
     for (text, message) in messages {
@@ -179,7 +195,7 @@ fn messages_about_rechecks_keep_their_version_6_bytes() {
             ("3c 0809", Request::Epochs([8, 9].into())),
         ],
     );
-    let class = Class { id: 4, is_bit_exact: true };
+    let class = Class { id: 4, is_bit_exact: true, takes_files: false };
     pin(
         Version::V6,
         &[

@@ -162,6 +162,11 @@ pub struct Miss {
     pub cause: Cause,
 }
 
+impl Miss {
+    /// A lane could not decode its file. No client is told this: the edge decodes the file itself.
+    pub const UNDECODED: Self = Self { refusal: Refusal::ModelFailed, cause: Cause::Decoding };
+}
+
 /// Where a missed query's time went, in the order of its path. The first three are the edge's to find.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {

@@ -33,6 +33,7 @@ mod status;
 mod tasks;
 mod versions;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use admission::{Admitted, LoopLag, Shares};
@@ -230,6 +231,11 @@ impl<C: Code, T> Frontend<C, T> {
     /// Whether some connected server holds this bundle.
     pub fn can_serve(&self, bundle: Digest) -> bool {
         self.tasks.cx.servers.holding(bundle) > 0
+    }
+
+    /// A version that has had queries, for as long as it may have jobs.
+    pub fn code(&self, bundle: Digest) -> Option<&Arc<C>> {
+        Some(&self.tasks.cx.versions.get(bundle)?.code)
     }
 
     /// How long a query for this bundle usually takes, once that has been measured.

@@ -72,7 +72,7 @@ fn drain(server: &mut Server<u64, ()>, ms: u64) -> Vec<String> {
 
 #[test]
 fn every_frontend_hears_of_its_class_and_its_rechecks_before_its_bundles() {
-    let mut server = server(1).of_class(Class { id: 5, is_bit_exact: true });
+    let mut server = server(1).of_class(Class { id: 5, ..Class::new(false, true) });
     let rechecks = Rechecks { running: vec![BUNDLE], failed: vec![(OTHER, RecheckId(7))] };
     server.handle(Event::Rechecks(rechecks), at(0));
     server.handle(Event::Serving(vec![]), at(0));

@@ -3,7 +3,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailcut_core::Code;
-use tailcut_core::frontend::{Disconnect, Event, Policy, Refusal};
+use tailcut_core::frontend::{Disconnect, Event, Miss, Policy, Refusal};
+use tailcut_core::protocol::{DropReason, Update};
 
 use crate::harness::{DEADLINE_MS, HOSTILE, Harness, LANES, Multiply, Outcome, Sent, sizes};
 
@@ -332,4 +333,20 @@ fn a_reconstruction_that_a_neighbour_has_steered_gives_way_to_another_job() {
     h.handle(Event::LinkDown(h.jobs(1)[0].link));
     h.jobs(1).iter().skip(1).for_each(|sent| h.complete(sent));
     assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
+}
+
+fn undecodable(h: &mut Harness, input: i64) {
+    let sent = h.jobs(input).remove(0);
+    h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Undecodable });
+}
+
+#[test]
+fn a_damaged_file_is_handed_back_and_the_rest_of_its_group_get_other_covers() {
+    let mut h = Harness::new(Policy::Auto, 12, 6);
+    [1, 10, 100, 1000].into_iter().for_each(|input| h.query(input));
+    [100, 1111].into_iter().for_each(|input| undecodable(&mut h, input));
+    assert_eq!(h.outcome(100), Some(&Outcome::Refused(Miss::UNDECODED.refusal)));
+    assert_eq!(h.causes[&100], Miss::UNDECODED.cause);
+    assert_eq!([1, 10, 100, 1000].map(|input| h.jobs(input).len()), [2, 2, 1, 2]);
+    assert!(h.shared.is_empty() && h.disconnected.is_empty());
 }

@@ -26,6 +26,7 @@ use super::audit::{Audit, Written};
 use super::delay::NEGLIGIBLE;
 use super::offers::Offers;
 use super::pacer::{Links, Pacer};
+use super::preparing::{Preparing, input_of, prepare};
 use super::report::Reporter;
 use super::shift::Shift;
 use super::tracer::{Ticket, Tracer};
@@ -106,9 +107,7 @@ pub struct Driver {
     pub shares: Shares,
     /// The most pressing first.
     over_share: HashMap<(Tenant, bool), VecDeque<WaitingRow>>,
-    /// Parity jobs that other threads are encoding, and whether each has been cancelled since. That would do
-    /// nothing if it reached the server first.
-    encoding: HashMap<(LinkId, JobId), bool>,
+    preparing: Preparing,
     audit: Audit,
     reporter: Reporter,
     pub tracer: Option<Tracer>,
@@ -145,7 +144,7 @@ impl Driver {
             shift: Shift::new(),
             shares: Shares::default(),
             over_share: HashMap::new(),
-            encoding: HashMap::new(),
+            preparing: Preparing::default(),
             audit,
             reporter: Reporter::new(),
             tracer: None,
@@ -370,7 +369,8 @@ impl Driver {
             match heard {
                 // The core learns the version with the server's first message.
                 Heard::Greeted(_) => {}
-                Heard::Message(link, message) => {
+                Heard::Message(link, mut message) => {
+                    self.preparing.correct(LinkId(link), &mut message.update);
                     if let Some(message) = self.offers.filter(LinkId(link), message) {
                         self.handle(Event::Message { link: LinkId(link), message }, now());
                     }
@@ -393,6 +393,7 @@ impl Driver {
 
     fn lost(&mut self, link: LinkId, why: &LinkError) {
         self.offers.forget(link);
+        self.preparing.forget(link);
         let Some(Peer { address, .. }) = self.peers.remove(&link) else { return };
         match why {
             LinkError::Io(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -433,6 +434,7 @@ impl Driver {
                 Action::Disconnect(link, why) => {
                     self.links.remove(link.0);
                     self.offers.forget(link);
+                    self.preparing.forget(link);
                     if let Some(peer) = self.peers.remove(&link) {
                         peer.dialling.abort();
                         self.reporter.disconnected(&peer.address, why);
@@ -476,25 +478,44 @@ impl Driver {
 
     fn send(&mut self, link: LinkId, message: ToServer<Input>) {
         match message {
-            ToServer::Run(job) if !job.input.is_encoded() => {
-                let (commands, id) = (self.commands.clone(), job.id);
-                self.encoding.insert((link, id), false);
-                tokio::task::spawn_blocking(move || {
-                    let _vital = Vital::default();
-                    job.input.as_ref();
-                    report_back(&commands, move |it| {
-                        it.send(link, ToServer::Run(job));
-                        if it.encoding.remove(&(link, id)) == Some(true) {
-                            it.send(link, ToServer::Cancel(id));
-                        }
-                    });
-                });
+            ToServer::Run(ref job) if !job.input.is_encoded() => self.prepare(link, message, None),
+            ToServer::Cancel(id) if self.preparing.under_way.contains_key(&(link, id)) => {
+                self.preparing.under_way.insert((link, id), true);
             }
-            ToServer::Cancel(id) if self.encoding.contains_key(&(link, id)) => {
-                self.encoding.insert((link, id), true);
-            }
-            message => self.pacer.send(&mut self.links, link, message),
+            message => match self.decoder_for(link, &message) {
+                // Only the file has the fingerprint that the dispute goes by.
+                Some(_) if matches!(message, ToServer::Remember(..)) => {}
+                Some(bundle) => self.prepare(link, message, Some(bundle)),
+                None => self.pacer.send(&mut self.links, link, message),
+            },
         }
+    }
+
+    /// The message's bundle, if it has files and the server takes none.
+    fn decoder_for(&self, link: LinkId, message: &ToServer<Input>) -> Option<Arc<Bundle>> {
+        let (bundle, role, input) = input_of(message).filter(|_| !self.offers.takes_files(link))?;
+        self.core.code(bundle).filter(|it| it.undecoded(role, input).is_some()).cloned()
+    }
+
+    fn prepare(&mut self, link: LinkId, mut message: ToServer<Input>, bundle: Option<Arc<Bundle>>) {
+        let job = if let ToServer::Run(job) = &message { Some((link, job.id)) } else { None };
+        self.preparing.under_way.extend(job.map(|job| (job, false)));
+        let commands = self.commands.clone();
+        tokio::task::spawn_blocking(move || {
+            let _vital = Vital::default();
+            let is_sound = prepare(&mut message, bundle.as_deref());
+            report_back(&commands, move |it| {
+                it.pacer.send(&mut it.links, link, message);
+                it.preparing
+                    .undecodable
+                    .extend(job.filter(|_| !is_sound && it.peers.contains_key(&link)));
+                if let Some(job) = job
+                    && it.preparing.under_way.remove(&job) == Some(true)
+                {
+                    it.send(link, ToServer::Cancel(job.1));
+                }
+            });
+        });
     }
 
     fn explain(&self, miss: Miss, client: &Client) -> Miss {

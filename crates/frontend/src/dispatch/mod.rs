@@ -14,10 +14,12 @@ mod offers;
 mod pacer;
 mod placement;
 mod prediction;
+mod preparing;
 mod report;
 mod shift;
 mod tracer;
 
+use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::sync::Arc;
@@ -82,6 +84,9 @@ pub struct Dispatcher {
     pub suspects: watch::Receiver<Vec<Suspect>>,
     pub failed_rechecks: watch::Receiver<Vec<FailedRecheck>>,
     pub point: Point,
+    /// The bundles whose servers all decode files. `None` if every query joins a group, since the
+    /// lanes would then decode each photo twice.
+    with_files: Option<watch::Receiver<HashSet<Digest>>>,
 }
 
 impl Dispatcher {
@@ -94,12 +99,17 @@ impl Dispatcher {
     ) -> anyhow::Result<(Self, JoinHandle<io::Result<()>>)> {
         let audit = Audit::open(&config.name, audit_log)?;
         let point = Point::of_frontend(&config.name);
+        let always_codes = config.policy.always_codes();
         let (commands, inbox) = mpsc::unbounded_channel();
         let driver = Driver::new(config, dialer, audit, inbox, commands.downgrade())?;
         let suspects = driver.suspects.subscribe();
         let failed_rechecks = driver.failed_rechecks.subscribe();
+        let with_files = (!always_codes).then(|| driver.offers.with_files.subscribe());
         let task = tokio::spawn(placement::run(driver));
-        Ok((Self { commands, suspects, failed_rechecks, point, meter: Arc::default() }, task))
+        Ok((
+            Self { commands, suspects, failed_rechecks, point, with_files, meter: Arc::default() },
+            task,
+        ))
     }
 
     /// Queues the query at once, not at the first poll, so that a batch's rows go out together.
@@ -186,6 +196,12 @@ impl Dispatcher {
     /// Ends once the task has seen all that was submitted before.
     pub async fn catch_up(&self) {
         self.ask(|_| ()).await;
+    }
+
+    /// Whether this bundle's photos had better travel as files. One that does is answered whichever
+    /// servers come later.
+    pub fn sends_files(&self, bundle: Digest) -> bool {
+        self.with_files.as_ref().is_some_and(|it| it.borrow().contains(&bundle))
     }
 
     /// Whether a server that holds this bundle is reachable.

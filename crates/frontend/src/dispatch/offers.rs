@@ -1,6 +1,6 @@
 //! Keeps from the core what a server offers and this frontend [may not use](Announcement::may_use).
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -8,6 +8,7 @@ use tailcut_core::frontend::Ring;
 use tailcut_core::protocol::{LinkId, Load, ToFrontend, Update};
 use tailcut_core::{Digest, Output};
 use tailcut_fleet::{Announcement, HeardTerms, Partners};
+use tokio::sync::watch;
 
 type Message = ToFrontend<Output>;
 
@@ -20,6 +21,8 @@ pub struct Offers {
     needs_review: bool,
     links: HashMap<LinkId, Offer>,
     pub partners: Partners,
+    /// The bundles whose servers all decode files.
+    pub with_files: watch::Sender<HashSet<Digest>>,
 }
 
 #[derive(Default)]
@@ -28,6 +31,7 @@ struct Offer {
     announcement: Option<(Announcement, Instant)>,
     load: Load,
     lanes: u16,
+    takes_files: bool,
     bundles: Vec<Digest>,
     /// Those that the core knows of.
     usable: Vec<Digest>,
@@ -41,7 +45,13 @@ impl Offers {
                 let offer = self.links.entry(link).or_default();
                 (offer.load, offer.lanes, offer.bundles) = (message.load, lanes, bundles);
                 offer.review(&self.ours, &self.heard, &self.ring);
-                Some(offer.message())
+                let message = offer.message();
+                self.review_files();
+                Some(message)
+            }
+            Update::Class(class) => {
+                self.links.entry(link).or_default().takes_files = class.takes_files;
+                Some(message)
             }
             Update::Epochs(bytes) => {
                 let offer = self.links.entry(link).or_default();
@@ -104,6 +114,19 @@ impl Offers {
 
     pub fn forget(&mut self, link: LinkId) {
         self.links.remove(&link);
+        self.review_files();
+    }
+
+    pub fn takes_files(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|it| it.takes_files)
+    }
+
+    fn review_files(&self) {
+        let offered = |takes_files| -> HashSet<_> {
+            let offers = self.links.values().filter(|it| it.takes_files == takes_files);
+            offers.flat_map(|it| it.bundles.iter().copied()).collect()
+        };
+        self.with_files.send_replace(&offered(true) - &offered(false));
     }
 }
 

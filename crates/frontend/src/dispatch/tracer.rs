@@ -197,6 +197,7 @@ impl Job {
             }
             Some(Ending::Dropped(DropReason::NotServing)) => ("not_serving", None),
             Some(Ending::Dropped(DropReason::Failed)) => ("failed", None),
+            Some(Ending::Dropped(DropReason::Undecodable)) => ("undecodable", None),
             Some(Ending::Dropped(DropReason::BackendFailed)) => ("lost", None),
             Some(Ending::Dropped(DropReason::Crashed)) => ("crashed", None),
         };

@@ -88,9 +88,7 @@ impl Edge {
             let mut footprint = Footprint::of(&request, self, caller.tenant);
             if request.is_photos {
                 footprint.check_decoding(request.bytes())?;
-                let files = std::mem::take(&mut request.rows);
-                let rows = self.decode_photos(&request, files, caller, deadline);
-                request.rows = Box::pin(rows).await?;
+                Box::pin(self.prepare_photos(&mut request, caller, deadline)).await?;
             }
             self.infer(request, footprint, caller, deadline, write).await
         };
@@ -122,8 +120,16 @@ impl Edge {
         caller.proxy_call.as_ref().inspect(|proxy_call| proxy_call.set_deadline(deadline));
         let mut on_trial = request.target.on_trial.take();
         on_trial.iter_mut().for_each(|it| it.note_sent(due));
-        let rows = self.ask(&request, &mut footprint, caller, due).await;
-        let rows = rows.inspect_err(|_| on_trial.iter_mut().for_each(|it| it.turn_away()))?;
+        let rows = async {
+            loop {
+                match self.ask(&request, &mut footprint, caller, due).await? {
+                    Some(rows) => return Ok::<_, Error>(rows),
+                    None => Box::pin(self.decode_returned(&mut request, caller, deadline)).await?,
+                }
+            }
+        };
+        let rows = rows.await.inspect_err(|_| on_trial.iter_mut().for_each(|it| it.turn_away()))?;
+        let manifest = request.target.bundle.manifest();
         if !manifest.other_outputs.is_empty() {
             let outputs = rows.iter().flatten().map(|it| &it.scores);
             let sizes = Sizes::of(&request.target.bundle, outputs, count);
@@ -164,13 +170,14 @@ impl Edge {
     }
 
     /// Only running the model shows how large its outputs are, so they are counted as they come.
+    /// Gives `None`, and cancels the other rows, as soon as a lane hands back a file.
     async fn ask(
         &self,
         request: &Request,
         footprint: &mut Footprint<'_>,
         caller: &Caller,
         deadline: Instant,
-    ) -> Result<Vec<Result<Prediction, Miss>>, Error> {
+    ) -> Result<Option<Vec<Result<Prediction, Miss>>>, Error> {
         let Request { target: Target { bundle, defaults, .. }, options, .. } = request;
         let delay = caller.delay(deadline);
         let submit = |input: Input| {
@@ -198,12 +205,17 @@ impl Edge {
         let numbered = |(at, input)| submit(input).map(move |row| (at, row));
         let mut pending = FuturesUnordered::from_iter(request.inputs().enumerate().map(numbered));
         while let Some((at, row)) = pending.next().await {
+            if matches!(row, Err(Miss::UNDECODED))
+                && bundle.manifest().input.is_file(&request.rows[at])
+            {
+                return Ok(None);
+            }
             bytes += row.as_ref().map_or(0, |it| it.scores.bytes());
             footprint.reserve_for(rows.len() + 1, bytes)?;
             rows.push((at, row));
         }
         rows.sort_unstable_by_key(|&(at, _)| at);
-        Ok(rows.into_iter().map(|(_, row)| row).collect())
+        Ok(Some(rows.into_iter().map(|(_, row)| row).collect()))
     }
 
     pub(super) fn timeout_for(&self, request: &Request, caller: &Caller) -> Duration {

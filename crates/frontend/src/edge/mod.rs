@@ -6,7 +6,7 @@
 //!    [`access`] holds the keys for TLS, and checks its token.
 //! 2. [`body`] reads its bytes, within its tenant's memory.
 //! 3. [`http`] or [`grpc`] parses them, or [`photo`] decodes them, on one of the [`workers`] if that
-//!    would take long.
+//!    would take long. Small photos are left as [`files`], for a lane to decode.
 //! 4. The [`request`], with its [`options`] and [`selection`], is checked against the model. Bad input
 //!    gets no further, so it can never spoil the reconstructions of a group.
 //! 5. [`infer`] makes each row a query, and gathers the outcomes in a [`reply`] of [`tensors`].
@@ -17,6 +17,7 @@
 
 mod access;
 mod body;
+mod files;
 mod footprint;
 mod grpc;
 mod http;

@@ -35,7 +35,7 @@ const REDUCE_TO: u32 = 512;
 /// A photo with a run of zeros is decoded twice, and its header does not show that.
 const MOST_DECODINGS: u32 = 2;
 /// The thread that serves queries reads no more headers than this, since each may take 50 us.
-const FEW_HEADERS: usize = 2;
+pub(super) const FEW_HEADERS: usize = 2;
 
 /// Photos that are refused for their model's time can never show that it has become quicker. So once
 /// one has been refused, another now and then is decoded whatever that leaves the model.
@@ -91,37 +91,32 @@ fn views<'a>(bundles: &'a [Arc<Bundle>], file: &'a [u8]) -> Result<Vec<Photo<'a>
 }
 
 impl Edge {
-    /// Turns files into rows for the model, and leaves the model time to answer them.
+    /// Turns files into rows for the model, and leaves the model time to answer them. The files
+    /// have these `places` among so many `rows`.
     pub(super) async fn decode_photos(
         &self,
         Request { target, options, shared, .. }: &Request,
         files: Vec<Bytes>,
+        (places, rows): (&[usize], usize),
         caller: &Caller,
         deadline: Instant,
     ) -> Result<Vec<Bytes>, Error> {
-        // First, since it takes a search of the whole file to forecast a JPEG.
-        caller.shed(deadline)?;
         let bundle = &target.bundle;
         let (bundles, first) = match shared {
             Some(shared) => shared.decoded_with(bundle, &files[0], &self.settings)?,
             None => ([bundle.clone()].into(), None),
         };
         let count = files.len();
-        let in_row = move |index: usize, error: PhotoError| match describe(error) {
-            Error { reason, message, .. } if count > 1 => {
-                Error::new(reason, format!("in row {index}, {message}"))
-            }
-            error => error,
-        };
         let (models, headers, settings) = (bundles.clone(), files.clone(), self.settings.clone());
+        let headers = Vec::from_iter(places.iter().copied().zip(headers));
         let read_headers = move || {
-            let cost_of = |(index, file): (usize, &Bytes)| {
-                let photos = views(&models, file).map_err(|it| in_row(index, it))?;
+            let cost_of = |(place, file): &(usize, Bytes)| {
+                let photos = views(&models, file).map_err(|it| in_row(*place, rows, it))?;
                 let most =
                     photos.iter().max_by_key(|it| it.decoding_memory()).expect("there is one");
                 Ok((most.decoding_time(), Need::of(most, &settings)?))
             };
-            headers.iter().enumerate().map(cost_of).collect::<Result<(Vec<_>, Vec<_>), Error>>()
+            headers.iter().map(cost_of).collect::<Result<(Vec<_>, Vec<_>), Error>>()
         };
         let (times, needs) = match count {
             ..=FEW_HEADERS => read_headers()?,
@@ -174,12 +169,12 @@ impl Edge {
                 _ if takes > LARGE => Work::LargePhoto,
                 _ => Work::Photo,
             };
-            let bundles = bundles.clone();
+            let (bundles, place) = (bundles.clone(), places[index]);
             let job = move || {
                 let _room = room;
                 views(&bundles, &file)
                     .and_then(|it| Photo::decode_all(&it))
-                    .map_err(|it| in_row(index, it))
+                    .map_err(|it| in_row(place, rows, it))
             };
             let rows =
                 self.workers.run_taking(takes, kept, work, caller.tenant, deadline, job).await;
@@ -217,6 +212,16 @@ impl Edge {
 /// A photo that may leave the model too little time can still have a smaller job.
 fn time_to_keep(least: LeastTimes, left: Duration, decoding: Duration) -> Duration {
     if left < least.exact + CAUTION * decoding + 2 * TIMER_SLACK { least.any } else { least.exact }
+}
+
+/// Why the photo in this `place` among a request's `rows` is refused.
+pub(super) fn in_row(place: usize, rows: usize, error: PhotoError) -> Error {
+    match describe(error) {
+        Error { reason, message, .. } if rows > 1 => {
+            Error::new(reason, format!("in row {place}, {message}"))
+        }
+        error => error,
+    }
 }
 
 fn describe(error: PhotoError) -> Error {

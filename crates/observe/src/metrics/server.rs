@@ -36,6 +36,7 @@ pub struct JobCounts {
     pub cancelled: u64,
     pub not_serving: u64,
     pub failed: u64,
+    pub undecodable: u64,
     pub lost: u64,
     /// Answered by the CPU, without a try in the backend or after one.
     pub on_cpu: u64,
@@ -60,6 +61,7 @@ impl Snapshot for ServerSnapshot {
             .with(&[("reason", "cancelled")], jobs.cancelled)
             .with(&[("reason", "not_serving")], jobs.not_serving)
             .with(&[("reason", "failed")], jobs.failed)
+            .with(&[("reason", "undecodable")], jobs.undecodable)
             .with(&[("reason", "lost")], jobs.lost);
         text.counter(
             "tailcut_server_cpu_jobs_total",

@@ -80,6 +80,22 @@ pub fn decode(
     Ok(())
 }
 
+/// Whether our own decoder takes the file, and in about the time that its header foretells.
+pub fn is_plain(file: &[u8], header: Header) -> bool {
+    /// libjpeg writes ten.
+    const MOST_SCANS: usize = 16;
+    /// Finding the scans stops at each such byte, and one in 256 is usual.
+    const BYTES_FOR_EACH_FF: usize = 16;
+
+    let file = without_records(file).unwrap_or(file);
+    let wanted = Wanted { reduction: 1, is_sharp: false, part: [0..0, 0..0] };
+    memchr::memchr_iter(0xFF, file).count() <= file.len() / BYTES_FOR_EACH_FF
+        && scans::find(file).is_some_and(|scans| {
+            scans.len() <= MOST_SCANS
+                && baseline::Decoder::new(file, &scans, header, &wanted).is_some()
+        })
+}
+
 /// Some encoders give several components one name, which the decoder refuses. If one scan has them
 /// all, they come in the frame's order, so the `copy` of the file can number them.
 fn rename_twins(copy: &mut [u8], file: &[u8], scans: &[Scan]) -> Option<()> {

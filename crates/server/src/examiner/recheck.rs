@@ -116,7 +116,7 @@ impl Exam {
                     }
                     how = format!("after a fresh load, its output is still {}", Off(difference));
                 }
-                Err(Mishap::Dropped(DropReason::Failed)) => {}
+                Err(Mishap::Dropped(DropReason::Failed | DropReason::Undecodable)) => {}
                 Err(Mishap::Dropped(why)) => bail!("that input got no output ({why:?})"),
                 Err(Mishap::Declined | Mishap::Lost | Mishap::Erred) => {
                     bail!("the backend gave no output for that input")

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::{AsFd, OwnedFd};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use rustix::process::{
 };
 use tailcut_bundle::Bundle;
 use tailcut_core::{Code, Role, SizeId};
+use tailcut_photo::{PhotoError, decode_job};
 use tailcut_runtime::recorder::record_here;
 use tailcut_runtime::{
     Alignment, CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance,
@@ -247,7 +249,13 @@ impl Loaded {
         self.runtime.interrupter().reset();
         let result = match buffer.flags().is_cancelled.load(SeqCst) {
             true => Err(anyhow!("it was cancelled")),
-            false => self.runtime.run(role, &buffer.bytes()[..input_bytes]),
+            false => {
+                let input = &buffer.bytes()[..input_bytes];
+                // A decoder's panic says as little of the model as its error does.
+                let decode = AssertUnwindSafe(|| decode_job(&self.bundle, role, input));
+                let input = catch_unwind(decode).unwrap_or(Err(PhotoError::Bomb));
+                input.map_err(Into::into).and_then(|input| self.runtime.run(role, &input))
+            }
         };
         let refusal = allowance::take_refusal();
         let ending = match result {
@@ -255,6 +263,7 @@ impl Loaded {
             // A frontend would take any other for a broken server, so one odd query could cut off many.
             Ok(output) if self.bundle.is_plausible(role, &output) => Ending::of(&output),
             Ok(_) => Ending::Failed("its output is NaN or infinite".into()),
+            Err(error) if error.is::<PhotoError>() => Ending::Undecodable,
             Err(error) => {
                 refusal.map_or_else(|| Ending::Failed(describe(&error)), Ending::NoMemory)
             }

@@ -12,6 +12,8 @@ pub enum Failure {
     /// The model raised an error or gave NaN.
     #[error("{0}")]
     Failed(String),
+    #[error("a photo in its input could not be decoded")]
+    Undecodable,
     #[error("it was cancelled")]
     Stopped,
     #[error("its worker crashed")]
@@ -64,6 +66,7 @@ impl Failure {
         match self {
             Self::Failed(_) => DropReason::Failed,
             Self::Crashed | Self::Endless(_) | Self::Greedy(_) => DropReason::Crashed,
+            Self::Undecodable => DropReason::Undecodable,
             Self::Stopped => DropReason::Cancelled,
             Self::Killed
             | Self::NoMemory(_)

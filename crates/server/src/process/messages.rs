@@ -75,6 +75,7 @@ pub struct Reply {
 pub enum Ending {
     Output { scores: Bytes, others: Option<Bytes> },
     Failed(String),
+    Undecodable,
     NoMemory(Refusal),
     Stopped,
 }

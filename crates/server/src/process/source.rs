@@ -104,6 +104,7 @@ impl Source {
         match (damage, reply.ending) {
             (Some(damage), _) => Err(Failure::Damaged(*self.damage.get_or_init(|| damage), output)),
             (None, Ending::Failed(problem)) => Err(Failure::Failed(problem)),
+            (None, Ending::Undecodable) => Err(Failure::Undecodable),
             (None, Ending::NoMemory(Refusal { full, wanted_bytes })) => {
                 Err(if full.is_caused_by(wanted_bytes) {
                     Failure::Greedy(full)

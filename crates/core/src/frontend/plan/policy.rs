@@ -73,6 +73,11 @@ impl Policy {
         self.rules().name
     }
 
+    /// Whether every query joins a group.
+    pub fn always_codes(self) -> bool {
+        self.rules().parity == Use::Always
+    }
+
     /// The share of spare servers that it runs with, in a fleet that offers `spare`.
     pub fn spare(self, spare: f64) -> f64 {
         if self.rules().copies == Use::Always { 1.0 } else { spare }

@@ -305,7 +305,7 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Ends a task, and responds to its client.
-    fn finish(&mut self, id: JobId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
+    pub(super) fn finish(&mut self, id: JobId, mut outcome: Result<Answer<C>, Miss>, now: Time) {
         self.cancel(id);
         self.leave_backlog(id);
         self.leave_copies(id);

@@ -294,7 +294,7 @@ impl<C: Code, T> Tasks<C, T> {
             };
         }
         // The others have an output for this input, so to fail on it is to differ.
-        if why == DropReason::Failed
+        if matches!(why, DropReason::Failed | DropReason::Undecodable)
             && self.checks.rechecks.job_ran(&mut self.cx, (link, id), None, now)
         {
             return;
@@ -314,6 +314,7 @@ impl<C: Code, T> Tasks<C, T> {
                 return self.try_again(id, Refusal::Deadline, now);
             }
             DropReason::Failed => return self.job_in_trouble(id, false, now),
+            DropReason::Undecodable => return self.job_undecodable(id, now),
             DropReason::Busy | DropReason::Cancelled | DropReason::Overran => Refusal::Overloaded,
             _ => Refusal::Unavailable,
         };

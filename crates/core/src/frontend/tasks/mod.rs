@@ -21,6 +21,7 @@ mod queues;
 mod sending;
 mod task;
 mod timers;
+mod undecodable;
 
 use std::cell::OnceCell;
 use std::time::Duration;
