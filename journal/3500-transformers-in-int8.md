@@ -1,6 +1,6 @@
 # 3500. Transformers in int8
 
-**This is not in the product yet.** [The patch](3500-transformers-in-int8.patch) works from `train` to a server's answer. It applies after the commit "Run mobile networks in int8 on our own kernels". What keeps it out is at the end.
+This design has since been merged, with the changes of [3890](3890-the-form-of-a-transformer-in-int8.md). This entry describes its first version.
 
 ## The problem
 Static int8 keeps 96.6% of ViT-B's labels, and gives DINOv2-small a cosine of 0.975. The runtime also spends a quarter to a third of its time between the products. An independent check's prototype mended both, with a scale for each token and attention in 16 bits. But its arithmetic was defined only by its own code, so nothing could have checked `exact`.

@@ -43,6 +43,8 @@ add("--parity-cost", type=float, help=f"a full group's time, in queries (default
 add("--no-quantise", dest="quantise", action="store_false", help="keep the model's own precision")
 # In int8, EfficientNet-Lite0's servers took 0.47-0.70 of the CPU. It is off, as exact answers are
 # then the int8 model's, and groups of four agree less. Try it first if CPU is short (journal 172).
+# `static-int8` is the same but for a transformer, which is then quicker only on servers that lack
+# our kernels, and keeps 96.6% of ViT-B's labels where `int8` keeps 99% (journal 3890).
 add("--serve", choices=SERVE, help="int8 saves a third to a half of the CPU (default: original)")
 
 add = parser.add_argument_group(

@@ -8,7 +8,7 @@ from pathlib import Path
 import onnx
 
 from .errors import Unusable
-from .folder import publish
+from .folder import MANIFEST_FILE, publish
 from .model import Model
 
 
@@ -52,6 +52,14 @@ def write_exact_only(
     _write(out, model, name, version, labels, {"model.onnx": model.bytes}, coding, {})
 
 
+def write_for_timing(out: Path, model: Model, parity: bytes = b"", **code: object) -> None:
+    files = {"model.onnx": model.bytes} | ({"parity.onnx": parity} if parity else {})
+    coding = {"code": code, "measured": {"agreement": 1}} if parity else {}
+    manifest = _manifest(model, "timed", "1", None, files) | coding
+    for name, content in (files | {MANIFEST_FILE: json.dumps(manifest).encode()}).items():
+        (out / name).write_bytes(content)
+
+
 def _write(
     out: Path,
     model: Model,
@@ -63,16 +71,21 @@ def _write(
     extras: dict[str, bytes],
 ) -> None:
     """`extras` are files that lie beside the models, and that the manifest does not list."""
-    manifest = {
+    manifest = _manifest(model, name, version, labels, files) | coding
+    publish(out, files | extras, readable_json(manifest).encode())
+
+
+def _manifest(
+    model: Model, name: str, version: str, labels: list[str] | None, files: dict[str, bytes]
+) -> dict:
+    return {
         "format": model.format,
         "model": name,
         "version": version,
         "input": model.input,
         **model.outputs.spec(labels),
         "files": {file: sha256(content) for file, content in files.items()},
-        **coding,
     }
-    publish(out, files | extras, readable_json(manifest).encode())
 
 
 def readable_json(value: object, indent: str = "") -> str:

@@ -1,14 +1,17 @@
 """What running a model costs: its multiply-adds, and its time beside the user's model."""
 
 import math
+import tempfile
 import time
 from collections.abc import Sequence
+from pathlib import Path
 
 import numpy as np
 import onnx
 import onnxruntime as ort
 from onnx import helper
 
+from . import bundle, executable
 from .model import Feed, Model, open_session
 
 Run = tuple[ort.InferenceSession, Feed]
@@ -40,12 +43,25 @@ def multiply_adds(model: onnx.ModelProto, feed: Feed) -> int:
     return max(1, total)
 
 
+def on_a_server(
+    models: Sequence[Model], seconds: float, parity: bytes = b"", **code: object
+) -> tuple[list[str | None], list[executable.Fields]]:
+    """See `executable.time_bundles`. Each model gets that parity model, if there is one."""
+    with tempfile.TemporaryDirectory() as scratch:
+        folders = [Path(tempfile.mkdtemp(dir=scratch)) for _ in models]
+        for folder, model in zip(folders, models, strict=True):
+            bundle.write_for_timing(folder, model, parity, **code)
+        return executable.time_bundles(folders, seconds)
+
+
 class Stopwatch:
     """Times other models against the user's, so that a busy machine gives a quiet one's figures.
 
     Each run is compared with the model's just before it, which was slowed alike. The clock is the
     thread's own, so waiting for a core does not count. What other programs do to the caches slows
     small tiles most, so the figure is the one that a quarter of the runs beat.
+
+    If a server would run the model on its own kernels, it is timed on those.
     """
 
     FEWEST_ROUNDS, MOST_ROUNDS = 2, 80
@@ -53,11 +69,29 @@ class Stopwatch:
     """Runs of each in a round, and how many of those only bring its buffers back into the cache."""
 
     def __init__(self, model: Model):
+        self._timed, (_, self._on_kernels) = model, on_a_server([model], seconds=0.1)
         self._model = open_session(model.bytes), model.sample_feed()
         self._nothing = _nothing()
-        self.model_seconds = 0.0
+        self.model_seconds = self._on_kernels[0]["seconds"] if self._on_kernels else 0.0
         """As of the last measurement."""
-        self.ratios([], seconds=0.1)
+        if not self._on_kernels:
+            self.ratios([], seconds=0.1)
+
+    def of_sizes(
+        self, parity: bytes, code: dict, sizes: list[tuple[dict, Run]], seconds: float
+    ) -> list[float]:
+        """The `ratios` of a parity model's runs, each with its `members`, `tile` and `window`."""
+        if not (self._on_kernels and sizes):
+            return self.ratios([run for _, run in sizes], seconds)
+        specs = [spec | {"time": 1, "work": 1, "agreement": 1} for spec, _ in sizes]
+        # A manifest has a size for each number of members.
+        missing = set(range(1, code["k"] + 1)) - {spec["members"] for spec in specs}
+        specs += [specs[-1] | {"members": members} for members in missing]
+        _, times = on_a_server([self._timed], seconds, parity, **code, sizes=specs)
+        # A model that is about as quick on both may be left to the runtime this time.
+        if not times:
+            return self.ratios([run for _, run in sizes], seconds)
+        return times[0]["sizes"][: len(sizes)]
 
     def ratios(self, runs: Sequence[Run], seconds: float) -> list[float]:
         """Each one's time over the model's, measured for about `seconds`."""
@@ -68,6 +102,8 @@ class Stopwatch:
         # A server does not pay for Python, which is a fifth of a tiny model's time.
         overhead = np.median(others[:, 0])
         model, others = (np.maximum(times - overhead, 1e-6) for times in (model, others))
+        if self._on_kernels:
+            model *= self.model_seconds / np.median(model)
         self.model_seconds = float(np.median(model))
         return np.percentile(others / model, 25, axis=0)[1:].tolist()
 

@@ -64,6 +64,12 @@ def read_photos(
         rest = rest[end:]
 
 
+def time_bundles(folders: Sequence[Path], seconds: float) -> tuple[list[str | None], list[Fields]]:
+    """Why a server's own kernels would not run each one's model. If they run any, also each one's
+    `seconds` on a server, and the time of each of its `sizes` over that."""
+    return tuple(json.loads(_run("time-bundles", str(round(1000 * seconds)), *folders)))
+
+
 def _words(flags: Fields) -> Iterator[str]:
     for name, value in flags.items():
         flag, separator = f"--{name.replace('_', '-')}", "x" if name == "size" else ","

@@ -117,3 +117,7 @@ def attributes(node: onnx.NodeProto) -> dict:
 def set_attributes(node: onnx.NodeProto, values: dict) -> None:
     del node.attribute[:]
     node.attribute.extend(helper.make_attribute(*item) for item in values.items())
+
+
+def opset(model: onnx.ModelProto) -> int:
+    return next(x.version for x in model.opset_import if x.domain in ("", "ai.onnx"))

@@ -132,8 +132,10 @@ def measure(job: Job, candidate: Candidate, stopwatch: Stopwatch) -> Measured:
     discounts = job.code.discounts if commonest <= MOST_COMMON_TO_DISCOUNT else (0,)
 
     def rebuild(sizes: list[Size]) -> list[Rebuilt]:
-        feeds = (size.encode(held_out.pixels[None, : size.members]) for size in sizes)
-        times = stopwatch.ratios([(session, feed) for feed in feeds], seconds=0.5 * len(sizes))
+        specs = ({"members": size.members} | size.geometry for size in sizes)
+        runs = ((session, size.encode(held_out.pixels[None, : size.members])) for size in sizes)
+        code, timed = job.code.spec() | candidate.spec, list(zip(specs, runs, strict=True))
+        times = stopwatch.of_sizes(candidate.onnx, code, timed, seconds=0.5 * len(sizes))
         return [
             _rebuild(job, session, size, time, held_out.random_groups(size.members), discounts)
             for size, time in zip(sizes, times, strict=True)

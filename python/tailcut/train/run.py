@@ -38,7 +38,7 @@ MORE_HELD_OUT = 2.5
 MOST_ADDED = 1e30
 """Under a code that adds scores up, frontends take a larger one for a failure."""
 
-SERVE = ("original", "int8")
+SERVE = ("original", "int8", "static-int8")
 WEIGHTS = ("best", "own", "new", "none")
 
 WHICH_FORM = "pass `--form logits` for one class a photo, or `--form tag-logits` for any tags"
@@ -139,12 +139,12 @@ def train(
         for flag in filter(for_parity.get, for_parity):
             say(f"warning: `{flag}` does nothing, since there will be no parity model")
         served = None
-        if serve == "int8":
+        if serve != "original":
             model = model.with_embedding_as_scores()
             images = Images(Path(data), model.image_shape, model.input)
             kept, rest = split(images)
             held_out = Sample(model, images, kept, threads, seconds=3 * minutes)
-            served = in_int8(model, images, held_out, rest, threads, seed, minutes)
+            served = in_int8(model, images, held_out, rest, threads, seed, minutes, serve == "int8")
         doubts = served.doubts() if served else []
         return _without_parity(out, model, name, version, None, served, doubts)
     _check_fit(model, k)
@@ -203,8 +203,8 @@ def train(
     if not is_scale_known and (doubt := normalisation.check(job)):
         doubts.append(doubt)
     served = None
-    if serve == "int8":
-        served = in_int8(model, images, held_out, training, threads, seed, minutes)
+    if serve != "original":
+        served = in_int8(model, images, held_out, training, threads, seed, minutes, serve == "int8")
         doubts += served.doubts()
     if weights == "none":
         return _without_parity(out, model, name, version, labels, served, doubts)

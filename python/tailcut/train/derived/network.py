@@ -11,7 +11,7 @@ import onnxruntime as ort
 from onnx import TensorProto, version_converter
 
 from ..cost import trace
-from ..graphs import OPSET, Graph, attributes
+from ..graphs import OPSET, Graph, attributes, opset
 from ..model import Model, open_session
 
 NORMALISED = "tailcut/normalised"
@@ -34,7 +34,7 @@ def finish(graph: Graph, logits: str = "logits") -> onnx.ModelProto:
 
 def from_model(model: Model) -> onnx.ModelProto:
     proto = onnx.load_from_string(model.bytes)
-    if _opset(proto) < OPSET:
+    if opset(proto) < OPSET:
         proto = version_converter.convert_version(proto, OPSET)
     graph = Graph(proto)
     for name in ("pixels", "logits", "parity"):
@@ -53,11 +53,7 @@ def from_model(model: Model) -> onnx.ModelProto:
     if model.layout == "HWC":
         tensor = graph.add("Transpose", tensor, perm=[0, 2, 3, 1])
     graph.replace(image, tensor)
-    return _simplified(finish(graph, _logits(graph, model, scores)))
-
-
-def _opset(model: onnx.ModelProto) -> int:
-    return next(opset.version for opset in model.opset_import if opset.domain in ("", "ai.onnx"))
+    return finish(Graph(simplified(finish(graph, _logits(graph, model, scores)))))
 
 
 def _logits(graph: Graph, model: Model, scores: str) -> str:
@@ -78,7 +74,7 @@ def _logits(graph: Graph, model: Model, scores: str) -> str:
     return graph.add("Sub", log(scores), log(graph.add("Sub", np.float32(1), scores)))
 
 
-def _simplified(network: onnx.ModelProto) -> onnx.ModelProto:
+def simplified(network: onnx.ModelProto) -> onnx.ModelProto:
     """With constants, padding and batch norm folded in. Only standard operators result."""
     with tempfile.TemporaryDirectory() as folder:
         options = ort.SessionOptions()
@@ -86,7 +82,7 @@ def _simplified(network: onnx.ModelProto) -> onnx.ModelProto:
         options.graph_optimization_level = ort.GraphOptimizationLevel.ORT_ENABLE_BASIC
         options.optimized_model_filepath = str(Path(folder, "network.onnx"))
         ort.InferenceSession(network.SerializeToString(), options, ["CPUExecutionProvider"])
-        return finish(Graph(onnx.load(options.optimized_model_filepath)))
+        return onnx.load(options.optimized_model_filepath)
 
 
 def first_stride(network: onnx.ModelProto) -> int:

@@ -58,7 +58,7 @@ def round_again(
         least = np.abs(bias).reshape(layer.matrix.shape[:2]) / (step * LARGEST_BIAS) + 1e-12
         # Only a layer with a bias can make up for the error at the mean.
         varying = x if layer.node.op_type == "MatMul" else x - mean
-        whole, scales = _rounded(layer.matrix, _covariance(varying, step), least, top)
+        whole, scales = rounded(layer.matrix, covariance(varying, step), least, top)
         error = true_mean @ layer.matrix.mT - mean @ (whole * scales[..., None]).mT
         return np.int8(whole), scales.ravel(), bias.ravel() + error.ravel()
 
@@ -75,7 +75,7 @@ def round_again(
             node.input[2:] = [dequantised(np.int32(bias), scales * step)]
 
 
-def _covariance(x: np.ndarray, step: float) -> np.ndarray:
+def covariance(x: np.ndarray, step: float) -> np.ndarray:
     """Of centred patches. The fewer they are for their length, the less it is trusted."""
     _, count, length = x.shape
     covariance = np.float64(x.mT @ x / count)
@@ -83,7 +83,7 @@ def _covariance(x: np.ndarray, step: float) -> np.ndarray:
     return covariance + doubt[:, None, None] * np.eye(length)
 
 
-def _rounded(
+def rounded(
     matrix: np.ndarray, covariance: np.ndarray, least: np.ndarray, top: int
 ) -> tuple[np.ndarray, np.ndarray]:
     """Whole numbers in the shape of `matrix`, and each row's scale, of at least `least`."""

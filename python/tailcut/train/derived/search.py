@@ -56,10 +56,16 @@ class Search:
 
     def time_tiles(self, stopwatch: Stopwatch) -> None:
         job, k = self.job, self.job.code.k
-        session = open_session(job.code.parity_model(self.network, (job.model.channels, "h", "w")))
+        parity = job.code.parity_model(self.network, (job.model.channels, "h", "w"))
+        session = open_session(parity)
 
         def query(members: int, tile: Sides) -> tuple:
             return session, {"parity": np.zeros((1, members, job.model.channels, *tile), np.uint8)}
+
+        def ratios(members: int, tiles: list[Sides], seconds: float) -> list[float]:
+            specs = ({"members": members} | View(x, (0, 0), x).spec() for x in tiles)
+            sizes = [(spec, query(members, spec["tile"])) for spec in specs]
+            return stopwatch.of_sizes(parity, job.code.spec(), sizes, seconds)
 
         def is_taken(tile: Sides) -> bool:
             try:
@@ -70,11 +76,11 @@ class Search:
         tiles = list(filter(is_taken, self.views.tiles()))
         if not tiles:
             raise Cannot("it does not run")
-        alone = stopwatch.ratios([query(1, tile) for tile in tiles], seconds=1.5)
+        alone = ratios(1, tiles, seconds=1.5)
         self.times = {tile: (time, time) for tile, time in zip(tiles, alone, strict=True)}
 
         def time_groups(tiles: list[Sides], seconds: float) -> None:
-            times = stopwatch.ratios([query(k, tile) for tile in tiles], seconds * bool(tiles))
+            times = ratios(k, tiles, seconds * bool(tiles))
             for tile, time in zip(tiles, times, strict=True):
                 self.times[tile] = self.times[tile][0], time / k
 

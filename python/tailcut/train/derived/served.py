@@ -8,9 +8,10 @@ from dataclasses import dataclass
 import numpy as np
 import onnx
 
+from .. import transformer
 from ..bundle import sha256
 from ..console import say
-from ..cost import Stopwatch
+from ..cost import Stopwatch, on_a_server
 from ..errors import Unusable
 from ..graphs import Graph
 from ..held_out import MOST_BYTES, Sample
@@ -37,6 +38,7 @@ class Served:
     time: float
     original: str
     """Its SHA-256."""
+    notes: list[str]
 
     def spec(self) -> dict:
         """The manifest's `measured.original`."""
@@ -44,7 +46,7 @@ class Served:
 
     def doubts(self) -> list[str]:
         slow = "warning: int8 saves little time on this processor\nhint: leave out `--serve`"
-        return self.fidelity.doubts() + [slow] * (self.time >= WORTHWHILE)
+        return self.notes + self.fidelity.doubts() + [slow] * (self.time >= WORTHWHILE)
 
     def __str__(self) -> str:
         return (
@@ -61,6 +63,7 @@ def in_int8(
     threads: int,
     seed: int,
     minutes: float,
+    may_need_kernels: bool = True,
 ) -> Served:
     """Some of the `others` images set its ranges, `held_out` chooses what to quantise, and it is
     measured on the remaining ones, which cannot flatter it."""
@@ -85,18 +88,45 @@ def in_int8(
     photos, _ = images.read(for_ranges)
     if not is_embedding:
         photos = quantising.with_rare_classes(photos, held_out, model.form)
-    stopwatch = Stopwatch(model)
-    times = {
-        other: stopwatch.ratios([(other.session, other.sample_feed())], seconds=2)[0]
-        for other in _candidates(model, photos, each)
-    }
-    best = max(times, key=lambda x: (times[x] < WORTHWHILE, compare(x, held_out).mean))
+    encoder, notes = _encoder(model, photos) if may_need_kernels else (None, [])
+    times = encoder or _times(model, _candidates(model, photos, each))
+    [best, *rivals] = times
+    if rivals:
+        best = max(times, key=lambda x: (times[x] < WORTHWHILE, compare(x, held_out).mean))
 
     unseen = unseen[: min(MOST_COMPARED, MOST_BYTES // math.prod(model.image_shape))]
     sample = Sample(model, images, unseen, threads, seconds=6 * minutes)
     if held_out.truth is None:
         sample.truth = None
-    return Served(best, compare(best, sample), times[best], sha256(model.bytes))
+    return Served(best, compare(best, sample), times[best], sha256(model.bytes), notes)
+
+
+def _encoder(model: Model, photos: np.ndarray) -> tuple[dict[Model, float] | None, list[str]]:
+    """A transformer in its own form, with its time. If it cannot have that, a note says why."""
+    proto = onnx.load_from_string(model.bytes)
+    if not transformer.is_one(proto):
+        return None, []
+    try:
+        proto = transformer.in_int8(proto, model.tensor(photos[-transformer.PHOTOS :]))
+        encoder = model.replaced_by(proto.SerializeToString())
+        [_, why_not], times = on_a_server([model, encoder], seconds=2)
+        if why_not:
+            raise Cannot(f"tailcut's kernels do not run it here, since {why_not}")
+        return {encoder: times[1]["seconds"] / times[0]["seconds"]}, []
+    except Exception as error:  # ONNX's tools raise every type.
+        return None, [
+            "note: it has static int8, which is slower and less accurate than tailcut's form for "
+            f"transformers. That could not be used: {Cannot(error)}"
+        ]
+
+
+def _times(model: Model, others: list[Model]) -> dict[Model, float]:
+    """Over the model's, as a server runs each."""
+    if times := on_a_server([model, *others], seconds=2 * len(others))[1]:
+        original, *seconds = (x["seconds"] for x in times)
+        return {other: x / original for other, x in zip(others, seconds, strict=True)}
+    stopwatch = Stopwatch(model)
+    return {x: stopwatch.ratios([(x.session, x.sample_feed())], seconds=2)[0] for x in others}
 
 
 def _candidates(model: Model, photos: np.ndarray, each: Callable) -> list[Model]:

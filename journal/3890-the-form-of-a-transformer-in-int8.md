@@ -1,0 +1,1 @@
+# 3890. The form of a transformer in int8
