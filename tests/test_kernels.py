@@ -243,8 +243,7 @@ def run_directly(path, images) -> np.ndarray:
 def test_the_kernels_give_the_runtimes_bits(nodes, build, size):
     path, server, fleet, images = serve(nodes, build, size)
     flags = Path("/proc/cpuinfo").read_text()
-    has_int8_kernels = "vnni" in flags and "amx_tile" not in flags
-    is_left_to_the_runtime = build in IN_INT8 and not has_int8_kernels
+    is_left_to_the_runtime = build in IN_INT8 and "amx_tile" in flags
     assert (ON_KERNELS in server.log.read_text()) != is_left_to_the_runtime
     with Triton(fleet, "http") as client:
         scores = client.infer(images, model="net").scores
@@ -252,39 +251,35 @@ def test_the_kernels_give_the_runtimes_bits(nodes, build, size):
     assert len(np.unique(scores, axis=0)) == len(images)
 
 
-@pytest.mark.parametrize(
-    ("build", "largest_weight"),
-    [*((it, 64) for it in IN_INT8), (mobile_in_int8, 127)],
-)
-def test_on_avx2_the_kernels_take_only_weights_that_cannot_saturate(nodes, build, largest_weight):
-    """A server with two threads leaves everything to the runtime."""
-    net, scores = Network(45, 70), []
+def served_on(nodes, monkeypatch, processor, images, choice) -> np.ndarray:
+    monkeypatch.setitem(nodes.environment, "TAILCUT_KERNELS", choice)
+    (server := server_on(nodes, processor)).ready()
+    assert (ON_KERNELS in server.log.read_text()) == (choice == "always")
+    with Triton(nodes.frontend(), "http") as client:
+        scores = client.infer(images, model="net").scores
+    server.process.terminate()
+    server.process.wait()
+    return scores
+
+
+@pytest.mark.parametrize("largest_weight", [64, 127])
+@pytest.mark.parametrize("build", IN_INT8)
+def test_on_avx2_the_kernels_give_the_bits_of_exact_sums(nodes, monkeypatch, build, largest_weight):
+    net = Network(45, 70)
     path = net.save(nodes.folder / "net.onnx", build(net, largest_weight=largest_weight))
     nodes.run("deploy", path, "--no-known-answers")
     images = np.float32(net.random.choice([-2, 2], [5, *net.shape]))
-    for threads in (1, 2):
-        (server := server_on(nodes, processors.AVX2, f"--inference-threads={threads}")).ready()
-        assert (ON_KERNELS in server.log.read_text()) == ((threads, largest_weight) == (1, 64))
-        with Triton(nodes.frontend(), "http") as client:
-            scores.append(client.infer(images, model="net").scores)
-        server.process.terminate()
-        server.process.wait()
-    assert np.array_equal(*scores)
+    on_avx2 = partial(served_on, nodes, monkeypatch, processors.AVX2, images)
+    assert np.array_equal(on_avx2("always"), on_avx2("never"))
 
 
-def test_sums_that_saturate_on_avx2_for_no_probe_give_the_runtimes_bits(nodes):
-    """A server with two threads leaves everything to the runtime."""
-    net, scores = Network(33, 31), []
+def test_sums_that_saturate_on_avx2_for_no_probe_give_the_runtimes_bits(nodes, monkeypatch):
+    net = Network(33, 31)
     path = net.save(nodes.folder / "net.onnx", residual_in_int8(net, channels=3))
     nodes.run("deploy", path, "--mean=128", "--std=1000", "--no-known-answers")
     images = np.float32(net.random.choice([-2, 2], [5, *net.shape]))
-    for threads in (1, 2):
-        (server := server_on(nodes, processors.AVX2, f"--inference-threads={threads}")).ready()
-        with Triton(nodes.frontend(), "http") as client:
-            scores.append(client.infer(images, model="net").scores)
-        server.process.terminate()
-        server.process.wait()
-    assert np.array_equal(*scores)
+    on_avx2 = partial(served_on, nodes, monkeypatch, processors.AVX2, images)
+    assert np.array_equal(on_avx2("always"), on_avx2("never"))
 
 
 def test_a_network_that_has_no_kernels_is_served_by_the_runtime(nodes):
@@ -321,8 +316,9 @@ def test_no_answer_leaves_with_a_flipped_bit(nodes, build, layer):
     assert ON_KERNELS in server.log.read_text()
     filters = [it for it in onnx.load(path).graph.initializer if len(it.dims) == 4]
     weights = numpy_helper.to_array(filters[layer])
-    # In int8, the kernels keep four taps or channels of each output together.
-    word = weights[-1, -1, 0, 0] if build is mobile else weights.reshape(len(weights), -1)[:4, :4]
+    # In int8, the kernels keep four channels of each output together, or four taps of a column.
+    together = weights.swapaxes(2, 3).reshape(len(weights), -1)[:4, :4]
+    word = weights[-1, -1, 0, 0] if build is mobile else together
     assert flip(server.process.pid, word.tobytes(), bit=0)
 
     def is_answered() -> bool:

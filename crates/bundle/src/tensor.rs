@@ -20,6 +20,8 @@ use crate::manifest::{Channels, Datatype, InputSpec, Layout};
 /// In one channel of a palette.
 const LEVELS: usize = 256;
 
+type Palette<'a> = Cow<'a, [[u8; 4]]>;
+
 /// An image's dimensions, whatever its layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Size {
@@ -131,16 +133,23 @@ impl InputSpec {
         let (Datatype::Fp32, Some((pixels, palette))) = (self.datatype, self.split(row)) else {
             return Cow::Borrowed(row);
         };
-        let palette = match palette {
-            [] => Cow::Owned(self.usual_palette()),
-            own => Cow::Borrowed(own.as_chunks().0),
-        };
+        let palette = self.palette(palette);
         let palette = palette.as_chunks::<LEVELS>().0;
         let tensor = self.convert(pixels, |channel| {
             let colours = &palette[channel];
             move |pixel: u8| colours[usize::from(pixel)]
         });
         Cow::Owned(tensor.into_flattened())
+    }
+
+    /// A row's planes of pixels and the float for each of a channel's levels, if it has that form.
+    pub fn planes<'a>(&self, row: &'a [u8]) -> Option<(&'a [u8], Palette<'a>)> {
+        let (pixels, palette) = self.split(row).filter(|_| self.layout == Layout::Chw)?;
+        Some((pixels, self.palette(palette)))
+    }
+
+    fn palette<'a>(&self, own: &'a [u8]) -> Palette<'a> {
+        if own.is_empty() { self.usual_palette().into() } else { own.as_chunks().0.into() }
     }
 
     /// A row as CHW pixels of 0-255, which is what encoders work on.

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use crate::network::Run;
 use crate::product::{Arithmetic, Matrix, Rows};
+use crate::run::{Pieces, Run};
 use crate::simd::Vector;
 use crate::tensor::{Tensor, Window};
 
@@ -135,11 +135,17 @@ pub struct Convolution {
     pub output: Tensor,
 }
 
+impl Pieces for Convolution {
+    unsafe fn run<V: Vector>(&self, _: usize, run: &mut Run) {
+        unsafe { self.bands_in_turn::<V>(run) };
+    }
+}
+
 impl Convolution {
-    pub unsafe fn run<V: Vector>(&self, run: &mut Run) -> Option<()> {
+    unsafe fn bands_in_turn<V: Vector>(&self, run: &mut Run) -> Option<()> {
         let Self { input, stride, addend, limits, output, .. } = *self;
         let floats = Floats { output: run.at(output), addend: addend.map(|it| run.at(it)), limits };
-        for band in output.bands(BAND) {
+        for band in output.bands(BAND).iter() {
             run.begin_band(band.end == output.height)?;
             run.choose_pixels(band, output.width, |y, x| {
                 (input.place(y * stride, x * stride), output.place(y, x))

@@ -9,21 +9,25 @@
 
 mod convolution;
 pub mod crew;
+mod input;
 mod layers;
 mod network;
 mod planner;
 mod product;
 mod quantised;
+mod run;
 mod separable;
 mod simd;
+mod stem;
 mod tensor;
 mod transformer;
 mod weights;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
+pub use input::Images;
 pub use network::{Network, WorkingSpace};
-pub use planner::{Evaluate, Split};
+pub use planner::{Evaluate, Shape, Split};
 pub use simd::InstructionSet;
 pub use transformer::{Encoder, EncoderSpace};
 

@@ -1,110 +1,116 @@
 //! A network that is ready to run, and one run of it.
 
-use std::hash::{BuildHasher, BuildHasherDefault};
+use std::hash::BuildHasher;
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering::Relaxed};
 
 use memmap2::MmapMut;
 use tailcut_bundle::InputTensor;
-use twox_hash::XxHash3_64;
 
 use crate::Failure;
 use crate::convolution::Convolution;
-use crate::layers::{Average, HardSwish, Input, MaxPool, Output, Pad};
-use crate::product::{Arithmetic, Matrix, Nonzeros, Pixels};
-use crate::quantised::{Dense, Depthwise, Excite, Lookup, Quantise, Squeeze};
+use crate::crew::{self, Crew, MOST_THREADS};
+use crate::input::{Images, Input, Unpack};
+use crate::layers::{Average, HardSwish, MaxPool, Output, Pad};
+use crate::quantised::{Combine, Dense, Depthwise, Excite, Lookup, Quantise, Squeeze, Winograd};
+use crate::run::{Lists, Pieces, Run};
 use crate::separable::Separable;
-use crate::simd::{InstructionSet, Vector};
-use crate::tensor::Tensor;
-use crate::weights::{self, Reader, Weights};
+use crate::simd::{InstructionSet, Vector, with_vector};
+use crate::stem::Stem;
+use crate::weights::{self, Weights};
 
 pub struct Network {
-    plan: Plan,
+    set: InstructionSet,
+    /// One for each shape that it takes, with its checksum.
+    plans: Vec<(Plan, u64)>,
     output_name: String,
-    checksum: u64,
     weights: Weights,
 }
 
-/// All of a network but its weights.
+/// All that it takes to run images of one shape, but the weights.
 #[derive(Hash)]
 pub(crate) struct Plan {
-    pub set: InstructionSet,
+    /// How many it runs, one after another.
+    pub images: usize,
     pub input: Input,
-    pub layers: Vec<Layer>,
+    /// With the weights of each.
+    pub layers: Vec<(Layer, Range<usize>)>,
     pub output: Output,
-    /// The size of the working space.
+    /// The size of the tensors' space, and of each thread's own.
     pub words: usize,
+    pub scratch: usize,
 }
 
-#[derive(Hash)]
-pub(crate) enum Layer {
-    Pad(Pad),
-    Convolution(Convolution),
-    Separable(Box<Separable>),
-    Quantise(Quantise),
-    Dense(Dense),
-    Lookup(Lookup),
-    Squeeze(Squeeze),
-    Excite(Excite),
-    HardSwish(HardSwish),
-    Depthwise(Depthwise),
-    MaxPool(MaxPool),
-    Average(Average),
+macro_rules! layers {
+    ($($layer:ident)*) => {
+        #[derive(Hash)]
+        pub(crate) enum Layer {
+            $($layer(Box<$layer>),)*
+        }
+
+        $(impl From<$layer> for Layer {
+            fn from(layer: $layer) -> Self {
+                Self::$layer(layer.into())
+            }
+        })*
+
+        impl Pieces for Layer {
+            fn count(&self) -> usize {
+                match self {
+                    $(Self::$layer(it) => it.count(),)*
+                }
+            }
+
+            unsafe fn run<V: Vector>(&self, piece: usize, run: &mut Run) {
+                match self {
+                    $(Self::$layer(it) => unsafe { it.run::<V>(piece, run) },)*
+                }
+            }
+        }
+    };
 }
 
-/// What one thread needs to run a network. It takes memory only as it is used.
+layers! {
+    Unpack Stem Pad Convolution Separable HardSwish MaxPool Average Quantise
+    Dense Winograd Depthwise Lookup Combine Squeeze Excite Output
+}
+
+/// What one run at a time needs. It takes memory only as it is used.
 pub struct WorkingSpace {
+    /// The output, the tensors, and each thread's scratch words.
     memory: MmapMut,
-    pub(crate) places: Vec<(u32, u32)>,
-    nonzeros: Nonzeros,
+    lists: Box<[Mutex<Lists>; MOST_THREADS]>,
 }
 
 impl Plan {
     fn checksum(&self) -> u64 {
-        BuildHasherDefault::<XxHash3_64>::new().hash_one(self)
+        foldhash::quality::FixedState::default().hash_one(self)
     }
 
-    unsafe fn run<V: Vector>(&self, input: &[f32], run: &mut Run) -> Option<()> {
-        macro_rules! entered {
-            ($kernel:expr) => {
-                V::enter(
-                    #[inline(always)]
-                    || $kernel,
-                )
-            };
-        }
-        unsafe {
-            self.input.run::<V>(input, run);
-            for layer in &self.layers {
-                match layer {
-                    Layer::Pad(it) => it.run(run),
-                    Layer::Convolution(it) => it.run::<V>(run)?,
-                    Layer::Separable(it) => it.run::<V>(run)?,
-                    Layer::Dense(it) => it.run::<V>(run)?,
-                    Layer::Depthwise(it) => it.run::<V>(run)?,
-                    Layer::Lookup(it) => it.run(run),
-                    Layer::HardSwish(it) => entered!(it.run(run)),
-                    Layer::Quantise(it) => entered!(it.run::<V>(run)),
-                    Layer::Squeeze(it) => entered!(it.run::<V>(run)),
-                    Layer::Excite(it) => entered!(it.run::<V>(run)),
-                    Layer::MaxPool(it) => entered!(it.run::<V>(run)),
-                    Layer::Average(it) => entered!(it.run::<V>(run)),
-                }
-            }
-        }
-        Some(())
+    /// Where the tensors begin, and the scratch words of that slot.
+    fn places(&self, slot: usize) -> (usize, usize) {
+        let tensors = (self.images * self.output.bytes()).next_multiple_of(64) / 4;
+        (tensors, tensors + self.words + slot * self.scratch)
     }
 }
 
 impl Network {
-    pub(crate) fn new(plan: Plan, output_name: String, weights: &[f32]) -> io::Result<Self> {
-        Ok(Self { checksum: plan.checksum(), plan, output_name, weights: Weights::new(weights)? })
+    pub(crate) fn new(
+        set: InstructionSet,
+        plans: Vec<Plan>,
+        output_name: String,
+        weights: Weights,
+    ) -> Self {
+        let checksums = Vec::from_iter(plans.iter().map(Plan::checksum));
+        Self { set, plans: plans.into_iter().zip(checksums).collect(), output_name, weights }
     }
 
     pub fn working_space(&self) -> io::Result<WorkingSpace> {
-        let memory = weights::allocate(self.plan.words)?;
-        Ok(WorkingSpace { memory, places: Vec::new(), nonzeros: Nonzeros::default() })
+        let words = |slots| self.plans.iter().map(|it| it.0.places(slots).1).max().unwrap_or(0);
+        let memory = weights::allocate_aligned(words(MOST_THREADS), words(1))?;
+        Ok(WorkingSpace { memory, lists: Default::default() })
     }
 
     /// Of the tensor that it gives.
@@ -113,98 +119,72 @@ impl Network {
     }
 
     pub fn bytes(&self) -> usize {
-        self.weights.bytes()
+        self.weights.bytes().len()
     }
 
-    /// Reads all of it, which a run does anyway.
+    /// Reads all of it.
     pub fn is_whole(&self) -> bool {
-        self.plan.checksum() == self.checksum && self.weights.reader().were_whole()
+        self.plans.iter().all(|(plan, checksum)| plan.checksum() == *checksum)
+            && self.weights.checks().were_whole()
     }
 
-    /// Runs one image. It gives an output only if all of the network was whole after its last use,
-    /// and stops within a band of one layer once `stop` is set.
+    /// Runs images of the shape with this number, among those that it was made for. It gives an output
+    /// only if all that it used was whole after its last use, and stops within a band of one layer once
+    /// `stop` is set.
     pub fn run<'a>(
         &'a self,
-        input: &[f32],
+        (shape, images): (usize, Images),
         space: &'a mut WorkingSpace,
+        crew: &dyn Crew,
         stop: &AtomicBool,
     ) -> Result<InputTensor<'a>, Failure> {
-        let Self { plan, output_name: name, checksum, weights } = self;
+        let (plan, checksum) = &self.plans[shape];
         let is_whole = || plan.checksum() == *checksum;
         if !is_whole() {
             return Err(Failure::Damaged);
         }
-        assert_eq!((input.len(), space.memory.len()), (plan.input.len(), 4 * plan.words));
-        let start = space.memory.as_mut_ptr().cast();
-        let mut run = Run { start, space, weights: weights.reader(), stop };
-        // SAFETY: it was planned for this processor, and each tensor lies within the working space.
-        let ended = unsafe {
-            match plan.set {
-                #[cfg(target_arch = "x86_64")]
-                InstructionSet::Avx2 => plan.run::<crate::x86::Avx2>(input, &mut run),
-                #[cfg(target_arch = "x86_64")]
-                InstructionSet::AvxVnni => plan.run::<crate::x86::AvxVnni>(input, &mut run),
-                #[cfg(target_arch = "x86_64")]
-                InstructionSet::Avx512 => plan.run::<crate::x86::Avx512>(input, &mut run),
-                #[cfg(not(target_arch = "x86_64"))]
-                _ => None::<()>,
+        assert!(4 * plan.places(MOST_THREADS).1 <= space.memory.len());
+        space.lists.iter_mut().for_each(|it| it.get_mut().unwrap().prepared = None);
+        let (palette, checks) = (plan.input.palette(images, plan.images), self.weights.checks());
+        let (memory, bytes) = (AtomicPtr::new(space.memory.as_mut_ptr()), plan.output.bytes());
+        let pieces = Vec::from_iter(plan.layers.iter().map(|it| it.0.count())).repeat(plan.images);
+        let has_gaps = AtomicBool::new(false);
+        crew::run(crew, stop, &pieces, |phase, piece, slot| {
+            let (image, layer) = (phase / plan.layers.len(), phase % plan.layers.len());
+            let is_last_image = image + 1 == plan.images;
+            if is_last_image && piece == 0 && layer > 0 {
+                checks.finish_up_to(plan.layers[layer - 1].1.clone());
             }
-        };
-        ended.ok_or(Failure::Stopped)?;
-        let ((datatype, shape), bytes) = (plan.output.kind(), plan.output.run(&mut run));
-        if !(run.weights.were_whole() && is_whole()) {
+            let (memory, (tensors, scratch)) = (memory.load(Relaxed), plan.places(slot));
+            let mut run = Run {
+                phase,
+                tensors: memory.wrapping_add(4 * tensors).cast(),
+                scratch: memory.wrapping_add(4 * scratch).cast(),
+                lists: &mut space.lists[slot].lock().unwrap(),
+                source: plan.input.source(images, image, &palette),
+                output: std::ptr::slice_from_raw_parts_mut(
+                    memory.wrapping_add(image * bytes),
+                    bytes,
+                ),
+                weights: checks.reader(is_last_image),
+                stop,
+                is_unfinished: false,
+            };
+            // SAFETY: it was planned for this processor, and each tensor lies within the working space.
+            with_vector!(self.set, |V| unsafe { plan.layers[layer].0.run::<V>(piece, &mut run) });
+            if run.is_unfinished {
+                has_gaps.store(true, Relaxed);
+            }
+        })?;
+        if has_gaps.into_inner() {
+            return Err(Failure::Stopped);
+        }
+        if !(checks.were_whole() && is_whole()) {
             return Err(Failure::Damaged);
         }
-        Ok(InputTensor { name, datatype, shape: shape.into(), data: space.memory[bytes].into() })
-    }
-}
-
-pub(crate) struct Run<'a> {
-    start: *mut f32,
-    pub space: &'a mut WorkingSpace,
-    pub weights: Reader<'a>,
-    stop: &'a AtomicBool,
-}
-
-impl Run<'_> {
-    pub fn at(&self, tensor: Tensor) -> *mut f32 {
-        self.start.wrapping_add(tensor.at)
-    }
-
-    pub fn all_words(&mut self) -> &mut [f32] {
-        // SAFETY: that is the working space, which no kernel uses while we are borrowed.
-        unsafe { std::slice::from_raw_parts_mut(self.start, self.space.memory.len() / 4) }
-    }
-
-    pub fn words(&mut self, tensor: Tensor) -> &mut [f32] {
-        &mut self.all_words()[tensor.at..][..tensor.size()]
-    }
-
-    /// `None` if the run is to stop.
-    pub fn begin_band(&mut self, is_last: bool) -> Option<()> {
-        self.weights.is_last_pass = is_last;
-        (!self.stop.load(Relaxed)).then_some(())
-    }
-
-    /// For the next products. `places` gives each one's input and output, by its row and column. In a row they
-    /// are evenly spaced.
-    pub fn choose_pixels(
-        &mut self,
-        rows: Range<usize>,
-        width: usize,
-        places: impl Fn(usize, usize) -> (usize, usize),
-    ) {
-        self.space.places.clear();
-        for y in rows {
-            let [(from, to), next] =
-                [0, 1].map(|x| places(y, x)).map(|it| (it.0 as u32, it.1 as u32));
-            let place = |x: u32| (from + x * (next.0 - from), to + x * (next.1 - to));
-            self.space.places.extend((0..width as u32).map(place));
-        }
-    }
-
-    pub unsafe fn multiply<V: Vector>(&mut self, by: &Matrix, input: Tensor, how: impl Arithmetic) {
-        let pixels = Pixels { input: self.at(input), places: &self.space.places };
-        unsafe { by.multiply::<V, _>(pixels, how, &mut self.weights, &mut self.space.nonzeros) }
+        // The output is aligned as the runtime's own tensors are, since the order of some of its sums depends on that.
+        let (data, (datatype, shape)) =
+            (space.memory[..plan.images * bytes].into(), plan.output.kind(plan.images));
+        Ok(InputTensor { name: &self.output_name, datatype, shape, data })
     }
 }

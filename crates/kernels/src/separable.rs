@@ -6,10 +6,10 @@
 use std::ops::Range;
 
 use crate::convolution::{BAND, Filter, Floats, Limits, convolve};
-use crate::network::Run;
 use crate::product::{Matrix, TILE};
+use crate::run::{Pieces, Run};
 use crate::simd::{Vector, specialise};
-use crate::tensor::{Tensor, Window, evenly};
+use crate::tensor::{Parts, Tensor, Window};
 
 /// A row of so many outputs has its sums in registers.
 const LONGEST_RUN: usize = 9;
@@ -50,13 +50,19 @@ struct Panel {
     weights: Range<usize>,
 }
 
+impl Pieces for Separable {
+    unsafe fn run<V: Vector>(&self, _: usize, run: &mut Run) {
+        unsafe { self.bands_in_turn::<V>(run) };
+    }
+}
+
 impl Separable {
     pub fn supports(window: Window) -> bool {
         matches!(window, Window { size: 3 | 5, stride: 1 | 2, .. })
     }
 
     fn bands(output: Tensor, window: Window) -> impl Iterator<Item = Range<usize>> {
-        output.bands((BAND + 4) / window.stride.pow(2))
+        output.bands((BAND + 4) / window.stride.pow(2)).iter()
     }
 
     /// The sizes of `ring` and `filtered`.
@@ -101,14 +107,14 @@ impl Separable {
         }))
     }
 
-    pub unsafe fn run<V: Vector>(&self, run: &mut Run) -> Option<()> {
+    unsafe fn bands_in_turn<V: Vector>(&self, run: &mut Run) -> Option<()> {
         let Self { expanded, window, filtered, addend, output, .. } = *self;
         let rings = if filtered.height < output.height { self.groups[0].panels.len() } else { 1 };
         let ring =
             |panel| Tensor { at: self.ring.at + panel % rings * self.ring.size(), ..self.ring };
         for (ring, y) in (0..rings).flat_map(|it| (0..self.ring.height).map(move |y| (ring(it), y)))
         {
-            let row = &mut run.words(ring)[ring.place(y, 0)..ring.place(y + 1, 0)];
+            let row = unsafe { &mut run.write(ring)[ring.place(y, 0)..ring.place(y + 1, 0)] };
             row[..ring.place(0, window.pads[1])].fill(0.0);
             row[ring.place(0, window.pads[1] + expanded.width)..].fill(0.0);
         }
@@ -145,7 +151,7 @@ impl Separable {
         if !panel.expansion.is_empty() {
             return unsafe { convolve::<V>(&panel.expansion, self.input, floats, run) };
         }
-        for &(from, to) in &run.space.places {
+        for &(from, to) in &run.lists.places {
             unsafe {
                 let from = run.at(self.input).add(from as usize + panel.channels.start);
                 from.copy_to_nonoverlapping(floats.output.add(to as usize), panel.channels.len());
@@ -164,7 +170,7 @@ impl Separable {
         let (Window { size, stride, pads }, step) = (self.window, self.filtered.step());
         let (weights, vectors) =
             (run.weights.read(panel.weights.clone()), panel.channels.len() / V::LANES);
-        let runs = evenly(self.output.width, LONGEST_RUN);
+        let runs = Parts::new(self.output.width, LONGEST_RUN).iter();
         for y in band.clone() {
             let mut rows = [(0, 0); 5];
             let reach = self.window.reach(0, y, self.expanded.height);

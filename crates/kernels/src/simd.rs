@@ -6,6 +6,8 @@
 /// Every method needs a processor with the instruction set, and is quick only within [`Self::enter`].
 pub trait Vector: Copy {
     const LANES: usize;
+    /// Whether it adds each pair of products of bytes in 16 bits, as plain AVX2 does.
+    const SATURATES: bool;
 
     unsafe fn enter<T>(kernel: impl FnOnce() -> T) -> T;
 
@@ -26,34 +28,81 @@ pub trait Vector: Copy {
     unsafe fn nonzero(self) -> u32;
 
     /// Adds to each integer the products of four unsigned bytes of `a` and four signed ones of `b`.
-    /// Those of `b` must be within [`InstructionSet::largest_weight`].
+    /// If it [saturates](Self::SATURATES), those of one sign in each half of a word of `b` may add
+    /// up to [`PAIR`] at most.
     unsafe fn add_byte_products(self, a: Self, b: Self) -> Self;
+    /// The same for two pairs of vectors, whose `b`s must be within that limit together.
+    unsafe fn add_two_byte_products(self, a: [Self; 2], b: [Self; 2]) -> Self;
+    /// The same as for one pair, with no limit.
+    unsafe fn add_any_byte_products(self, a: Self, b: Self) -> Self;
     /// Adds to each integer the products of two signed 16-bit halves of `a` and of `b`.
-    #[allow(dead_code, reason = "no convolution needs it")]
     unsafe fn add_half_products(self, a: Self, b: Self) -> Self;
     unsafe fn and(self, other: Self) -> Self;
     unsafe fn or(self, other: Self) -> Self;
     /// Each word by its own count. One of 32 or more gives zero.
     unsafe fn shift_left(self, bits: Self) -> Self;
     unsafe fn shift_right(self, bits: Self) -> Self;
+    unsafe fn shift_right_signed(self, bits: Self) -> Self;
+    /// All arithmetic on integers and halves wraps around.
     unsafe fn add_integers(self, other: Self) -> Self;
+    unsafe fn sub_integers(self, other: Self) -> Self;
+    unsafe fn mul_integers(self, other: Self) -> Self;
+    unsafe fn add_halves(self, other: Self) -> Self;
+    unsafe fn sub_halves(self, other: Self) -> Self;
     unsafe fn max_bytes(self, other: Self) -> Self;
     unsafe fn to_floats(self) -> Self;
     /// Ties go to the even one.
     unsafe fn to_integers(self) -> Self;
     /// One unsigned byte for each integer.
     unsafe fn load_bytes(from: *const u8) -> Self;
+    /// One byte for each half.
+    unsafe fn load_halves(from: *const u8) -> Self;
+    unsafe fn load_signed_halves(from: *const i8) -> Self;
     /// Each integer is clipped to an unsigned byte.
     unsafe fn store_bytes(self, to: *mut u8);
-    /// Clips the integers of four vectors to unsigned bytes. Each word gets one from each vector.
-    unsafe fn interleave_bytes(four: [Self; 4]) -> Self;
-    /// The same bytes, with all of the first vector's first.
-    unsafe fn concatenate_bytes(four: [Self; 4]) -> Self;
+    /// Adds `zero` to the integers of four vectors, and clips them to unsigned bytes. Those are in no
+    /// useful order until they are interleaved or concatenated.
+    unsafe fn narrow(four: [Self; 4], zero: u8) -> Self;
+    /// Each word gets one byte from each vector.
+    unsafe fn interleaved(self) -> Self;
+    /// All of the first vector's bytes come first.
+    unsafe fn concatenated(self) -> Self;
+    /// The word at each integer, which must be a byte's value.
+    unsafe fn look_up(self, table: &[u32; 256]) -> Self;
+    /// The byte at each byte.
+    unsafe fn look_up_bytes(self, table: &[u8; 256]) -> Self;
 
     #[inline(always)]
     unsafe fn splat_bits(word: u32) -> Self {
         unsafe { Self::splat(f32::from_bits(word)) }
     }
+
+    #[allow(dead_code, reason = "no convolution needs it")]
+    #[inline(always)]
+    unsafe fn concatenate_bytes(four: [Self; 4]) -> Self {
+        unsafe { Self::narrow(four, 0).concatenated() }
+    }
+}
+
+/// So much times a byte still fits 16 bits.
+pub const PAIR: i16 = 128;
+
+#[inline(always)]
+pub unsafe fn load<V: Vector, const N: usize>(from: *const f32) -> [V; N] {
+    unsafe {
+        let mut vectors = [V::splat(0.0); N];
+        for (n, vector) in vectors.iter_mut().enumerate() {
+            *vector = V::load(from.add(n * V::LANES));
+        }
+        vectors
+    }
+}
+
+/// Into the core's second cache. Any address will do.
+#[inline(always)]
+pub fn prefetch(_line: *const f32) {
+    #[cfg(target_arch = "x86_64")]
+    crate::x86::prefetch(_line);
 }
 
 macro_rules! has {
@@ -92,9 +141,8 @@ impl InstructionSet {
         all.into_iter().filter_map(|(is_there, set)| is_there.then_some(set))
     }
 
-    /// In size. Plain AVX2 adds each pair of products of bytes in 16 bits.
-    pub(crate) fn largest_weight(self) -> u8 {
-        if self == Self::Avx2 { 64 } else { 128 }
+    pub(crate) fn saturates(self) -> bool {
+        self == Self::Avx2
     }
 
     pub(crate) fn lanes(self) -> usize {
@@ -118,3 +166,55 @@ macro_rules! specialise {
     };
 }
 pub(crate) use specialise;
+
+/// Evaluates `$body` with `$vector` as the type of that instruction set.
+macro_rules! with_vector {
+    ($set:expr, |$vector:ident| $body:expr) => {
+        match $set {
+            #[cfg(target_arch = "x86_64")]
+            $crate::InstructionSet::Avx2 => {
+                type $vector = $crate::x86::Avx2;
+                $body
+            }
+            #[cfg(target_arch = "x86_64")]
+            $crate::InstructionSet::AvxVnni => {
+                type $vector = $crate::x86::AvxVnni;
+                $body
+            }
+            #[cfg(target_arch = "x86_64")]
+            $crate::InstructionSet::Avx512 => {
+                type $vector = $crate::x86::Avx512;
+                $body
+            }
+            #[cfg(not(target_arch = "x86_64"))]
+            _ => unreachable!("no instruction set is available"),
+        }
+    };
+}
+pub(crate) use with_vector;
+
+/// Evaluates `$kernel` in a function of its own, which is compiled for the instructions of `$vector`.
+macro_rules! entered {
+    ($vector:ty, $kernel:expr) => {
+        <$vector>::enter(
+            #[inline(always)]
+            move || $kernel,
+        )
+    };
+}
+pub(crate) use entered;
+
+/// A loop over `0..$count`, of at most nine turns. The compiler would not unroll a long one, and would
+/// then keep the arrays that it indexes in memory.
+macro_rules! unrolled {
+    (for $index:ident in $count:expr, $body:expr) => {
+        unrolled!($index, $count, $body, 0 1 2 3 4 5 6 7 8)
+    };
+    ($index:ident, $count:expr, $body:expr, $($turn:literal)*) => {{
+        $(let $index: usize = $turn;
+        if $index < $count {
+            $body
+        })*
+    }};
+}
+pub(crate) use unrolled;

@@ -30,17 +30,36 @@ impl Tensor {
     }
 
     /// Bands of rows, alike in size and of about so many pixels at most.
-    pub fn bands(&self, pixels: usize) -> impl Iterator<Item = Range<usize>> + use<> {
-        evenly(self.height, (pixels / self.width).max(1))
+    pub fn bands(&self, pixels: usize) -> Parts {
+        Parts::new(self.height, (pixels / self.width).max(1))
     }
 }
 
-/// Cuts `0..length` into the fewest parts of at most `longest`, with the longer ones first.
-pub fn evenly(length: usize, longest: usize) -> impl Iterator<Item = Range<usize>> + Clone {
-    let parts = length.div_ceil(longest);
-    let (each, longer) = (length / parts, length % parts);
-    let start = move |part: usize| part * each + part.min(longer);
-    (0..parts).map(move |part| start(part)..start(part + 1))
+/// `0..length`, cut into the fewest parts that are short enough, with the longer ones first.
+#[derive(Clone, Copy, Hash)]
+pub struct Parts {
+    pub count: usize,
+    each: usize,
+    longer: usize,
+}
+
+impl Parts {
+    #[inline(always)]
+    pub fn new(length: usize, longest: usize) -> Self {
+        let count = length.div_ceil(longest);
+        Self { count, each: length / count, longer: length % count }
+    }
+
+    #[inline(always)]
+    pub fn get(self, part: usize) -> Range<usize> {
+        let start = |part: usize| part * self.each + part.min(self.longer);
+        start(part)..start(part + 1)
+    }
+
+    #[inline(always)]
+    pub fn iter(self) -> impl Iterator<Item = Range<usize>> + Clone {
+        (0..self.count).map(move |part| self.get(part))
+    }
 }
 
 /// The square of input that gives one pixel of output.

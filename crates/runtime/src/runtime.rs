@@ -23,7 +23,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use ort::session::{RunOptions, Session};
-use tailcut_bundle::{Bundle, BundleError, Endless, MODEL_FILE, Output, PARITY_FILE};
+use tailcut_bundle::others::Tensor;
+use tailcut_bundle::{Bundle, BundleError, Endless, MODEL_FILE, Output, PARITY_FILE, floats};
 use tailcut_core::Role;
 
 pub use self::arithmetic::check_arithmetic;
@@ -51,8 +52,8 @@ pub struct Runtime {
     bundle: Arc<Bundle>,
     /// The model, and then the parity model if there is one.
     sessions: Vec<(Session, Seal)>,
-    /// If they run the model's convolutions, its session has only what follows those.
-    kernels: Option<Kernels>,
+    /// For each of those. If they run its first layers, its session has only what follows.
+    kernels: Vec<Option<Kernels>>,
     may_change_itself: bool,
     interrupter: Interrupter,
     pub alignment: Alignment,
@@ -86,42 +87,36 @@ impl Runtime {
         let environment = library::environment()?;
         let open =
             |read: Read| Ok((Device::ONE_CORE.open(environment, &read()?)?, Seal::default()));
-        Self::open_by(open, (bundle, Device::ONE_CORE), None)?
+        Self::open_by(open, (bundle, Device::ONE_CORE), Vec::new())?
             .warm(|it, role, input| it.run_within(LONGEST_WARM_UP, role, input))
     }
 
     /// It is ready once it is [warm](Self::warm). On the CPU it has a seal.
     pub fn open(bundle: &Bundle, device: Device) -> Result<Self> {
-        Self::open_sealed(bundle, device, None)
+        Self::open_sealed(bundle, device, Vec::new())
     }
 
-    /// The same, on our own kernels if they give the same bits sooner.
+    /// The same, with each of its models on our own kernels if they give the same bits sooner.
     pub fn open_for_serving(bundle: &Bundle, device: Device) -> Result<Self> {
-        let digest = bundle.digest();
-        Self::open_on_kernels(bundle, device)
-            .inspect(|_| tracing::info!(bundle = %digest, "it runs on tailcut's kernels"))
-            .or_else(|why| {
-                tracing::debug!(bundle = %digest, "not on tailcut's kernels: {why:#}");
-                Self::open(bundle, device)
-            })
+        Self::open_sealed(bundle, device, splits(bundle, device).map(Result::ok).collect())
     }
 
-    /// The error says why a server leaves the model to the runtime.
+    /// The error says why a server leaves the model itself to the runtime.
     pub fn open_on_kernels(bundle: &Bundle, device: Device) -> Result<Self> {
-        anyhow::ensure!(device.execution_provider == Provider::Cpu, "they run only on the CPU");
-        let split = Kernels::open(bundle, device.inference_threads.get())?;
-        Self::open_sealed(bundle, device, Some(split))
+        let mut splits = splits(bundle, device);
+        let model = splits.next().transpose()?;
+        Self::open_sealed(bundle, device, vec![model, splits.next().and_then(Result::ok)])
     }
 
-    fn open_sealed(bundle: &Bundle, device: Device, split: Option<Split>) -> Result<Self> {
+    fn open_sealed(bundle: &Bundle, device: Device, splits: Vec<Option<Split>>) -> Result<Self> {
         let environment = library::environment()?;
-        Self::open_by(|read: Read| device.open_sealed(environment, read), (bundle, device), split)
+        Self::open_by(|read: Read| device.open_sealed(environment, read), (bundle, device), splits)
     }
 
     fn open_by(
         open: impl Fn(Read) -> Result<(Session, Seal)>,
         (bundle, device): (&Bundle, Device),
-        split: Option<Split>,
+        splits: Vec<Option<Split>>,
     ) -> Result<Self> {
         let open_file = |(role, file)| {
             let (opened, path) = (open(&|| device.read(bundle, role)), bundle.dir().join(file));
@@ -132,13 +127,17 @@ impl Runtime {
             if bundle.graph(role).is_random && seal.has_operators() {
                 seal.mask_operators(&generators::masks(&open, &bundle.graph(role).seeds)?);
             }
-            Ok((session, seal))
+            anyhow::Ok((session, seal))
         };
         let may_change = |role| bundle.graph(role).is_random || bundle.graph(role).is_opaque;
-        let (kernels, head) = split.unzip();
-        let others = bundle.roles().zip(FILES).skip(head.iter().count()).map(open_file);
+        let (mut splits, mut kernels, mut sessions) = (splits.into_iter(), Vec::new(), Vec::new());
+        for file in bundle.roles().zip(FILES) {
+            let (ours, head) = splits.next().flatten().unzip();
+            sessions.push(head.map_or_else(|| open_file(file), Ok)?);
+            kernels.push(ours);
+        }
         Ok(Self {
-            sessions: head.map(Ok).into_iter().chain(others).collect::<Result<_>>()?,
+            sessions,
             kernels,
             bundle: bundle.clone().into(),
             may_change_itself: bundle.roles().any(may_change),
@@ -176,10 +175,9 @@ impl Runtime {
     /// Reads the model's weights and operators, and returns the size of each block that is not as it was
     /// loaded. Those blocks are sealed no more.
     pub fn take_changes(&mut self, role: Role) -> Vec<usize> {
-        let mut changes = self.sessions[usize::from(role.is_parity())].1.take_changes();
-        changes.extend(
-            self.kernels.as_mut().filter(|_| role == Role::Model).and_then(Kernels::change),
-        );
+        let file = usize::from(role.is_parity());
+        let mut changes = self.sessions[file].1.take_changes();
+        changes.extend(self.kernels[file].as_mut().and_then(Kernels::change));
         changes
     }
 
@@ -190,13 +188,18 @@ impl Runtime {
         self.sessions.iter_mut().for_each(|(_, seal)| seal.fill_masked(&mut states));
     }
 
+    /// Whether a job runs any of ONNX Runtime's code.
+    pub fn enters_the_runtime(&self, role: Role) -> bool {
+        !self.kernels[usize::from(role.is_parity())].as_ref().is_some_and(|it| it.give_all)
+    }
+
     pub fn sealed_bytes(&self, role: Role) -> usize {
         self.sessions[usize::from(role.is_parity())].1.bytes()
     }
 
     /// Gives the kernel what loading and running have left free.
     pub fn return_freed_memory(&mut self) {
-        self.kernels.iter_mut().for_each(Kernels::forget_runs);
+        self.kernels.iter_mut().flatten().for_each(Kernels::forget_runs);
         seal::free_working_space();
         library::return_freed_memory();
     }
@@ -230,7 +233,7 @@ impl Runtime {
 
     /// Runs one query, or one parity query. Rows never share a run, so none can affect another.
     pub fn run(&mut self, role: Role, input: &[u8]) -> Result<Output> {
-        let kernels = self.kernels.as_mut().filter(|_| role == Role::Model);
+        let kernels = self.kernels[usize::from(role.is_parity())].as_mut();
         let session = &mut self.sessions[usize::from(role.is_parity())].0;
         run_session(
             &self.bundle,
@@ -243,6 +246,17 @@ impl Runtime {
     }
 }
 
+/// Of the model, and then of the parity model if there is one.
+fn splits(bundle: &Bundle, device: Device) -> impl Iterator<Item = Result<Split>> {
+    bundle.roles().zip(["it", "its parity model"]).map(move |(role, model)| {
+        anyhow::ensure!(device.execution_provider == Provider::Cpu, "they run only on the CPU");
+        let digest = bundle.digest();
+        Kernels::open(bundle, role, device.inference_threads.get())
+            .inspect(|_| tracing::info!(bundle = %digest, "{model} runs on tailcut's kernels"))
+            .inspect_err(|why| tracing::debug!(bundle = %digest, "{model} is not on tailcut's kernels: {why:#}"))
+    })
+}
+
 fn run_session(
     bundle: &Bundle,
     (role, input): (Role, &[u8]),
@@ -251,13 +265,25 @@ fn run_session(
     session: &mut Session,
     (options, stop): &(RunOptions, AtomicBool),
 ) -> Result<Output> {
-    let tensors = bundle.tensors(role, input)?;
+    let is_read = |name: &str| session.inputs().iter().any(|it| it.name() == name);
+    // The kernels read a photo's pixels, so its floats are made only for a head that reads those.
+    let tensors = match (&kernels, role, &bundle.manifest().input) {
+        (Some(_), Role::Model, spec) if !is_read(&spec.name) => {
+            spec.check(input).map(|()| Vec::new())?
+        }
+        _ => bundle.tensors(role, input)?,
+    };
+    let image = tensors.first().filter(|it| kernels.is_none() || is_read(it.name));
     let run = || {
-        let features = kernels.map(|it| it.run(&tensors[0], stop)).transpose()?;
+        let give_all = kernels.as_ref().is_some_and(|it| it.give_all);
+        let features = kernels.map(|it| it.run(bundle, (role, input), stop)).transpose()?;
+        if let Some(scores) = features.as_ref().filter(|_| give_all) {
+            return bundle.output(role, floats(&scores.data).collect(), &[] as &[Tensor<&[u8]>]);
+        }
         let mut room = Vec::new();
-        let image = (tensors[0].name, alignment.value(&tensors[0], &mut room)?);
-        let others = tensors[1..].iter().chain(&features).map(|it| Ok((it.name, value(it)?)));
-        let inputs = [Ok(image)].into_iter().chain(others);
+        let image = image.map(|it| Ok((it.name, alignment.value(it, &mut room)?)));
+        let others = tensors.iter().skip(1).chain(&features).map(|it| Ok((it.name, value(it)?)));
+        let inputs = image.into_iter().chain(others);
         let given = session.run_with_options(inputs.collect::<Result<Vec<_>>>()?, options)?;
         outputs::read(bundle, role, |name| {
             given.get(name).with_context(|| format!("it has no output named `{name}`"))

@@ -3,13 +3,14 @@
 use anyhow::{Context, Result, bail, ensure};
 
 use super::operator::Operator;
-use super::{BLOCKED, Planner, Value};
+use super::{Axes, BLOCKED, Planner, Value, readers};
 use crate::convolution::{Convolution, Filter, Limits};
 use crate::layers::HardSwish;
-use crate::network::Layer;
 use crate::product::TILE;
+use crate::quantised::Quantiser;
 use crate::separable::Separable;
 use crate::simd::runtime_block;
+use crate::stem::Stem;
 use crate::tensor::{Tensor, Window};
 
 /// How many channels ONNX Runtime sums at a time.
@@ -58,11 +59,65 @@ fn filter(operator: &Operator, input: Tensor, reads_zeros: bool) -> Result<(Filt
 
 impl Value {
     fn of_floats(tensor: Tensor, limits: Limits) -> Self {
-        Self { tensor, channels: tensor.words, is_of_bytes: false, has_zeros: limits.make_zeros() }
+        let (has_zeros, axes) = (limits.make_zeros(), Axes::ChannelsFirst);
+        Self { is_of_bytes: false, has_zeros, axes, ..Self::of_bytes(tensor, tensor.words) }
     }
 }
 
 impl<'a> Planner<'a> {
+    /// Plans the next three operators on the model's input, if they are a [`Stem`], and any that round its output.
+    pub(super) fn stem(&mut self, name: &str, input: Tensor) -> Result<bool> {
+        let [first, depthwise, last, rest @ ..] = self.operators else { return Ok(false) };
+        let [wide, filtered, mut output] = [first, depthwise, last].map(|it| &*it.node.outputs[0]);
+        let reads = |operator: &Operator, is_depthwise, of, addend: Option<&str>| {
+            is_convolution(operator, is_depthwise)
+                && (operator.input(0) == Some(of) && readers(rest, of) == 0)
+                && [None, addend].contains(&operator.input(3))
+        };
+        let is_chain = reads(first, false, name, None)
+            && reads(depthwise, true, wide, None)
+            && reads(last, false, filtered, Some(wide));
+        if !is_chain || has_hard_swish(depthwise) || has_hard_swish(last) {
+            return Ok(false);
+        }
+        let options = (has_hard_swish(first), last.input(3).is_some());
+        let (first, wide) = filter(first, input, false)?;
+        let (depthwise, filtered) = filter(depthwise, wide, false)?;
+        let (last, tensor) = filter(last, filtered, false)?;
+        if !Stem::supports([&first, &depthwise, &last]) || options.1 && tensor != wide {
+            return Ok(false);
+        }
+        let (mut value, mut quantiser) = (Value::of_floats(tensor, last.limits), None);
+        self.operators = rest;
+        if let [reorder, quantise, after @ ..] = rest
+            && (reorder.node.operator == "ReorderOutput"
+                && reorder.node.int("channels_last") != Some(1))
+            && quantise.node.operator == "QuantizeLinear"
+            && (reorder.input(0), quantise.input(0))
+                == (Some(output), Some(&reorder.node.outputs[0]))
+            && readers(after, output) + readers(after, &reorder.node.outputs[0]) == 0
+        {
+            let channels =
+                tensor.words.min(reorder.node.int("channels").unwrap_or_default() as usize);
+            let bytes = Value::of_bytes(Tensor { words: tensor.words / 4, ..tensor }, channels);
+            value = Value { axes: Axes::ChannelsFirst, ..bytes };
+            quantiser = Some(Quantiser::new(quantise.scale(1)?));
+            (self.operators, output) = (after, &quantise.node.outputs[0]);
+        }
+        value.tensor = self.allocate(value.tensor, 1);
+        let stem = Stem::new(
+            &mut self.packed,
+            [&first, &depthwise, &last],
+            options,
+            quantiser,
+            value.tensor,
+        );
+        let scratch = stem.scratch();
+        self.push(stem, scratch);
+        self.values.insert(output, value);
+        Ok(true)
+    }
+
     pub(super) fn convolution(&mut self, operator: &'a Operator, input: Value) -> Result<Value> {
         if is_convolution(operator, true) {
             return self.separable(input.tensor, None, operator);
@@ -77,16 +132,9 @@ impl<'a> Planner<'a> {
         let pack =
             |part| filter.pack((&mut self.packed, self.lanes), (input, 0), part, 0..output.words);
         let (matrices, stride) = ((0..filter.parts()).map(pack).collect(), window.stride);
-        self.layers.push(Layer::Convolution(Convolution {
-            input,
-            stride,
-            matrices,
-            addend,
-            limits,
-            output,
-        }));
+        self.push(Convolution { input, stride, matrices, addend, limits, output }, 0);
         if has_hard_swish(operator) {
-            self.layers.push(Layer::HardSwish(HardSwish(output)));
+            self.push(HardSwish(output), 0);
         }
         Ok(Value::of_floats(output, limits))
     }
@@ -95,7 +143,7 @@ impl<'a> Planner<'a> {
         &mut self,
         input: Tensor,
         first: Option<(Filter, Tensor)>,
-        depthwise: &Operator,
+        depthwise: &'a Operator,
     ) -> Result<Value> {
         let (first, expanded) = first.map_or((None, input), |it| (Some(it.0), it.1));
         let last =
@@ -123,7 +171,7 @@ impl<'a> Planner<'a> {
             output: self.allocate(output, 1),
         };
         let output = Value::of_floats(layer.output, projection.limits);
-        self.layers.push(Layer::Separable(layer.into()));
+        self.push(layer, 0);
         Ok(output)
     }
 
@@ -141,7 +189,7 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn addend(&self, operator: &Operator, output: Tensor) -> Result<Option<Tensor>> {
+    fn addend(&mut self, operator: &'a Operator, output: Tensor) -> Result<Option<Tensor>> {
         let addend =
             operator.input(3).map(|_| self.value(operator, 3)).transpose()?.map(|it| it.tensor);
         ensure!(addend.is_none_or(|it| it == Tensor { at: it.at, ..output }));

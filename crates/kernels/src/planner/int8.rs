@@ -1,88 +1,108 @@
-//! Planning the layers that have weights in int8.
+//! Planning the layers in int8 that have weights, and sums.
 
 use anyhow::{Context, Result, bail, ensure};
-use tailcut_bundle::onnx::FLOAT;
 
 use super::operator::Operator;
-use super::{Planner, Value};
-use crate::layers::{Rounded, Rounding};
-use crate::network::Layer;
-use crate::quantised::{Addition, Dense, Depthwise, Filter, Layout, Quantise, Quantiser, Scale};
+use super::{Axes, Planner, QUANTISED, Value, readers};
+use crate::quantised::{
+    Addition, Combine, Dense, Depthwise, Ending, Filter, Finish, Layout, Quantise, Quantiser,
+    Scale, Winograd,
+};
 use crate::tensor::{Tensor, Window};
 
-const OUT_OF_RANGE: &str = "its scales are too far apart";
+pub(super) const OUT_OF_RANGE: &str = "its scales are too far apart";
 
-fn is_depthwise(operator: &Operator) -> bool {
-    operator.node.int("group") > Some(1)
-}
-
-/// Whether it moves the channels to the last axis.
-fn is_turn(operator: &Operator) -> bool {
-    operator.node.operator == "Transpose" && operator.ints("perm") == [0, 2, 3, 1]
+/// Whether it is a convolution in which each channel has a filter of its own.
+fn is_depthwise(operator: &Operator, input: Value) -> bool {
+    let weights = operator.input(3).and_then(|it| operator.constants.get(it));
+    (&*operator.node.domain, &*operator.node.operator) == (QUANTISED, "QLinearConv")
+        && (input.channels > 1 && operator.node.int("group") == Some(input.channels as i64))
+        && weights.is_some_and(|it| it.shape.first() == Some(&(input.channels as i64)))
+        && operator.window(input.tensor).is_ok_and(Depthwise::supports)
 }
 
 impl Value {
     /// Too few words have four bytes of zero for skipping them to pay.
     pub(super) fn of_bytes(tensor: Tensor, channels: usize) -> Self {
-        Self { tensor, channels, is_of_bytes: true, has_zeros: false }
+        let axes = Axes::ChannelsLast;
+        Self { tensor, channels, is_of_bytes: true, is_in_planes: false, has_zeros: false, axes }
+    }
+
+    fn is_like(&self, other: &Self) -> bool {
+        (self.is_of_bytes, self.channels, self.axes)
+            == (other.is_of_bytes, other.channels, other.axes)
+            && self.tensor == Tensor { at: self.tensor.at, ..other.tensor }
+    }
+}
+
+impl Filter {
+    /// `scales` are of the input, of each output's weights, and of the output.
+    fn new(
+        (window, groups): (Window, usize),
+        (weights, mut bias): (Vec<i16>, Vec<i32>),
+        (from, scales, to): (Scale, Vec<f32>, Scale),
+    ) -> Result<Self> {
+        let ratios = Vec::from_iter(scales.into_iter().map(|it| from.scale * it / to.scale));
+        let each = weights.len() / bias.len();
+        for ((bias, weights), ratio) in bias.iter_mut().zip(weights.chunks(each)).zip(&ratios) {
+            let add = |(sum, size): (i32, u32), &it: &i16| {
+                (sum.wrapping_add(it.into()), size.wrapping_add(it.unsigned_abs().into()))
+            };
+            let (sum, size) = weights.iter().fold((0, 0), add);
+            let largest_sum = (*bias as f32).abs() + 255.0 * size as f32;
+            ensure!(each < 1 << 23 && largest_sum * ratio.abs() < 1e9, OUT_OF_RANGE);
+            *bias = bias.wrapping_sub(sum.wrapping_mul(from.zero.into()));
+        }
+        let (inputs, input_zero, output_zero) = (each / window.size.pow(2), from.zero, to.zero);
+        Ok(Self { window, groups, inputs, weights, bias, ratios, input_zero, output_zero })
+    }
+
+    fn of_convolution(operator: &Operator, input: Value) -> Result<Self> {
+        ensure!(operator.node.int("channels_last") == Some(1));
+        let (window, (shape, weights)) =
+            (operator.window(input.tensor)?, operator.whole_weights(3, 0)?);
+        let [outputs, inputs, height, width] = shape[..] else { bail!("it is not over images") };
+        let groups = operator.node.int("group").unwrap_or(1) as usize;
+        ensure!(
+            [height, width] == [window.size; 2]
+                && inputs.checked_mul(groups) == Some(input.channels)
+        );
+        ensure!(outputs.is_multiple_of(groups));
+        let scales = (operator.scale(1)?, operator.list(4, outputs)?, operator.scale(6)?);
+        Self::new((window, groups), (weights, operator.list_or_zeros(8, outputs)?), scales)
     }
 }
 
 impl<'a> Planner<'a> {
-    /// Takes the operators with which `train --serve int8` turns a model's input into bytes, if it
-    /// begins with them, and returns the name of their output.
-    pub(super) fn rounding(
-        &mut self,
-        mut name: &'a str,
-        channels: usize,
-    ) -> Result<(&'a str, Option<Rounding>)> {
-        let mut take = |operator: &str| {
-            self.take_reader(name, |it| it.node.operator == operator)
-                .inspect(|it| name = &it.node.outputs[0])
-        };
-        let Some(factors) = take("Mul") else { return Ok((name, None)) };
-        let bits = |operator: Option<&Operator>| {
-            let (shape, values) = operator.context("it scales its input")?.shaped::<f32>(1)?;
-            ensure!(shape == [channels, 1, 1] && channels <= 4);
-            Ok(values.into_iter().map(f32::to_bits))
-        };
-        let factors = bits(Some(factors))?.zip(bits(take("Add"))?).map(<[_; 2]>::from).collect();
-        let Scale { scale, zero } =
-            take("QuantizeLinear").context("it scales its input")?.scale(1)?;
-        ensure!((scale, zero) == (1.0, 0));
-        if let Some(cast) = take("Cast") {
-            let (shape, means) = take("Sub").context("it casts its input")?.shaped::<f32>(1)?;
-            ensure!(cast.node.int("to") == Some(FLOAT.into()));
-            ensure!(shape == [1, channels, 1, 1] || shape == [channels, 1, 1]);
-            let then = Rounded::Centred(means.into_iter().map(f32::to_bits).collect());
-            return Ok((name, Some(Rounding { channels: factors, then })));
-        }
-        let (mut blank, mut padded) = ([0; 4], channels);
-        let (before, pad, after) = (take("Transpose"), take("Pad"), take("Transpose"));
-        ensure!(before.xor(after).is_some_and(is_turn));
-        if let Some(pad) = pad {
-            let one_more = (0..8).map(|it| i64::from(it == if before.is_some() { 7 } else { 5 }));
-            ensure!(
-                one_more.eq(pad.list::<i64>(1, 8)?)
-                    && matches!(pad.text("mode"), b"" | b"constant")
-            );
-            blank[channels..].fill(pad.list_or_zeros(2, 1)?[0]);
-            padded += 1;
-        }
-        ensure!(padded <= 4);
-        let then = Rounded::Packed { blank: u32::from_le_bytes(blank), channels: padded };
-        Ok((name, Some(Rounding { channels: factors, then })))
+    pub(super) fn layout(&self, value: Value) -> Layout {
+        let layout = if value.is_in_planes { Layout::in_planes } else { Layout::by_pixel };
+        layout(value.tensor, self.lanes)
     }
 
-    /// Of floats, which the runtime then turns to have their channels last.
+    pub(super) fn by_pixel(&mut self, value: Value) -> Value {
+        if value.is_in_planes { self.combine(value, None) } else { value }
+    }
+
+    fn combine(&mut self, input: Value, addend: Option<(Layout, Addition)>) -> Value {
+        let output = Value { tensor: self.allocate(input.tensor, 1), is_in_planes: false, ..input };
+        self.push(Combine { input: self.layout(input), addend, output: self.layout(output) }, 0);
+        output
+    }
+
     pub(super) fn quantise(&mut self, operator: &Operator, input: Value) -> Result<Value> {
-        let quantiser = Quantiser::new(operator.scale(1)?);
-        self.take_reader(&operator.node.outputs[0], is_turn).context("it stays in planes")?;
-        let Value { tensor: input, channels, .. } = input;
-        ensure!(input.words.is_multiple_of(self.lanes));
-        let output = self.allocate(Tensor { words: input.words / 4, ..input }, 1);
-        self.layers.push(Layer::Quantise(Quantise { input, quantiser, output }));
-        Ok(Value::of_bytes(output, channels))
+        let (quantiser, Value { tensor, channels, axes, .. }) =
+            (Quantiser::new(operator.scale(1)?), input);
+        ensure!(tensor.words.is_multiple_of(self.lanes));
+        let output = self.allocate(Tensor { words: tensor.words / 4, ..tensor }, 1);
+        self.push(Quantise { input: tensor, quantiser, output }, 0);
+        Ok(Value { axes, ..Value::of_bytes(output, channels) })
+    }
+
+    /// One that no convolution has taken.
+    pub(super) fn sum(&mut self, operator: &'a Operator, input: Value) -> Result<Value> {
+        let addend = self.value(operator, 3)?;
+        ensure!(addend.is_like(&input) && (4 * input.tensor.words).is_multiple_of(self.lanes));
+        Ok(self.combine(input, Some((self.layout(addend), addition(operator)?))))
     }
 
     pub(super) fn quantised_convolution(
@@ -90,81 +110,115 @@ impl<'a> Planner<'a> {
         operator: &'a Operator,
         input: Value,
     ) -> Result<Value> {
-        let filter = self.filter(operator, input)?;
-        if is_depthwise(operator) {
-            return self.depthwise(input.tensor, None, (operator, filter));
+        let filter = Filter::of_convolution(operator, input)?;
+        let (output, name) = (self.output_of(&filter, input.tensor), &*operator.node.outputs[0]);
+        if is_depthwise(operator, input) && input.tensor.words >= output.tensor.words {
+            return Ok(self.depthwise(input, (None, None), &filter));
         }
-        if filter.window == Window::POINT
-            && let Some(next) = self.take_quantised_after(operator, is_depthwise)
+        if (filter.window, filter.groups) == (Window::POINT, 1)
+            && let Some((activation, next)) =
+                self.take_mapped_reader((name, output), |it| is_depthwise(it, output))?
         {
-            let expanded = self.output_of(&filter, input.tensor);
-            let depthwise = (next, self.filter(next, expanded)?);
-            return self.depthwise(input.tensor, Some(&filter), depthwise);
+            return Ok(self.depthwise(
+                input,
+                (Some(&filter), activation),
+                &Filter::of_convolution(next, output)?,
+            ));
         }
-        let blank = u32::from_le_bytes([filter.input_zero; 4]);
-        let padded = Layout::by_pixel(self.pad(input.tensor, filter.window, blank), self.lanes);
-        self.dense(operator, &filter, padded, self.output_of(&filter, input.tensor))
+        ensure!(filter.groups == 1 || filter.is_narrow(), "its weights are too large for groups");
+        let pays = Winograd::pays(&filter, self.set, output.tensor);
+        let uses_winograd = Winograd::supports(&filter, self.lanes)
+            && *self.uses_winograd.entry(name).or_insert(pays);
+        let window =
+            if uses_winograd { Winograd::padding(&filter, output.tensor) } else { filter.window };
+        let is_plain = window.pads == [0; 4] && filter.groups == 1 && !uses_winograd;
+        let mut input = if is_plain { input } else { self.by_pixel(input) };
+        input.tensor = self.pad(input.tensor, window, u32::from_le_bytes([filter.input_zero; 4]));
+        let ending = self.ending((name, output), filter.output_zero, input.tensor)?;
+        if uses_winograd {
+            let layer =
+                Winograd::new((&mut self.packed, self.lanes), &filter, input.tensor, ending);
+            let scratch = layer.scratch(self.lanes);
+            self.push(layer, scratch);
+        } else {
+            self.dense(&filter, input, ending);
+        }
+        Ok(Value { tensor: ending.output, ..output })
     }
 
-    fn dense(
-        &mut self,
-        operator: &Operator,
-        filter: &Filter,
-        input: Layout,
-        output: Value,
-    ) -> Result<Value> {
-        let (name, mut addition) = (&*operator.node.outputs[0], None);
-        if let Some(add) = self.take_reader(name, |it| it.node.operator == "QLinearAdd") {
-            let other = if add.input(0) == Some(name) { 3 } else { 0 };
-            let Value { tensor: addend, channels, is_of_bytes, .. } = self.value(add, other)?;
-            ensure!(is_of_bytes && channels == output.channels);
-            ensure!(addend == Tensor { at: addend.at, ..output.tensor });
-            let scales = [add.scale(1)?, add.scale(4)?, add.scale(6)?];
-            addition = Some(Addition::new(addend, other == 0, scales).context(OUT_OF_RANGE)?);
+    pub(super) fn classifier(&mut self, operator: &Operator, input: Value) -> Result<Value> {
+        let (node, is_by_output) = (operator.node, operator.node.int("transB") == Some(1));
+        ensure!(
+            node.int("transA") != Some(1)
+                && node.attribute("alpha").is_none_or(|it| it.float == 1.0)
+        );
+        let (shape, mut weights) = operator.whole_weights(3, usize::from(!is_by_output))?;
+        let (inputs, outputs) = (input.channels, weights.len() / input.channels);
+        ensure!(shape == if is_by_output { [outputs, inputs] } else { [inputs, outputs] });
+        if !is_by_output {
+            weights =
+                (0..weights.len()).map(|it| weights[it % inputs * outputs + it / inputs]).collect();
         }
-        let tensor = self.allocate(output.tensor, 1);
-        let layer = Dense::new((&mut self.packed, self.lanes), filter, input, addition, tensor);
-        self.layers.push(Layer::Dense(layer));
-        Ok(Value { tensor, ..output })
+        let to = operator.input(7).map(|_| operator.scale(7)).transpose()?;
+        let scales = (
+            operator.scale(1)?,
+            operator.list(4, outputs)?,
+            to.unwrap_or(Scale { scale: 1.0, zero: 0 }),
+        );
+        let filter = Filter::new(
+            (Window::POINT, 1),
+            (weights, operator.list_or_zeros(6, outputs)?),
+            scales,
+        )?;
+        let bytes = self.output_of(&filter, input.tensor);
+        let (finish, words) =
+            to.map_or((Finish::Floats, 4), |it| (Finish::Bytes { zero: it.zero }, 1));
+        let output = self.allocate(Tensor { words: words * bytes.tensor.words, ..bytes.tensor }, 1);
+        self.dense(&filter, input, Ending { finish, output });
+        Ok(Value { tensor: output, is_of_bytes: to.is_some(), axes: Axes::Flat, ..bytes })
     }
 
-    /// With the pointwise convolution after it, if there is one.
+    fn dense(&mut self, filter: &Filter, input: Value, ending: Ending) {
+        let input = self.layout(input);
+        let layer = Dense::new((&mut self.packed, self.set), filter, input, ending);
+        self.push(layer, 0);
+    }
+
+    /// For the convolution that reads `input` and gives `name`. It takes a sum that follows.
+    fn ending(&mut self, (name, output): (&str, Value), zero: u8, input: Tensor) -> Result<Ending> {
+        let Some(add) = self.take_reader(name, |it| it.node.operator == "QLinearAdd") else {
+            return Ok(Ending {
+                finish: Finish::Bytes { zero },
+                output: self.allocate(output.tensor, 1),
+            });
+        };
+        let is_addend_first = add.input(0) != Some(name);
+        let addend = self.value(add, if is_addend_first { 0 } else { 3 })?;
+        ensure!(addend.is_like(&output));
+        let addend = self.by_pixel(addend).tensor;
+        // Writing over it keeps a large image out of the cache.
+        let is_needed = |(name, tensor)| tensor == addend && readers(self.operators, name) > 0;
+        let is_needed = addend == input || self.stored().any(is_needed);
+        let output = if is_needed { self.allocate(addend, 1) } else { addend };
+        Ok(Ending {
+            finish: Finish::Sum { zero, addend, is_addend_first, addition: addition(add)? },
+            output,
+        })
+    }
+
     fn depthwise(
         &mut self,
-        input: Tensor,
-        expansion: Option<&Filter>,
-        (operator, filter): (&Operator, Filter),
-    ) -> Result<Value> {
-        ensure!(Depthwise::supports(filter.window));
-        let (lanes, mut output) = (self.lanes, self.output_of(&filter, input));
-        ensure!(expansion.is_some() || input.words >= output.tensor.words);
-        let is_pointwise = |it: &Operator| {
-            !is_depthwise(it) && it.window(output.tensor).is_ok_and(|it| it == Window::POINT)
-        };
-        let projection = self.take_quantised_after(operator, is_pointwise);
-        let [quads, padded] =
-            Depthwise::buffers(input, filter.window, lanes).map(|it| self.allocate(it, 1));
-        output.tensor = self.allocate(output.tensor, 1);
-        let layout = if projection.is_some() { Layout::in_planes } else { Layout::by_pixel };
-        let (layout, filters) = (layout(output.tensor, lanes), (expansion, &filter));
+        input: Value,
+        expansion: (Option<&Filter>, Option<Box<[u8; 256]>>),
+        filter: &Filter,
+    ) -> Value {
+        let output = self.output_of(filter, input.tensor);
+        let (input, tensor) = (self.layout(input), self.allocate(output.tensor, 1));
         let layer =
-            Depthwise::new((&mut self.packed, lanes), filters, [input, quads, padded], layout);
-        self.layers.push(Layer::Depthwise(layer));
-        let Some(projection) = projection else { return Ok(output) };
-        let filter = self.filter(projection, output)?;
-        self.dense(projection, &filter, layout, self.output_of(&filter, output.tensor))
-    }
-
-    fn take_quantised_after(
-        &mut self,
-        operator: &Operator,
-        is_wanted: impl Fn(&Operator) -> bool,
-    ) -> Option<&'a Operator<'a>> {
-        self.take_reader(&operator.node.outputs[0], |next| {
-            (&*next.node.domain, &*next.node.operator) == ("com.microsoft", "QLinearConv")
-                && next.input(0) == Some(&operator.node.outputs[0])
-                && is_wanted(next)
-        })
+            Depthwise::new((&mut self.packed, self.set), expansion, filter, (input, tensor));
+        let scratch = layer.scratch();
+        self.push(layer, scratch);
+        Value { tensor, is_in_planes: true, ..output }
     }
 
     /// It has no place yet.
@@ -172,32 +226,9 @@ impl<'a> Planner<'a> {
         let words = filter.outputs().next_multiple_of(self.lanes) / 4;
         Value::of_bytes(filter.window.output(input, words), filter.outputs())
     }
+}
 
-    fn filter(&self, operator: &Operator, input: Value) -> Result<Filter> {
-        ensure!(operator.node.int("channels_last") == Some(1));
-        let (window, (shape, weights)) =
-            (operator.window(input.tensor)?, operator.shaped::<i8>(3)?);
-        let [outputs, inputs, height, width] = shape[..] else { bail!("it is not over images") };
-        let groups = operator.node.int("group").unwrap_or(1) as usize;
-        ensure!(groups == 1 || (groups, inputs) == (outputs, 1), "its channels are in groups");
-        ensure!([height, width] == [window.size; 2] && inputs * groups == input.channels);
-        ensure!(operator.list::<i8>(5, outputs)?.iter().all(|&it| it == 0));
-        ensure!(
-            weights.iter().all(|it| it.unsigned_abs() <= self.set.largest_weight()),
-            "its sums could saturate"
-        );
-        let (from, to) = (operator.scale(1)?, operator.scale(6)?);
-        let ratio = |it: f32| from.scale * it / to.scale;
-        let ratios = Vec::from_iter(operator.list(4, outputs)?.into_iter().map(ratio));
-        let mut bias = operator.list_or_zeros::<i32>(8, outputs)?;
-        let each = weights.chunks(inputs * height * width);
-        for ((bias, weights), ratio) in bias.iter_mut().zip(each).zip(&ratios) {
-            let largest_sum = (*bias as f32).abs() + 255.0 * 128.0 * weights.len() as f32;
-            ensure!(largest_sum * ratio.abs() < 1e9, OUT_OF_RANGE);
-            let sum: i32 = weights.iter().map(|&it| i32::from(it)).sum();
-            *bias = bias.wrapping_sub(sum.wrapping_mul(from.zero.into()));
-        }
-        let (input_zero, output_zero) = (from.zero, to.zero);
-        Ok(Filter { window, inputs, weights, bias, ratios, input_zero, output_zero })
-    }
+fn addition(operator: &Operator) -> Result<Addition> {
+    Addition::new([operator.scale(1)?, operator.scale(4)?, operator.scale(6)?])
+        .context(OUT_OF_RANGE)
 }

@@ -1,9 +1,12 @@
 //! From ONNX Runtime's optimised graph to layers. It checks every size that the kernels rely on.
 
+mod body;
 mod floats;
 pub(crate) mod head;
+mod input;
 mod int8;
 pub(crate) mod operator;
+mod oracle;
 mod tables;
 
 use std::collections::HashMap;
@@ -12,18 +15,25 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use prost::Message;
-use tailcut_bundle::onnx::{Graph, Model, Node, Port};
+use tailcut_bundle::onnx::{FLOAT, Model, Port, UINT8};
 
-use self::operator::{Element, Operator};
-pub use self::tables::Evaluate;
-use self::tables::Unrounded;
-use crate::layers::{Average, Input, MaxPool, Output, Pad, Rounded, Rounding};
+use self::body::Body;
+use self::operator::Operator;
+pub use self::oracle::Evaluate;
+use self::oracle::Oracle;
+use self::tables::Mapping;
+use crate::Images;
+use crate::crew::Threads;
+use crate::layers::{Average, MaxPool, Output, Pad};
 use crate::network::{Layer, Network, Plan};
 use crate::simd::InstructionSet;
 use crate::tensor::{Tensor, Window};
+use crate::weights::Weights;
 
 /// The domain of the runtime's operators on floats whose channels are in blocks.
 const BLOCKED: &str = "com.microsoft.nchwc";
+/// That of its operators on bytes.
+const QUANTISED: &str = "com.microsoft";
 
 #[derive(Clone, Copy)]
 struct Value {
@@ -31,7 +41,38 @@ struct Value {
     /// The tensor may have more, to fill its last vector.
     channels: usize,
     is_of_bytes: bool,
+    is_in_planes: bool,
     has_zeros: bool,
+    axes: Axes,
+}
+
+/// How the graph sees an image. That has no bearing on how it is stored.
+#[derive(Clone, Copy, PartialEq)]
+enum Axes {
+    ChannelsFirst,
+    ChannelsLast,
+    /// It has one pixel, and no axes for that.
+    Flat,
+}
+
+impl Axes {
+    fn are_moved_by(operator: &Operator) -> bool {
+        ["Flatten", "Reshape", "Transpose"].contains(&&*operator.node.operator)
+    }
+
+    fn after(self, operator: &Operator, pixels: usize) -> Result<Self> {
+        let is_flat =
+            |shape: Vec<i64>| shape == [0, -1] && operator.node.int("allowzero") != Some(1);
+        Ok(match (&*operator.node.operator, self, operator.ints("perm")) {
+            ("Transpose", Self::ChannelsFirst, [0, 2, 3, 1]) => Self::ChannelsLast,
+            ("Transpose", Self::ChannelsLast, [0, 3, 1, 2]) => Self::ChannelsFirst,
+            ("Flatten", ..) if pixels == 1 && operator.node.int("axis").unwrap_or(1) == 1 => {
+                Self::Flat
+            }
+            ("Reshape", ..) if pixels == 1 && is_flat(operator.shaped(1)?.1) => Self::Flat,
+            _ => bail!("there is no kernel for it"),
+        })
+    }
 }
 
 struct Planner<'a> {
@@ -40,165 +81,233 @@ struct Planner<'a> {
     /// Those that are still to be planned.
     operators: &'a [Operator<'a>],
     values: HashMap<&'a str, Value>,
-    unrounded: HashMap<&'a str, Unrounded>,
-    evaluate: Evaluate<'a>,
+    mappings: HashMap<&'a str, Mapping>,
+    oracle: &'a Oracle<'a>,
     /// The parts of the working space that the layer being planned may not overwrite.
     taken: Vec<Range<usize>>,
     words: usize,
-    layers: Vec<Layer>,
+    scratch: usize,
+    layers: Vec<(Layer, Range<usize>)>,
+    /// For each layer that could. The first shape decides for all, since they share their weights.
+    uses_winograd: HashMap<&'a str, bool>,
     packed: Vec<f32>,
 }
 
 pub struct Split {
     pub network: Network,
-    /// Its first layers, if they are in floats and the others are not. They must be compared with the
-    /// runtime's by themselves, since rounding hides a difference from nearly every input.
-    pub stem: Option<Network>,
-    /// A model of all that follows the convolutions.
+    /// A model of all that follows it.
     pub head: Vec<u8>,
 }
 
+/// So many images, of so many channels, rows and columns.
+pub type Shape = [usize; 4];
+
+/// The first operators of a graph, with the name and the element of the tensor that they begin with.
+#[derive(Clone, Copy)]
+struct Part<'a> {
+    input: (&'a str, i32),
+    operators: &'a [Operator<'a>],
+    set: InstructionSet,
+    oracle: &'a Oracle<'a>,
+}
+
 impl Network {
-    /// The model is as ONNX Runtime optimised it on this machine, and takes one image of floats with
-    /// this shape. The error says what in it there is no kernel for.
+    /// The model is as ONNX Runtime optimised it on this machine, and takes inputs of these shapes.
+    /// The error says what in it there is no kernel for.
     pub fn split(
         model: Bytes,
-        shape: [usize; 3],
+        shapes: &[Shape],
         set: InstructionSet,
         evaluate: Evaluate,
     ) -> Result<Split> {
         ensure!(InstructionSet::available().any(|it| it == set));
-        let graph = Model::decode(model.clone())?.graph.context("it has no graph")?;
-        let end =
-            |is_ours: fn(&Node) -> bool| graph.nodes.iter().rposition(is_ours).map(|it| it + 1);
-        let floats = end(|it| it.domain == BLOCKED);
-        let bytes = end(|it| ["QLinearConv", "QLinearAdd"].contains(&&*it.operator));
-        let count = floats.max(bytes).context("it has no convolution")?;
-        let plan = |count| Self::plan((&graph, count), model.len(), shape, set, evaluate);
-        let (network, port) = plan(count)?;
-        let stem = floats.filter(|&it| it < count).map(plan).transpose()?.map(|it| it.0);
-        Ok(Split { network, stem, head: head::of(&model, &graph.nodes, count, &port)? })
+        let Model { format, graph, opsets, .. } = Model::decode(model.clone())?;
+        let (body, oracle) =
+            (Body::of(graph.context("it has no graph")?)?, &Oracle::new(evaluate, format, opsets));
+        let constants = &HashMap::from_iter(body.constants.iter().map(|it| (&*it.name, it)));
+        let operators = &Vec::from_iter(body.nodes.iter().map(|node| Operator { node, constants }));
+        let end = |is_ours: &dyn Fn(&Operator) -> bool| {
+            operators.iter().rposition(is_ours).map(|it| it + 1)
+        };
+        let bytes = |kinds: &[&str]| end(&|it| kinds.contains(&&*it.node.operator));
+        let floats = end(&|it| it.node.domain == BLOCKED);
+        let convolutions =
+            floats.max(bytes(&["QLinearConv", "QLinearAdd"])).context("it has no convolution")?;
+        let input = (&*body.input.name, body.input.element());
+        let part = |count| Part { input, operators: &operators[..count], set, oracle };
+        if let Some(count) = floats.filter(|&it| it < convolutions) {
+            shapes.iter().try_for_each(|&shape| part(count).compare_floats(shape))?;
+        }
+        let split = |count| {
+            let (network, port) = part(count).plan(shapes, model.len())?;
+            Ok(Split { network, head: head::after(&model, &port)? })
+        };
+        let classifier = bytes(&["QGemm"]).filter(|&it| it > convolutions);
+        classifier.and_then(|it| split(it).ok()).map_or_else(|| split(convolutions), Ok)
+    }
+}
+
+impl Part<'_> {
+    /// With what it gives.
+    fn plan(self, shapes: &[Shape], model_bytes: usize) -> Result<(Network, Port)> {
+        ensure!(self.operators.iter().all(|it| it.node.outputs.len() == 1));
+        let name = &self.operators.last().context("it has no convolution")?.node.outputs[0];
+        let (mut plans, mut weights) = (Vec::new(), None);
+        let (mut packed, mut uses_winograd) = (Vec::with_capacity(model_bytes / 3), HashMap::new());
+        for &[images, channels, height, width] in shapes {
+            packed.clear();
+            let mut planner = Planner {
+                set: self.set,
+                lanes: self.set.lanes(),
+                operators: self.operators,
+                values: HashMap::new(),
+                mappings: HashMap::new(),
+                oracle: self.oracle,
+                taken: Vec::new(),
+                words: 0,
+                scratch: 0,
+                layers: Vec::new(),
+                uses_winograd,
+                packed,
+            };
+            let input = planner.input(self.input, [channels, height, width])?;
+            while let Some(operator) = planner.operators.first() {
+                planner.next().with_context(|| format!("at a `{}`", operator.node.operator))?;
+            }
+            let output = planner.output(name)?;
+            let Planner { words, scratch, layers, .. } = planner;
+            (packed, uses_winograd) = (planner.packed, planner.uses_winograd);
+            ensure!(u32::try_from(words + scratch).is_ok());
+            plans.push(Plan { images, input, layers, output, words, scratch });
+            let first = match &weights {
+                Some(first) => first,
+                None => weights.insert(Weights::new(self.set, &packed)?),
+            };
+            ensure!(
+                first.bytes() == bytemuck::cast_slice::<_, u8>(&packed),
+                "its shapes need different weights"
+            );
+        }
+        let weights = weights.context("it takes no shape")?;
+        let shapes = Vec::from_iter(plans.iter().map(|it| it.output.kind(it.images).1));
+        let side = |(axis, &side)| {
+            if shapes.iter().all(|it: &Vec<_>| it[axis] == side) { side as i64 } else { -1 }
+        };
+        let element = if plans[0].output.is_of_bytes { UINT8 } else { FLOAT };
+        let port =
+            Port::new(name, element, &Vec::from_iter(shapes[0].iter().enumerate().map(side)));
+        Ok((Network::new(self.set, plans, name.clone(), weights), port))
     }
 
-    /// Of the graph's first `count` nodes, with what they give.
-    fn plan(
-        (graph, count): (&Graph, usize),
-        model_bytes: usize,
-        shape: [usize; 3],
-        set: InstructionSet,
-        evaluate: Evaluate,
-    ) -> Result<(Self, Port)> {
-        let constants = &HashMap::from_iter(graph.initializers.iter().map(|it| (&*it.name, it)));
-        let nodes = graph.nodes[..count].iter();
-        let operators = &Vec::from_iter(nodes.map(|node| Operator { node, constants }));
-        ensure!(operators.iter().all(|it| it.node.outputs.len() == 1));
-        let mut planner = Planner {
-            set,
-            lanes: set.lanes(),
-            operators,
-            values: HashMap::new(),
-            unrounded: HashMap::new(),
-            evaluate,
-            taken: Vec::new(),
-            words: 0,
-            layers: Vec::new(),
-            packed: Vec::with_capacity(model_bytes / 3),
-        };
-        let input = planner.input(&graph.inputs.first().context("it has no input")?.name, shape)?;
-        while let Some(operator) = planner.operators.first() {
-            planner.next().with_context(|| format!("at a `{}`", operator.node.operator))?;
-        }
-        let name = &graph.nodes[count - 1].outputs[0];
-        let Value { tensor, channels, is_of_bytes, .. } = planner.values[&**name];
-        ensure!(!is_of_bytes || channels.is_multiple_of(4));
-        let output =
-            Output { input: tensor, channels, is_of_bytes, room: planner.allocate(tensor, 1) };
-        let Planner { words, layers, packed, .. } = planner;
-        ensure!(u32::try_from(words).is_ok());
-        let element = if is_of_bytes { u8::KIND } else { f32::KIND };
-        let port = Port::new(name, element, &output.kind().1.map(|it| it as i64));
-        Ok((Self::new(Plan { set, input, layers, output, words }, name.clone(), &packed)?, port))
+    /// For first layers in floats, when the others are not. Rounding would hide a difference from nearly
+    /// every input, so they are compared with the runtime's by themselves.
+    fn compare_floats(self, [_, channels, height, width]: Shape) -> Result<()> {
+        let operators = &self.operators
+            [self.operators.iter().take_while(|it| it.node.domain != BLOCKED).count()..];
+        let (name, shape) =
+            (operators[0].input(0).unwrap_or_default(), [1, channels, height, width]);
+        let (network, _) = Part { input: (name, FLOAT), operators, ..self }.plan(&[shape], 0)?;
+        let noise = Vec::from_iter(
+            (0..channels * height * width).map(|it| (it * it % 1009) as f32 / 3.7 - 136.0),
+        );
+        let theirs = self.oracle.ask(operators, vec![oracle::constant(name, &shape, &noise)])?;
+        let space = &mut network.working_space()?;
+        let ours = network.run((0, Images::Floats(&noise)), space, &Threads(1), &false.into())?;
+        ensure!(
+            *ours.data == *bytemuck::cast_slice::<_, u8>(&theirs),
+            "its layers in floats give other bits"
+        );
+        Ok(())
     }
 }
 
 impl<'a> Planner<'a> {
-    fn input(&mut self, name: &'a str, [channels, height, width]: [usize; 3]) -> Result<Input> {
-        let (name, rounding) = self.rounding(name, channels)?;
-        let (is_of_bytes, channels) = match rounding {
-            Some(Rounding { then: Rounded::Packed { channels, .. }, .. }) => (true, channels),
-            _ => (false, channels),
-        };
-        let words = if is_of_bytes { 1 } else { channels };
-        let tensor = self.allocate(Tensor { at: 0, height, width, words }, 1);
-        self.values.insert(name, Value { tensor, channels, is_of_bytes, has_zeros: false });
-        Ok(Input { rounding, output: tensor })
-    }
-
     /// Plans the next operator, and any that are fused with it.
     fn next(&mut self) -> Result<()> {
         let (all, operator) = (self.operators, &self.operators[0]);
         self.values.retain(|&name, _| readers(all, name) > 0);
-        self.unrounded.retain(|&name, _| readers(all, name) > 0);
-        let stored = self.values.values().map(|it| it.tensor);
-        let alive = stored.chain(self.unrounded.values().flat_map(Unrounded::tensors));
-        self.taken = alive.map(|it| it.at..it.at + it.size()).collect();
+        self.mappings.retain(|&name, _| readers(all, name) > 0);
+        self.taken = self.stored().map(|(_, it)| it.at..it.at + it.size()).collect();
         self.operators = &all[1..];
-        if let Some(floats) = self.unrounded(operator)? {
-            self.unrounded.insert(&operator.node.outputs[0], floats);
+        if let Some(mapping) = self.mapping(operator)? {
+            self.mappings.insert(&operator.node.outputs[0], mapping);
             return Ok(());
         }
-        let output = match operator.input(0).and_then(|it| self.unrounded.get(it)) {
-            Some(floats) if operator.node.domain.is_empty() => {
-                self.round(operator, floats.clone())?
-            }
-            _ => self.layer(operator)?,
-        };
+        let output = self.layer(operator)?;
         self.values.insert(&all[all.len() - self.operators.len() - 1].node.outputs[0], output);
         Ok(())
     }
 
+    /// Each name that is known, with each tensor that it rests on.
+    fn stored(&self) -> impl Iterator<Item = (&'a str, Tensor)> {
+        let mapped =
+            self.mappings.iter().flat_map(|(&name, it)| it.tensors().map(move |it| (name, it)));
+        self.values.iter().map(|(&name, it)| (name, it.tensor)).chain(mapped)
+    }
+
     fn layer(&mut self, operator: &'a Operator) -> Result<Value> {
+        match (&*operator.node.domain, &*operator.node.operator) {
+            ("", "QuantizeLinear") if let Some(rounded) = self.round(operator)? => {
+                return Ok(rounded);
+            }
+            (QUANTISED, "QLinearMul") => return self.gated(operator),
+            (QUANTISED, "QLinearGlobalAveragePool") => return self.average_of_bytes(operator),
+            _ => {}
+        }
         let input = self.value(operator, 0)?;
-        let Value { tensor, is_of_bytes, .. } = input;
-        Ok(match (&*operator.node.domain, &*operator.node.operator, is_of_bytes) {
-            (BLOCKED, "Conv", false) => self.convolution(operator, input)?,
-            (BLOCKED, "MaxPool", false) | ("com.microsoft", "NhwcMaxPool", true) => {
+        let Value { tensor, is_of_bytes, axes, .. } = input;
+        if operator.node.domain.is_empty() && is_of_bytes && Axes::are_moved_by(operator) {
+            return Ok(Value { axes: axes.after(operator, tensor.pixels())?, ..input });
+        }
+        Ok(match (&*operator.node.domain, &*operator.node.operator, is_of_bytes, axes) {
+            (BLOCKED, "Conv", false, Axes::ChannelsFirst) => self.convolution(operator, input)?,
+            (BLOCKED, "MaxPool", false, Axes::ChannelsFirst)
+            | (QUANTISED, "NhwcMaxPool", true, Axes::ChannelsLast) => {
                 ensure!(tensor.words.is_multiple_of(self.lanes));
-                let window = operator.window(tensor)?;
+                let (window, input) = (operator.window(tensor)?, self.by_pixel(input));
                 let output = self.allocate(window.output(tensor, tensor.words), 1);
-                self.layers.push(Layer::MaxPool(MaxPool {
-                    input: tensor,
-                    window,
-                    is_of_bytes,
-                    output,
-                }));
+                self.push(
+                    MaxPool { input: input.tensor, window, is_of_bytes, output },
+                    tensor.place(1, 0),
+                );
                 Value { tensor: output, ..input }
             }
-            (BLOCKED, "GlobalAveragePool", false) => {
+            (BLOCKED, "GlobalAveragePool", false, Axes::ChannelsFirst) => {
                 ensure!(tensor.words.is_multiple_of(self.lanes));
                 let output = self.allocate(Tensor { height: 1, width: 1, ..tensor }, 1);
-                self.layers.push(Layer::Average(Average { input: tensor, output }));
+                self.push(Average { input: tensor, output }, 0);
                 Value { tensor: output, ..input }
             }
-            (BLOCKED, "ReorderOutput", false) => {
+            (BLOCKED, "ReorderOutput", false, Axes::ChannelsFirst) => {
                 ensure!(operator.node.int("channels_last") != Some(1));
                 let channels = operator.node.int("channels").unwrap_or_default() as usize;
                 Value { channels: channels.min(tensor.words), ..input }
             }
-            ("", "QuantizeLinear", false) => self.quantise(operator, input)?,
-            ("com.microsoft", "QLinearConv", true) => {
+            ("", "QuantizeLinear", false, _) => self.quantise(operator, input)?,
+            (QUANTISED, "QLinearConv", true, Axes::ChannelsLast) => {
                 self.quantised_convolution(operator, input)?
             }
-            ("com.microsoft", "QLinearGlobalAveragePool", true) => {
-                self.average_of_bytes(operator, input)?
-            }
+            (QUANTISED, "QGemm", true, Axes::Flat) => self.classifier(operator, input)?,
+            (QUANTISED, "QLinearAdd", true, _) => self.sum(operator, input)?,
             _ => bail!("there is no kernel for it"),
         })
     }
 
-    fn value(&self, operator: &Operator, number: usize) -> Result<Value> {
-        let value = operator.input(number).and_then(|it| self.values.get(it));
-        value.copied().with_context(|| format!("input {number} is no image"))
+    fn output(&mut self, name: &'a str) -> Result<Output> {
+        let value = self.stored_value(name).context("it ends in no image")?;
+        let Value { tensor: input, channels, is_of_bytes, axes, .. } = self.by_pixel(value);
+        ensure!(
+            axes == Axes::Flat || is_of_bytes == (axes == Axes::ChannelsLast),
+            "it ends in planes of bytes"
+        );
+        let output = Output { input, channels, is_of_bytes, is_flat: axes == Axes::Flat };
+        self.push(output, 0);
+        Ok(output)
+    }
+
+    fn value(&mut self, operator: &'a Operator, number: usize) -> Result<Value> {
+        let value = operator.input(number).and_then(|it| self.stored_value(it));
+        value.with_context(|| format!("input {number} is no image"))
     }
 
     /// Takes the next operator, if it is the only reader of this tensor and is wanted.
@@ -214,9 +323,16 @@ impl<'a> Planner<'a> {
         })
     }
 
+    /// With the weights that were packed since the last, and so many scratch words for each thread.
+    fn push(&mut self, layer: impl Into<Layer>, scratch: usize) {
+        let weights = self.layers.last().map_or(0, |it| it.1.end)..self.packed.len();
+        self.scratch = self.scratch.max(scratch.next_multiple_of(16));
+        self.layers.push((layer.into(), weights));
+    }
+
     /// The first place with room for so many of them.
     fn allocate(&mut self, tensor: Tensor, count: usize) -> Tensor {
-        let (mut at, size) = (0, count * tensor.size());
+        let (mut at, size) = (0, (count * tensor.size()).next_multiple_of(16));
         self.taken.sort_by_key(|it| it.start);
         for taken in &self.taken {
             if taken.start < at + size {
@@ -233,7 +349,7 @@ impl<'a> Planner<'a> {
             return input;
         }
         let output = self.allocate(window.padded(input), 1);
-        self.layers.push(Layer::Pad(Pad { input, window, word, output }));
+        self.push(Pad { input, window, word, output }, 0);
         output
     }
 }

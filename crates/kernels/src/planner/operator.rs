@@ -68,6 +68,28 @@ impl Operator<'_> {
         self.input(number).map_or(Ok(vec![T::zeroed(); length]), |_| self.list(number, length))
     }
 
+    /// The shape and values of signed or unsigned weights, less the zero point of each output, which is
+    /// two inputs further on. `axis` counts the outputs.
+    pub fn whole_weights(&self, number: usize, axis: usize) -> Result<(Vec<usize>, Vec<i16>)> {
+        fn centred<T: Element + Into<i16>>(
+            of: &Operator,
+            number: usize,
+            axis: usize,
+        ) -> Result<(Vec<usize>, Vec<i16>)> {
+            let (shape, values) = of.shaped::<T>(number)?;
+            let zeros =
+                of.list::<T>(number + 2, *shape.get(axis).context("it has too few axes")?)?;
+            let mut weights = Vec::with_capacity(values.len());
+            for (values, &zero) in
+                values.chunks(shape[axis + 1..].iter().product()).zip(zeros.iter().cycle())
+            {
+                weights.extend(values.iter().map(|&it| it.into() - zero.into()));
+            }
+            Ok((shape, weights))
+        }
+        centred::<i8>(self, number, axis).or_else(|_| centred::<u8>(self, number, axis))
+    }
+
     /// From this input and the next.
     pub fn scale(&self, number: usize) -> Result<Scale> {
         let (scale, zero) = (self.list::<f32>(number, 1)?[0], self.list(number + 1, 1)?[0]);
@@ -84,15 +106,18 @@ impl Operator<'_> {
     }
 
     pub fn window(&self, input: Tensor) -> Result<Window> {
-        let square = |name| match *self.ints(name) {
-            [] => Ok(1),
-            [height @ 1..=16, width] if height == width => Ok(height as usize),
+        let square = |name, otherwise: &[i64]| match (self.ints(name), otherwise) {
+            ([], &[height @ 1..=16, width]) | (&[height @ 1..=16, width], _) if height == width => {
+                Ok(height as usize)
+            }
             _ => bail!("`{name}` is no small square"),
         };
-        let (size, stride) = (square("kernel_shape")?, square("strides")?);
+        let mut constants = self.node.inputs.iter().filter_map(|it| self.constants.get(&**it));
+        let weights = constants.find(|it| it.shape.len() == 4).map_or(&[][..], |it| &it.shape[2..]);
+        let (size, stride) = (square("kernel_shape", weights)?, square("strides", &[1, 1])?);
         let pads =
             <[i64; 4]>::try_from(self.ints("pads")).unwrap_or_default().map(|it| it as usize);
-        ensure!(square("dilations")? == 1 && self.node.int("ceil_mode") != Some(1));
+        ensure!(square("dilations", &[1, 1])? == 1 && self.node.int("ceil_mode") != Some(1));
         ensure!(
             matches!(self.text("auto_pad"), b"" | b"NOTSET") && pads.iter().all(|&it| it < size)
         );

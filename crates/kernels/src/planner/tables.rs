@@ -1,188 +1,335 @@
-//! Planning the floats between two layers in int8. Only their last operator, which rounds, is a layer.
+//! Planning the operators between two layers in int8 that take each value by itself.
+//!
+//! They only change what each byte of an image stands for, until something needs their result.
 
 use anyhow::{Context, Result, bail, ensure};
-use prost::Message;
-use tailcut_bundle::onnx::{self, Attribute, FLOAT, Graph, Model, Node, Opset, Port};
 
+use super::int8::OUT_OF_RANGE;
 use super::operator::Operator;
-use super::{Planner, Value};
-use crate::network::Layer;
-use crate::quantised::{Excite, Lookup, Mapped, Quantiser, Scale, Squeeze};
+use super::oracle::constant;
+use super::{Axes, Planner, QUANTISED, Value, readers};
+use crate::quantised::{Excite, Lookup, Mapped, Quantiser, Rounding, Scale, Squeeze};
 use crate::tensor::Tensor;
 
-const ACTIVATIONS: [&str; 6] = ["HardSigmoid", "HardSwish", "LeakyRelu", "Relu", "Sigmoid", "Tanh"];
+/// The runtime says what these give for each byte.
+const ELEMENTWISE: [(&str, &str); 15] = [
+    ("", "Add"),
+    ("", "Clip"),
+    ("", "Div"),
+    ("", "HardSigmoid"),
+    ("", "HardSwish"),
+    ("", "LeakyRelu"),
+    ("", "Mul"),
+    ("", "Relu"),
+    ("", "Sigmoid"),
+    ("", "Tanh"),
+    (QUANTISED, "QLinearAdd"),
+    (QUANTISED, "QLinearLeakyRelu"),
+    (QUANTISED, "QLinearMul"),
+    (QUANTISED, "QLinearSigmoid"),
+    (QUANTISED, "QuickGelu"),
+];
+const NO_KERNEL: &str = "there is no kernel for it";
 
-/// Has ONNX Runtime run a model, whose input `x` has this shape and these values, for its only output.
-pub type Evaluate<'a> = &'a dyn Fn(&[u8], &[usize], Vec<f32>) -> Result<Vec<f32>>;
-
-/// Floats that are still to be rounded.
+/// A tensor of the graph that is not stored.
 #[derive(Clone)]
-pub(super) struct Unrounded {
-    image: Mapped,
-    channels: usize,
+pub(super) struct Mapping {
+    image: Table,
+    /// Whether the graph has it in bytes, or in floats.
+    is_of_bytes: bool,
     then: Then,
+}
+
+/// What each byte of a stored image stands for.
+#[derive(Clone)]
+struct Table {
+    of: Value,
+    values: Vec<f32>,
 }
 
 #[derive(Clone)]
 enum Then {
     Nothing,
     Mean,
-    Times(Mapped),
+    Times(Table),
 }
 
-impl Unrounded {
+impl Mapping {
     pub fn tensors(&self) -> impl Iterator<Item = Tensor> {
-        let gate = if let Then::Times(gate) = &self.then { Some(gate.tensor) } else { None };
-        gate.into_iter().chain([self.image.tensor])
+        let gate = if let Then::Times(gate) = &self.then { Some(gate.of.tensor) } else { None };
+        gate.into_iter().chain([self.image.of.tensor])
     }
 }
 
-impl Mapped {
-    fn new(tensor: Tensor, float: impl Fn(usize) -> f32) -> Self {
-        Self { tensor, table: Box::new(std::array::from_fn(|byte| float(byte).to_bits())) }
+impl Table {
+    fn map(&self, function: impl Fn(f32) -> f32) -> Self {
+        Self { of: self.of, values: self.values.iter().copied().map(function).collect() }
     }
 
-    fn float(&self, byte: usize) -> f32 {
-        f32::from_bits(self.table[byte])
+    fn bytes(&self) -> [u8; 256] {
+        std::array::from_fn(|it| self.values[it] as u8)
     }
 }
 
-impl Planner<'_> {
-    /// `None` for an operator that gives no such floats.
-    pub(super) fn unrounded(&self, operator: &Operator) -> Result<Option<Unrounded>> {
-        let Node { domain, operator: name, inputs, .. } = operator.node;
-        if !domain.is_empty() || name == "QuantizeLinear" {
+/// The image and then the gate, of two that are multiplied.
+fn gate_last(a: Table, b: Table) -> Result<(Table, Table)> {
+    let kind = |Table { of, .. }: &Table| (of.channels, of.tensor.words, of.axes);
+    let (image, gate) = if b.of.tensor.pixels() == 1 { (a, b) } else { (b, a) };
+    ensure!(kind(&image) == kind(&gate) && gate.of.tensor.pixels() == 1, "neither input is a gate");
+    Ok((image, gate))
+}
+
+fn is_elementwise(operator: &Operator) -> bool {
+    let kind = (&*operator.node.domain, &*operator.node.operator);
+    ELEMENTWISE.contains(&kind) || matches!(kind, ("", "DequantizeLinear" | "QuantizeLinear"))
+}
+
+impl<'a> Planner<'a> {
+    /// With whether the graph has it in bytes. `None` unless each value depends on one stored byte.
+    fn table(&self, name: &str) -> Option<(Table, bool)> {
+        if let Some(&of) = self.values.get(name) {
+            let is_in_vectors = of.is_of_bytes && (4 * of.tensor.words).is_multiple_of(self.lanes);
+            return is_in_vectors
+                .then(|| (Table { of, values: (0..=u8::MAX).map(f32::from).collect() }, true));
+        }
+        let mapping = self.mappings.get(name).filter(|it| matches!(it.then, Then::Nothing))?;
+        Some((mapping.image.clone(), mapping.is_of_bytes))
+    }
+
+    /// An input in bytes, less the zero point that follows it.
+    fn centred(&self, operator: &Operator, number: usize) -> Result<(Table, f32)> {
+        let table = operator.input(number).and_then(|it| self.table(it)).filter(|it| it.1);
+        let Scale { scale, zero } = operator.scale(number + 1)?;
+        Ok((table.context(NO_KERNEL)?.0.map(|it| it - f32::from(zero)), scale))
+    }
+
+    /// `None` for an operator that needs a layer.
+    pub(super) fn mapping(&self, operator: &Operator) -> Result<Option<Mapping>> {
+        let node = operator.node;
+        let mut varying = Vec::from_iter(
+            node.inputs
+                .iter()
+                .filter(|it| !it.is_empty() && !operator.constants.contains_key(&***it)),
+        );
+        varying.dedup();
+        let Some(tables) = varying.iter().map(|it| self.table(it)).collect::<Option<Vec<_>>>()
+        else {
             return Ok(None);
-        }
-        if name == "DequantizeLinear" {
-            let Value { tensor, channels, is_of_bytes, .. } = self.value(operator, 0)?;
-            ensure!(is_of_bytes && (4 * tensor.words).is_multiple_of(self.lanes));
-            let Scale { scale, zero } = operator.scale(1)?;
-            let image = Mapped::new(tensor, |byte| (byte as f32 - f32::from(zero)) * scale);
-            return Ok(Some(Unrounded { image, channels, then: Then::Nothing }));
-        }
-        let input = |number| match operator.input(number).and_then(|it| self.unrounded.get(it)) {
-            Some(Unrounded { image, channels, then: Then::Nothing }) => {
-                Ok((image.clone(), *channels))
-            }
-            _ => bail!("there is no kernel for it"),
         };
-        let (first, channels) = input(0)?;
-        let (image, then) = match name.as_str() {
-            "Mul" => {
-                let (second, others) = input(1)?;
-                ensure!(channels == others && first.tensor.words == second.tensor.words);
-                if first.tensor == second.tensor {
-                    (
-                        Mapped::new(first.tensor, |it| first.float(it) * second.float(it)),
-                        Then::Nothing,
-                    )
-                } else if second.tensor.pixels() == 1 {
-                    (first, Then::Times(second))
-                } else {
-                    ensure!(first.tensor.pixels() == 1, "neither input is a gate");
-                    (second, Then::Times(first))
-                }
+        let Some((first, is_of_bytes)) = tables.first().cloned() else { return Ok(None) };
+        let is_of_one_image = tables
+            .iter()
+            .all(|it| (it.0.of.tensor, it.0.of.axes) == (first.of.tensor, first.of.axes));
+        let (image, is_of_bytes, then) = match (&*node.domain, &*node.operator, &tables[..]) {
+            ("", _, [_])
+                if Axes::are_moved_by(operator) && self.mappings.contains_key(&**varying[0]) =>
+            {
+                let axes = first.of.axes.after(operator, first.of.tensor.pixels())?;
+                (Table { of: Value { axes, ..first.of }, ..first }, is_of_bytes, Then::Nothing)
             }
-            "ReduceMean" => {
-                let listed = operator.input(1).map(|_| operator.shaped::<i64>(1)).transpose()?;
-                let axes = listed.as_ref().map_or(operator.ints("axes"), |it| &it.1);
+            ("", "DequantizeLinear", [_]) => {
+                let (centred, scale) = self.centred(operator, 0)?;
+                (centred.map(|it| it * scale), false, Then::Nothing)
+            }
+            ("", "QuantizeLinear", [(_, false)]) => {
+                let Scale { scale, zero } = operator.scale(1)?;
+                let byte =
+                    |it: f32| ((it / scale).round_ties_even() + f32::from(zero)).clamp(0.0, 255.0);
+                (first.map(byte), true, Then::Nothing)
+            }
+            ("", "Mul", [_, (second, false)]) if !is_of_one_image => {
+                let (image, gate) = gate_last(first, second.clone())?;
+                (image, false, Then::Times(gate))
+            }
+            ("", "ReduceMean", [(_, false)]) => {
+                self.check_mean(operator, first.of)?;
+                (first, false, Then::Mean)
+            }
+            _ if is_elementwise(operator) && is_of_one_image => {
+                let mut constants =
+                    node.inputs.iter().filter_map(|it| operator.constants.get(&**it));
                 ensure!(
-                    matches!(axes, [1, 2] | [2, 1]) && operator.node.int("keepdims") != Some(0)
+                    constants
+                        .all(|it| it.shape.len() <= 1 && it.shape.iter().all(|&side| side == 1)),
+                    NO_KERNEL
                 );
-                self.check_order_of_mean(first.tensor, channels)?;
-                (first, Then::Mean)
+                let given =
+                    varying.iter().zip(&tables).map(
+                        |(name, (table, is_of_bytes))| match is_of_bytes {
+                            true => constant(name, &[256], &table.bytes()),
+                            false => constant(name, &[256], &table.values),
+                        },
+                    );
+                let values = self.oracle.ask(std::slice::from_ref(operator), given.collect())?;
+                (Table { values, ..first }, is_of_bytes, Then::Nothing)
             }
-            name if ACTIVATIONS.contains(&name) && inputs.len() == 1 => {
-                let node = Node::decode(&*operator.node.encode_to_vec())?;
-                let floats =
-                    self.evaluate(node, &[256], (0..256).map(|it| first.float(it)).collect())?;
-                ensure!(floats.len() == 256);
-                (Mapped::new(first.tensor, |byte| floats[byte]), Then::Nothing)
-            }
-            _ => bail!("there is no kernel for it"),
+            _ => return Ok(None),
         };
-        ensure!((0..256).all(|it| image.float(it).is_finite()));
-        Ok(Some(Unrounded { image, channels, then }))
+        ensure!(image.values.len() == 256 && image.values.iter().all(|it| it.is_finite()));
+        Ok(Some(Mapping { image, is_of_bytes, then }))
     }
 
-    pub(super) fn round(&mut self, operator: &Operator, input: Unrounded) -> Result<Value> {
-        let (Unrounded { image, channels, then }, to) = (input, operator.scale(1)?);
-        let (tensor, quantiser) = (image.tensor, Quantiser::new(to));
-        if let Then::Mean = then {
-            return Ok(self.squeeze((image, channels), [tensor.pixels() as f32, 1.0], to));
+    /// Plans a layer for it first, if it is in bytes and only mapped so far.
+    pub(super) fn stored_value(&mut self, name: &'a str) -> Option<Value> {
+        if !self.values.contains_key(name) {
+            let (image, _) = self.table(name).filter(|it| it.1)?;
+            let (mut value, table) = (image.of, image.bytes());
+            if table.into_iter().ne(0..=u8::MAX) {
+                value.tensor = self.allocate(value.tensor, 1);
+                self.push(Lookup { input: image.of.tensor, table, output: value.tensor }, 0);
+            }
+            self.mappings.remove(name);
+            self.values.insert(name, value);
         }
-        let output = self.allocate(tensor, 1);
-        let layer = if let Then::Times(gate) = then {
-            let factors = self.allocate(float_for_each_channel(tensor), 1);
-            Layer::Excite(Excite { input: image, gate, quantiser, factors, output })
-        } else {
-            let byte =
-                |it| ((image.float(it) / to.scale).round_ties_even() + f32::from(to.zero)) as u8;
-            Layer::Lookup(Lookup {
-                input: tensor,
-                table: Box::new(std::array::from_fn(byte)),
-                output,
+        self.values.get(name).copied()
+    }
+
+    /// Takes the next operators, if they lead from this value to a wanted reader through nothing but a
+    /// table, and nothing else needs any of them. Returns the table, if there is one, and the reader.
+    #[expect(clippy::type_complexity)]
+    pub(super) fn take_mapped_reader(
+        &mut self,
+        (name, value): (&'a str, Value),
+        is_wanted: impl Fn(&Operator) -> bool,
+    ) -> Result<Option<(Option<Box<[u8; 256]>>, &'a Operator<'a>)>> {
+        let (chain, rest) = self
+            .operators
+            .split_at(self.operators.iter().take_while(|it| is_elementwise(it)).count());
+        let names =
+            Vec::from_iter([name].into_iter().chain(chain.iter().map(|it| &*it.node.outputs[0])));
+        let ([reader, rest @ ..], Some(&last)) = (rest, names.last()) else { return Ok(None) };
+        let is_closed = |operator: &Operator| {
+            let mut inputs = operator.node.inputs.iter().map(String::as_str);
+            inputs.all(|it| {
+                it.is_empty() || names.contains(&it) || operator.constants.contains_key(it)
             })
         };
-        self.layers.push(layer);
-        Ok(Value::of_bytes(output, channels))
+        let is_private =
+            chain.iter().all(is_closed) && names.iter().all(|it| readers(rest, it) == 0);
+        if !(is_private && reader.input(0) == Some(last) && is_wanted(reader)) {
+            return Ok(None);
+        }
+        // It is never stored, and only the chain sees it.
+        self.values.insert(name, value);
+        for operator in chain {
+            self.mappings
+                .insert(&operator.node.outputs[0], self.mapping(operator)?.context(NO_KERNEL)?);
+        }
+        let table = self.table(last).filter(|it| it.1).context(NO_KERNEL)?.0.bytes();
+        self.operators = rest;
+        Ok(Some((table.into_iter().ne(0..=u8::MAX).then(|| table.into()), reader)))
+    }
+
+    fn mapped(&self, Table { of, values }: &Table) -> Mapped {
+        let table = std::array::from_fn(|it| values[it].to_bits());
+        let line = values.iter().position(|&it| it == 0.0).and_then(|zero| {
+            let scale = values.get(zero + 1).copied().unwrap_or_else(|| -values[zero - 1]);
+            let is_line =
+                (0..256).all(|it| ((it as f32 - zero as f32) * scale).to_bits() == table[it]);
+            is_line.then_some((zero as u8, scale.to_bits()))
+        });
+        Mapped { layout: self.layout(*of), table, line }
+    }
+
+    /// `None` unless it rounds a mean or a gated image.
+    pub(super) fn round(&mut self, operator: &Operator) -> Result<Option<Value>> {
+        let Some(Mapping { image, then, .. }) =
+            operator.input(0).and_then(|it| self.mappings.get(it)).cloned()
+        else {
+            return Ok(None);
+        };
+        let to = operator.scale(1)?;
+        Ok(match then {
+            Then::Nothing => None,
+            Then::Mean => Some(self.squeeze(&image, [image.of.tensor.pixels() as f32, 1.0], to)),
+            Then::Times(gate) => {
+                Some(self.excite((&image, &gate), Rounding::Quantised(Quantiser::new(to))))
+            }
+        })
+    }
+
+    /// The product of an image and a gate, both in bytes.
+    pub(super) fn gated(&mut self, operator: &Operator) -> Result<Value> {
+        let ((a, of_a), (b, of_b), to) =
+            (self.centred(operator, 0)?, self.centred(operator, 3)?, operator.scale(6)?);
+        let (ratio, is_gate_last) = (of_a * of_b / to.scale, b.of.tensor.pixels() == 1);
+        ensure!(ratio < 1e4, OUT_OF_RANGE);
+        // The runtime multiplies every pair of bytes, and must round as the kernel does.
+        let mut sides = [(0, operator.scale(1)?.zero), (3, operator.scale(4)?.zero)];
+        sides.rotate_left(usize::from(!is_gate_last));
+        let [image, gate] = sides.map(|it| operator.input(it.0).unwrap_or_default());
+        let rows = Vec::from_iter((0..=u8::MAX).flat_map(|it| [it; 256]));
+        let given = vec![
+            constant(image, &[256, 256], &rows),
+            constant(gate, &[1, 256], &Vec::from_iter(0..=u8::MAX)),
+        ];
+        let ours = (0..1 << 16).map(|it: i32| {
+            let product = (it / 256 - i32::from(sides[0].1)) * (it % 256 - i32::from(sides[1].1));
+            (product as f32 * ratio + f32::from(to.zero)).round_ties_even().clamp(0.0, 255.0)
+        });
+        ensure!(
+            ours.eq(self.oracle.ask(std::slice::from_ref(operator), given)?),
+            "the runtime rounds it in another way"
+        );
+        let (image, gate) = gate_last(a, b)?;
+        Ok(self.excite((&image, &gate), Rounding::Scaled { ratio: ratio.to_bits(), zero: to.zero }))
+    }
+
+    fn excite(&mut self, (image, gate): (&Table, &Table), rounding: Rounding) -> Value {
+        let output = self.allocate(image.of.tensor, 1);
+        self.push(
+            Excite { input: self.mapped(image), gate: self.mapped(gate), rounding, output },
+            0,
+        );
+        Value { tensor: output, ..image.of }
     }
 
     /// The runtime sums bytes as integers, which floats can match while the sums are small.
-    pub(super) fn average_of_bytes(&mut self, operator: &Operator, input: Value) -> Result<Value> {
-        let (from, to, tensor) = (operator.scale(1)?, operator.scale(3)?, input.tensor);
-        ensure!(operator.node.int("channels_last") == Some(1) && tensor.pixels() <= 1 << 16);
-        ensure!((4 * tensor.words).is_multiple_of(self.lanes));
-        let image = Mapped::new(tensor, |byte| byte as f32 - f32::from(from.zero));
-        let factor = from.scale / (to.scale * tensor.pixels() as f32);
-        Ok(self.squeeze((image, input.channels), [1.0, factor], Scale { scale: 1.0, ..to }))
+    pub(super) fn average_of_bytes(&mut self, operator: &Operator) -> Result<Value> {
+        let ((image, scale), to) = (self.centred(operator, 0)?, operator.scale(3)?);
+        let is_last = operator.node.int("channels_last") == Some(1);
+        let (axes, pixels) = (
+            if is_last { Axes::ChannelsLast } else { Axes::ChannelsFirst },
+            image.of.tensor.pixels(),
+        );
+        ensure!(image.of.axes == axes && pixels <= 1 << 16);
+        let factor = scale / (to.scale * pixels as f32);
+        Ok(self.squeeze(&image, [1.0, factor], Scale { scale: 1.0, ..to }))
     }
 
-    fn squeeze(&mut self, (input, channels): (Mapped, usize), by: [f32; 2], to: Scale) -> Value {
+    fn squeeze(&mut self, image: &Table, by: [f32; 2], to: Scale) -> Value {
         let ([divisor, factor], quantiser) = (by.map(f32::to_bits), Quantiser::new(to));
-        let sums = self.allocate(float_for_each_channel(input.tensor), 1);
-        let output = self.allocate(Tensor { height: 1, width: 1, ..input.tensor }, 1);
-        self.layers.push(Layer::Squeeze(Squeeze {
-            input,
-            divisor,
-            factor,
-            quantiser,
-            sums,
-            output,
-        }));
-        Value::of_bytes(output, channels)
+        let output = self.allocate(Tensor { height: 1, width: 1, ..image.of.tensor }, 1);
+        self.push(Squeeze { input: self.mapped(image), divisor, factor, quantiser, output }, 0);
+        Value { tensor: output, is_in_planes: false, ..image.of }
     }
 
-    /// Another order would seldom change a byte, so the probes could miss it.
-    fn check_order_of_mean(&self, image: Tensor, channels: usize) -> Result<()> {
+    /// It must be over the pixels, in their order. Another order would seldom change a byte, so the probes
+    /// could miss it.
+    fn check_mean(
+        &self,
+        operator: &Operator,
+        Value { tensor, channels, axes, .. }: Value,
+    ) -> Result<()> {
+        let listed = operator.input(1).map(|_| operator.shaped::<i64>(1)).transpose()?;
+        let over = listed.as_ref().map_or(operator.ints("axes"), |it| &it.1);
+        if axes != Axes::ChannelsLast
+            || !matches!(over, [1, 2] | [2, 1])
+            || operator.node.int("keepdims") == Some(0)
+        {
+            bail!(NO_KERNEL);
+        }
         let noise = |it: usize| 1.0 / (1 + it * it % 1009) as f32;
-        let values = Vec::from_iter((0..image.pixels() * channels).map(noise));
+        let values = Vec::from_iter((0..tensor.pixels() * channels).map(noise));
         let sum = |first| values[first..].iter().step_by(channels).fold(0.0, |sum, it| sum + it);
-        let ours = Vec::from_iter((0..channels).map(|it| sum(it) / image.pixels() as f32));
-        let axes =
-            Attribute { name: "axes".into(), ints: vec![1, 2], kind: onnx::INTS, ..<_>::default() };
-        let node = Node { operator: "ReduceMean".into(), attributes: vec![axes], ..<_>::default() };
-        let theirs = self.evaluate(node, &[1, image.height, image.width, channels], values)?;
+        let ours = Vec::from_iter((0..channels).map(|it| sum(it) / tensor.pixels() as f32));
+        let given = constant(
+            &operator.node.inputs[0],
+            &[1, tensor.height, tensor.width, channels],
+            &values,
+        );
+        let theirs = self.oracle.ask(std::slice::from_ref(operator), vec![given])?;
         ensure!(ours == theirs, "the runtime sums it in another order");
         Ok(())
     }
-
-    fn evaluate(&self, node: Node, shape: &[usize], values: Vec<f32>) -> Result<Vec<f32>> {
-        let sides = Vec::from_iter(shape.iter().map(|&it| it as i64));
-        let graph = Graph {
-            nodes: vec![Node { inputs: vec!["x".into()], outputs: vec!["y".into()], ..node }],
-            inputs: vec![Port::new("x", FLOAT, &sides)],
-            outputs: vec![Port::new("y", FLOAT, &vec![-1; sides.len()])],
-            ..Graph::default()
-        };
-        let opsets = vec![Opset { domain: String::new(), version: 14 }];
-        let model = Model { format: 8, graph: Some(graph), opsets, ..Model::default() };
-        (self.evaluate)(&model.encode_to_vec(), shape, values)
-            .context("the runtime cannot run it alone")
-    }
-}
-
-fn float_for_each_channel(bytes: Tensor) -> Tensor {
-    Tensor { at: 0, height: 1, width: 1, words: 4 * bytes.words }
 }

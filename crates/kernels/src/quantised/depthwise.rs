@@ -1,37 +1,50 @@
 //! A depthwise convolution in int8, together with the pointwise one that expands its input, if any.
 //!
-//! Between the two, a word is a quad: one channel of four pixels in a row. So one product of bytes
-//! does up to four taps. The expanded image is never whole: a piece has one band of a few channels.
+//! Between the two, a word is a quad: one channel of four pixels, one below the other. So one product of
+//! bytes does up to four taps. The expanded image is never whole: a piece has one band of a few channels.
 
 use std::ops::Range;
 
-use super::panels::{Panel, Panels, Prefetcher, load};
-use super::{Filter, Layout, requantise};
-use crate::network::Run;
-use crate::simd::{Vector, specialise};
-use crate::tensor::{Tensor, Window, evenly};
+use super::panels::{Packer, Panel, Panels, Prefetcher};
+use super::{Filter, Layout, requantise, store_narrow};
+use crate::run::{Pieces, Run};
+use crate::simd::{InstructionSet, PAIR, Vector, entered, load, specialise};
+use crate::tensor::{Parts, Tensor, Window};
 
 /// A band has about so many pixels of input.
-const BAND: usize = 1200;
-/// Quads before and after a band's own, which are read and then masked.
-const MARGIN: usize = 4;
+const BAND: usize = 2400;
+/// So many outputs in a row have their sums in registers. A row's last run may have one more.
+const RUN: usize = 8;
+/// No weight is spread over more.
+const MOST_PARTS: usize = 4;
+/// In vectors: by the byte of a quad at which a window begins, the quad, the part and the column.
+const TAPS: usize = 4 * 2 * MOST_PARTS * 5;
 
 #[derive(Hash)]
 pub struct Depthwise {
-    input: Tensor,
+    input: Layout,
     expansion: Option<Panels>,
+    /// What each expanded byte becomes.
+    activation: Option<Box<[u8; 256]>>,
     window: Window,
-    /// Each has its part of the expansion, and then the header and taps of each of its vectors.
-    panels: Vec<Panel>,
-    /// Of the depthwise convolution's input and output.
-    zeros: [u8; 2],
-    /// For each quad of a padded row, the bytes that are no padding.
-    masks: Vec<u32>,
-    /// For each vector of a panel, a band's quads with no gaps between the rows.
+    groups: Vec<Group>,
+    bands: Parts,
+    /// Weights that one product cannot take are the sum of so many smaller ones.
+    parts: usize,
+    /// Of the expansion's output, and of the depthwise convolution's input and output.
+    zeros: [u8; 3],
+    /// One vector's quads for a band, with a row of padding above and below, and columns at the sides.
     quads: Tensor,
-    /// One vector's quads with their padding, column by column.
-    padded: Tensor,
     output: Layout,
+}
+
+/// A few vectors of channels.
+#[derive(Hash)]
+struct Group {
+    vectors: Range<usize>,
+    expansion: Option<Panel>,
+    /// The expansion's, and then the header and taps of each vector.
+    weights: Range<usize>,
 }
 
 impl Depthwise {
@@ -39,311 +52,327 @@ impl Depthwise {
         matches!(window, Window { size: 3 | 5, stride: 1 | 2, .. })
     }
 
-    fn bands(input: Tensor, window: Window) -> impl Iterator<Item = Range<usize>> {
-        let output = window.output(input, 0);
-        output.bands(output.width * (BAND / input.width / window.stride).max(window.size))
-    }
-
-    fn widest(lanes: usize) -> usize {
-        if lanes == 8 { 2 } else { 3 }
-    }
-
-    /// The sizes of `quads` and `padded`.
-    pub fn buffers(input: Tensor, window: Window, lanes: usize) -> [Tensor; 2] {
-        let outputs = Self::bands(input, window).next().map_or(0, |it| it.len());
-        let rows = (outputs - 1) * window.stride + window.size;
-        let quads = (rows * input.width).div_ceil(4) + 2 * MARGIN;
-        let columns = window.padded(input).width.div_ceil(4);
-        [(Self::widest(lanes), quads), (columns, rows)].map(|(height, width)| Tensor {
-            at: 0,
-            height,
-            width,
-            words: lanes,
-        })
-    }
-
+    /// The output is in planes.
     pub fn new(
-        (packed, lanes): (&mut Vec<f32>, usize),
-        (expansion, filter): (Option<&Filter>, &Filter),
-        [input, quads, padded]: [Tensor; 3],
-        output: Layout,
+        (packed, set): (&mut Vec<f32>, InstructionSet),
+        (expansion, activation): (Option<&Filter>, Option<Box<[u8; 256]>>),
+        filter: &Filter,
+        (input, output): (Layout, Tensor),
     ) -> Self {
-        let (window, size) = (filter.window, filter.window.size);
-        let panels =
-            Vec::from_iter(Panels::cut(filter, lanes, Self::widest(lanes)).map(|vectors| {
-                let (start, channels) = (packed.len(), lanes * vectors.start..lanes * vectors.end);
-                expansion.into_iter().for_each(|it| Panels::pack(it, packed, channels.clone()));
-                for vector in channels.step_by(lanes).map(|it| it..it + lanes) {
-                    filter.pack_header(packed, vector.clone());
-                    for (left, y) in
-                        (0..size).step_by(4).flat_map(|x| (0..size).map(move |y| (x, y)))
+        let (window @ Window { size, stride, .. }, lanes) = (filter.window, set.lanes());
+        let limits = if set.saturates() { [PAIR / 2; 2] } else { [128, 127] };
+        let parts = |&it: &i16| it.unsigned_abs().div_ceil(limits[usize::from(it > 0)] as u16);
+        let parts = usize::from(filter.weights.iter().map(parts).fold(1, u16::max));
+        let panels = Parts::new(filter.outputs().div_ceil(lanes), if lanes == 8 { 2 } else { 3 });
+        let packer = expansion.map(|it| Packer::new(it, set, panels.iter()));
+        let groups = Vec::from_iter(panels.iter().map(|vectors| {
+            let start = packed.len();
+            let expansion = packer.as_ref().map(|it| it.pack(packed, vectors.clone()));
+            for channels in vectors.clone().map(|it| it * lanes..(it + 1) * lanes) {
+                filter.pack_header(packed, channels.clone());
+                for part in 0..parts {
+                    for (top, x) in
+                        (0..size).step_by(4).flat_map(|y| (0..size).map(move |x| (y, x)))
                     {
-                        let tap =
-                            |of, x| if x < size { filter.weight(of, 0, y * size + x) } else { 0 };
-                        let quad = |of| f32::from_le_bytes([0, 1, 2, 3].map(|x| tap(of, left + x)));
-                        packed.extend(vector.clone().map(quad));
+                        let share = |it: &i16| (it + part as i16).div_euclid(parts as i16) as u8;
+                        let tap = |of, y| filter.weights_of(of).get(y * size + x).map_or(0, share);
+                        let quad = |of| f32::from_le_bytes([0, 1, 2, 3].map(|y| tap(of, top + y)));
+                        packed.extend(channels.clone().map(quad));
                     }
                 }
-                Panel { vectors, weights: start..packed.len() }
-            }));
-        let inside = window.pads[1]..window.pads[1] + input.width;
-        let mask = |quad| [0, 1, 2, 3].map(|x| 0xff * u8::from(inside.contains(&(4 * quad + x))));
+            }
+            Group { vectors, expansion, weights: start..packed.len() }
+        }));
+        let bands = Parts::new(output.height, (BAND / input.tensor.width / stride).max(size));
+        let rows = (bands.get(0).len() - 1) * stride + size;
+        let padded = window.padded(input.tensor);
         Self {
             input,
-            expansion: expansion.map(|it| Panels::new(it, Layout::by_pixel(input, lanes), lanes)),
+            expansion: packer.map(|it| it.finish(input)),
+            activation,
             window,
-            panels,
-            zeros: [filter.input_zero, filter.output_zero],
-            masks: (0..padded.height).map(mask).map(u32::from_le_bytes).collect(),
-            quads,
-            padded,
-            output,
+            groups,
+            bands,
+            parts,
+            zeros: [
+                expansion.map_or(0, |it| it.output_zero),
+                filter.input_zero,
+                filter.output_zero,
+            ],
+            quads: Tensor { at: 0, height: rows.div_ceil(4) + 2, words: lanes, ..padded },
+            output: Layout::in_planes(output, lanes),
         }
     }
 
-    pub unsafe fn run<V: Vector>(&self, run: &mut Run) -> Option<()> {
-        for band in Self::bands(self.input, self.window) {
-            run.begin_band(band.end == self.output.tensor.height)?;
-            for panel in &self.panels {
-                unsafe { self.piece::<V>(band.clone(), panel, run) }
-            }
-        }
-        Some(())
+    /// The taps, and the quads of each vector of a group.
+    pub fn scratch(&self) -> usize {
+        TAPS * self.quads.words + self.groups[0].vectors.len() * self.quads.size()
     }
 
-    unsafe fn piece<V: Vector>(&self, band: Range<usize>, panel: &Panel, run: &mut Run) {
-        let Self { input, window, output, .. } = *self;
-        let Window { size, stride, .. } = window;
-        let reach = |y| window.reach(0, y, input.height);
+    /// Fills the quads around those of so many rows.
+    unsafe fn pad<V: Vector>(&self, rows: usize, quads: *mut f32) {
+        let (shape, left) = (self.quads, self.window.pads[1]);
+        let (last, end) = (rows.div_ceil(4) + 1, left + self.input.tensor.width);
+        unsafe {
+            entered!(V, {
+                let blank = V::splat_bits(u32::from_le_bytes([self.zeros[1]; 4]));
+                for vector in 0..self.groups[0].vectors.len() {
+                    for y in 0..=last {
+                        let to = quads.add(vector * shape.size() + shape.place(y, 0));
+                        let left = if y == 0 || y == last { end } else { left };
+                        for x in (0..left).chain(end..shape.width) {
+                            blank.store(to.add(x * V::LANES));
+                        }
+                    }
+                }
+            })
+        }
+    }
+
+    /// `M` pixels at a time, of which each `R` are a quad. Its other bytes are of no use.
+    unsafe fn expand<V: Vector, const N: usize, const M: usize, const R: usize>(
+        &self,
+        (matrix, panel): (&Panels, (&Panel, *const f32)),
+        places: &[(u32, u32)],
+        (from, to): (*const f32, *mut f32),
+        prefetcher: &mut Prefetcher,
+    ) {
+        let (pitch, plane, zero) = (self.input.place(1, 0), self.quads.size(), self.zeros[0]);
+        unsafe {
+            entered!(V, {
+                let mut ahead = *prefetcher;
+                for tile in places.chunks(M / R) {
+                    let place = |quad: usize| *tile.get_unchecked(quad.min(tile.len() - 1));
+                    let mut pixels = [from; M];
+                    for (m, pixel) in pixels.iter_mut().enumerate() {
+                        *pixel = from.add(place(m / R).0 as usize + m % R * pitch);
+                    }
+                    let sums = matrix.multiply::<V, M, N>(pixels, panel, &mut ahead);
+                    let ratios = load::<V, N>(panel.1.add(N * V::LANES));
+                    for quad in 0..M / R {
+                        let to = to.add(place(quad).1 as usize);
+                        for n in 0..N {
+                            let mut four = [ratios[n]; 4];
+                            for (row, it) in four.iter_mut().enumerate() {
+                                *it = requantise(sums[quad * R + row % R][n], ratios[n]);
+                            }
+                            V::narrow(four, zero).interleaved().store(to.add(n * plane));
+                        }
+                    }
+                }
+                *prefetcher = ahead;
+            })
+        }
+    }
+
+    /// Makes quads of so many rows of one vector of the input's own channels.
+    unsafe fn gather<V: Vector>(
+        &self,
+        places: &[(u32, u32)],
+        rows: usize,
+        (from, to): (*const f32, *mut f32),
+    ) {
+        let rows = [0, 1, 2, 3].map(|it| from.wrapping_add(self.input.place(it % rows, 0)));
+        unsafe {
+            entered!(V, {
+                for &(from, place) in places {
+                    let mut four = [V::splat(0.0); 4];
+                    for (it, row) in four.iter_mut().zip(rows) {
+                        *it = V::load_bytes(row.add(from as usize).cast());
+                    }
+                    V::narrow(four, 0).interleaved().store(to.add(place as usize));
+                }
+            })
+        }
+    }
+
+    /// Applies any activation, and makes padding of the last quads' bytes beyond so many rows.
+    unsafe fn complete<V: Vector>(
+        &self,
+        [all, last]: [&[(u32, u32)]; 2],
+        rows: usize,
+        quads: *mut f32,
+    ) {
+        let padding = u32::MAX << (8 * rows);
+        unsafe {
+            entered!(V, {
+                if let Some(table) = self.activation.as_deref().copied() {
+                    for quad in all.iter().map(|it| quads.add(it.1 as usize)) {
+                        V::load(quad).look_up_bytes(&table).store(quad);
+                    }
+                }
+                let blank = V::splat_bits(u32::from_le_bytes([self.zeros[1]; 4]) & padding);
+                for quad in last.iter().map(|it| quads.add(it.1 as usize)) {
+                    V::load(quad).and(V::splat_bits(!padding)).or(blank).store(quad);
+                }
+            })
+        }
+    }
+
+    /// Lays the weights out for each byte of a quad at which a window may begin.
+    unsafe fn shift_taps<V: Vector, const SIZE: usize>(&self, weights: *const f32, to: *mut f32) {
+        let (parts, each) = (self.parts, SIZE * V::LANES);
+        unsafe {
+            entered!(V, {
+                for part in 0..parts {
+                    let weights = weights.add(part * SIZE.div_ceil(4) * each);
+                    let low = load::<V, SIZE>(weights);
+                    let high =
+                        if SIZE > 4 { load(weights.add(each)) } else { [V::splat(0.0); SIZE] };
+                    for byte in 0..4 {
+                        let (up, down) = (V::splat_bits(8 * byte), V::splat_bits(32 - 8 * byte));
+                        let to = to.add((2 * byte as usize * parts + part) * each);
+                        for x in 0..SIZE {
+                            low[x].shift_left(up).store(to.add(x * V::LANES));
+                            let second = high[x].shift_left(up).or(low[x].shift_right(down));
+                            second.store(to.add(parts * each + x * V::LANES));
+                        }
+                    }
+                }
+            })
+        }
+    }
+
+    /// So many runs of `N` outputs in each row, from column `first` on.
+    unsafe fn filter<V: Vector, const SIZE: usize, const STRIDE: usize, const N: usize>(
+        &self,
+        at: Filtering,
+        (first, runs): (usize, usize),
+    ) {
+        let (parts, pitch, zero) = (self.parts, self.quads.place(1, 0), self.zeros[2]);
+        let width = self.output.tensor.width;
+        unsafe {
+            entered!(V, {
+                let [bias, ratio] = load::<V, 2>(at.header);
+                for y in 0..at.rows {
+                    let (quad, byte) = ((at.top + y * STRIDE) / 4, (at.top + y * STRIDE) % 4);
+                    let passes = if byte + SIZE > 4 { 2 * parts } else { parts };
+                    let taps = at.taps.add(2 * byte * parts * SIZE * V::LANES);
+                    let mut from = at.quads.add(quad * pitch + first * STRIDE * V::LANES);
+                    let mut to = at.output.add((y * width + first) * V::LANES / 4);
+                    std::hint::assert_unchecked(passes > 0);
+                    for _ in 0..runs {
+                        let mut sums = [bias; N];
+                        for pass in 0..passes {
+                            let from = if pass < parts { from } else { from.add(pitch) };
+                            let taps = load::<V, SIZE>(taps.add(pass * SIZE * V::LANES));
+                            for (x, sum) in sums.iter_mut().enumerate() {
+                                for (column, &taps) in taps.iter().enumerate() {
+                                    let quads = V::load(from.add((x * STRIDE + column) * V::LANES));
+                                    *sum = sum.add_byte_products(quads, taps);
+                                }
+                            }
+                        }
+                        for sum in &mut sums {
+                            *sum = requantise(*sum, ratio);
+                        }
+                        for four in 0..N.div_ceil(4) {
+                            store_narrow(
+                                &sums[4 * four..N.min(4 * four + 4)],
+                                zero,
+                                to.add(four * V::LANES),
+                            );
+                        }
+                        (from, to) = (from.add(N * STRIDE * V::LANES), to.add(N * V::LANES / 4));
+                    }
+                }
+            })
+        }
+    }
+}
+
+/// One vector of channels in one band.
+#[derive(Clone, Copy)]
+struct Filtering {
+    header: *const f32,
+    taps: *const f32,
+    quads: *const f32,
+    /// The row of pixels in `quads` at which the first window begins.
+    top: usize,
+    rows: usize,
+    output: *mut f32,
+}
+
+impl Pieces for Depthwise {
+    fn count(&self) -> usize {
+        self.bands.count * self.groups.len()
+    }
+
+    unsafe fn run<V: Vector>(&self, piece: usize, run: &mut Run) {
+        let Self { input, window: window @ Window { size, stride, pads }, output, .. } = *self;
+        let (number, group) = (piece / self.groups.len(), &self.groups[piece % self.groups.len()]);
+        let (band, reach) = (self.bands.get(number), |y| window.reach(0, y, input.tensor.height));
         let rows = reach(band.start).start..reach(band.end - 1).end;
-        let (mut weights, vectors) = (run.weights.read(panel.weights.clone()), panel.vectors.len());
-        let (pixels, padded) = (rows.len() * input.width, run.at(self.padded));
+        let (taps, quads) = (run.scratch(0), run.scratch(TAPS * V::LANES));
+        if run.is_new(number) {
+            run.choose_pixels(0..rows.len().div_ceil(4), input.tensor.width, |y, x| {
+                (input.place(rows.start + 4 * y, x), self.quads.place(y + 1, pads[1] + x))
+            });
+            unsafe { self.pad::<V>(rows.len(), quads) };
+        }
+        let (mut weights, from) =
+            (run.weights.read(group.weights.clone()), run.at(input.tensor).cast_const());
+        let (places, spare) = (&run.lists.places[..], rows.len() % 4);
+        let (whole, last) = places.split_at(rows.len() / 4 * input.tensor.width);
         unsafe {
-            let from = run.at(input).add(input.place(rows.start, 0));
-            let quads = run.at(self.quads).add(MARGIN * V::LANES);
-            if let Some(matrix) = &self.expansion {
-                let tall = if V::LANES == 8 { 4 } else { 8 };
-                let steps = pixels.div_ceil(tall) * matrix.rows();
-                let ahead = Prefetcher::after(weights, panel.weights.len(), steps);
-                specialise!(N = vectors, [1 2 3], {
-                    self.expand::<V, N>(matrix, (from, pixels), (weights, ahead), quads)
-                });
-                weights = weights.add((2 + matrix.rows()) * vectors * V::LANES);
+            if let (Some(matrix), Some(panel)) = (&self.expansion, &group.expansion) {
+                let steps =
+                    (rows.len() * input.tensor.width).div_ceil(V::LANES / 2) * matrix.rows();
+                let ahead = &mut Prefetcher::after(weights, group.weights.len(), steps);
+                macro_rules! expand {
+                    ($places:expr, $rows:literal, [$few:literal $many:literal]) => {
+                        (match (V::LANES, group.vectors.len()) {
+                            (8, 1) => Self::expand::<V, 1, $few, $rows>,
+                            (8, _) => Self::expand::<V, 2, $few, $rows>,
+                            (_, 1) => Self::expand::<V, 1, $many, $rows>,
+                            (_, 2) => Self::expand::<V, 2, $many, $rows>,
+                            _ => Self::expand::<V, 3, $many, $rows>,
+                        })(self, (matrix, (panel, weights)), $places, (from, quads), ahead)
+                    };
+                }
+                expand!(whole, 4, [4 8]);
+                match spare {
+                    1 => expand!(last, 1, [3 9]),
+                    2 => expand!(last, 2, [4 8]),
+                    3 => expand!(last, 3, [3 6]),
+                    _ => {}
+                }
+                weights = weights.add(panel.weights.len());
             }
-            for (number, vector) in panel.vectors.clone().enumerate() {
-                let quads = quads.add(self.quads.place(number, 0));
+            let width = output.tensor.width;
+            let runs = width.saturating_sub(2) / RUN;
+            for (number, vector) in group.vectors.clone().enumerate() {
+                let quads = quads.add(number * self.quads.size());
                 if self.expansion.is_none() {
-                    self.gather::<V>(from.add(vector * V::LANES / 4), pixels, quads);
+                    let at = (from.add(vector * input.per_vector), quads);
+                    self.gather::<V>(whole, 4, at);
+                    self.gather::<V>(last, spare.max(1), at);
                 }
-                self.pad::<V>(quads, band.clone(), rows.clone(), padded);
-                let to = output.place(band.start, 0) + vector * output.per_vector;
-                let to = run.at(output.tensor).add(to);
+                self.complete::<V>([places, last], spare, quads);
+                let at = Filtering {
+                    header: weights,
+                    taps,
+                    quads,
+                    top: 4 + band.start * stride - pads[0] - rows.start,
+                    rows: band.len(),
+                    output: run
+                        .at(output.tensor)
+                        .add(output.place(band.start, 0) + vector * output.per_vector),
+                };
                 specialise!(SIZE = size, [3 5], specialise!(STRIDE = stride, [1 2], {
-                    self.filter::<V, SIZE, STRIDE>(padded, weights, band.len(), to)
+                    self.shift_taps::<V, SIZE>(weights.add(2 * V::LANES), taps);
+                    if runs > 0 {
+                        self.filter::<V, SIZE, STRIDE, RUN>(at, (0, runs));
+                    }
+                    specialise!(N = width - runs * RUN, [1 2 3 4 5 6 7 8 9], {
+                        self.filter::<V, SIZE, STRIDE, N>(at, (runs * RUN, 1))
+                    })
                 }));
-                weights = weights.add((2 + size * size.div_ceil(4)) * V::LANES);
+                weights = weights.add((2 + self.parts * size * size.div_ceil(4)) * V::LANES);
             }
         }
-    }
-
-    unsafe fn expand<V: Vector, const N: usize>(
-        &self,
-        matrix: &Panels,
-        (from, pixels): (*const f32, usize),
-        (weights, mut ahead): (*const f32, Prefetcher),
-        to: *mut f32,
-    ) {
-        let (step, plane, zero) = (self.input.step(), self.quads.place(1, 0), self.zeros[0]);
-        macro_rules! tile {
-            ($first:expr, $tall:literal, $place:expr) => {{
-                let mut inputs = [from; $tall];
-                for (m, input) in inputs.iter_mut().enumerate() {
-                    *input = from.add($place($first + m) * step);
-                }
-                let sums = matrix.multiply::<V, $tall, N>(inputs, weights, &mut ahead);
-                let ratios = load::<V, N>(weights.add(N * V::LANES));
-                for n in 0..N {
-                    for quad in 0..$tall / 4 {
-                        let mut four = [V::splat_bits(zero.into()); 4];
-                        for (m, it) in four.iter_mut().enumerate() {
-                            *it = requantise(sums[4 * quad + m][n], ratios[n], *it);
-                        }
-                        let place = n * plane + ($first / 4 + quad) * V::LANES;
-                        V::interleave_bytes(four).store(to.add(place));
-                    }
-                }
-                $first += $tall;
-            }};
-        }
-        unsafe {
-            V::enter(
-                #[inline(always)]
-                move || {
-                    let mut done = 0;
-                    while V::LANES > 8 && done + 8 <= pixels {
-                        tile!(done, 8, |it| it);
-                    }
-                    while done < pixels {
-                        tile!(done, 4, |it: usize| it.min(pixels - 1));
-                    }
-                },
-            )
-        }
-    }
-
-    /// Makes quads of one vector of the input's own channels.
-    unsafe fn gather<V: Vector>(&self, from: *const f32, pixels: usize, to: *mut f32) {
-        let step = self.input.step();
-        unsafe {
-            V::enter(
-                #[inline(always)]
-                move || {
-                    for quad in 0..pixels.div_ceil(4) {
-                        let mut four = [V::splat(0.0); 4];
-                        for (m, it) in four.iter_mut().enumerate() {
-                            let pixel = (4 * quad + m).min(pixels - 1);
-                            *it = V::load_bytes(from.add(pixel * step).cast());
-                        }
-                        V::interleave_bytes(four).store(to.add(quad * V::LANES));
-                    }
-                },
-            )
-        }
-    }
-
-    /// Shifts each of the input's `rows`, so that its padding begins a quad.
-    unsafe fn pad<V: Vector>(
-        &self,
-        quads: *const f32,
-        band: Range<usize>,
-        rows: Range<usize>,
-        to: *mut f32,
-    ) {
-        let Window { size, stride, pads: [top, left, ..] } = self.window;
-        let (width, column, masks) = (self.input.width, self.padded.place(1, 0), &self.masks[..]);
-        let blank = u32::from_le_bytes([self.zeros[0]; 4]);
-        unsafe {
-            V::enter(
-                #[inline(always)]
-                move || {
-                    let blank = V::splat_bits(blank);
-                    for row in 0..(band.len() - 1) * stride + size {
-                        let to = to.add(row * V::LANES);
-                        let y = (band.start * stride + row).wrapping_sub(top + rows.start);
-                        if y >= rows.len() {
-                            for quad in 0..masks.len() {
-                                blank.store(to.add(quad * column));
-                            }
-                            continue;
-                        }
-                        let first = (y * width) as isize - left as isize;
-                        let from = quads.offset((first >> 2) * V::LANES as isize);
-                        let bits = 8 * (first & 3) as u32;
-                        let (down, up) = (V::splat_bits(bits), V::splat_bits(32 - bits));
-                        let mut low = V::load(from);
-                        for (quad, &mask) in masks.iter().enumerate() {
-                            let high = V::load(from.add((quad + 1) * V::LANES));
-                            let mut bytes = low.shift_right(down).or(high.shift_left(up));
-                            if mask != u32::MAX {
-                                let padding = blank.and(V::splat_bits(!mask));
-                                bytes = bytes.and(V::splat_bits(mask)).or(padding);
-                            }
-                            bytes.store(to.add(quad * column));
-                            low = high;
-                        }
-                    }
-                },
-            )
-        }
-    }
-
-    unsafe fn filter<V: Vector, const SIZE: usize, const STRIDE: usize>(
-        &self,
-        padded: *const f32,
-        weights: *const f32,
-        height: usize,
-        to: *mut f32,
-    ) {
-        unsafe {
-            let taps = &V::enter(
-                #[inline(always)]
-                || shifted_taps::<V, SIZE>(weights.add(2 * V::LANES)),
-            );
-            for rows in evenly(height, if V::LANES == 8 { 5 } else { 9 }) {
-                let from = padded.add(rows.start * STRIDE * V::LANES);
-                let to = to.add(self.output.place(rows.start, 0));
-                specialise!(ROWS = rows.len(), [1 2 3 4 5 6 7 8 9], {
-                    self.filter_rows::<V, SIZE, STRIDE, ROWS>(from, weights, taps, to)
-                })
-            }
-        }
-    }
-
-    /// One column at a time, with its sums in registers.
-    unsafe fn filter_rows<V: Vector, const SIZE: usize, const STRIDE: usize, const ROWS: usize>(
-        &self,
-        from: *const f32,
-        header: *const f32,
-        taps: &Taps<V, SIZE>,
-        to: *mut f32,
-    ) {
-        let (output, column, zero) = (self.output, self.padded.place(1, 0), self.zeros[1]);
-        unsafe {
-            V::enter(
-                #[inline(always)]
-                move || {
-                    let ([bias, ratio], zero) = (load::<V, 2>(header), V::splat_bits(zero.into()));
-                    for x in 0..output.tensor.width {
-                        let (quad, byte) = (x * STRIDE / 4, x * STRIDE % 4);
-                        let (mut sums, from) = ([bias; ROWS], from.add(quad * column));
-                        add_taps::<V, SIZE, STRIDE, ROWS>(&mut sums, from, &taps[byte][0]);
-                        if byte + SIZE > 4 {
-                            let from = from.add(column);
-                            add_taps::<V, SIZE, STRIDE, ROWS>(&mut sums, from, &taps[byte][1]);
-                        }
-                        for (y, &sum) in sums.iter().enumerate() {
-                            let to = to.add(output.place(y, x));
-                            requantise(sum, ratio, zero).store_bytes(to.cast());
-                        }
-                    }
-                },
-            )
-        }
-    }
-}
-
-/// By the byte of a quad at which the window begins, the first or second quad, and the window's row.
-type Taps<V, const SIZE: usize> = [[[V; SIZE]; 2]; 4];
-
-#[inline(always)]
-unsafe fn shifted_taps<V: Vector, const SIZE: usize>(weights: *const f32) -> Taps<V, SIZE> {
-    unsafe {
-        let (low, none) = (load::<V, SIZE>(weights), [V::splat(0.0); SIZE]);
-        let high = if SIZE > 4 { load(weights.add(SIZE * V::LANES)) } else { none };
-        let mut taps = [[none; 2]; 4];
-        for (bits, [first, second]) in [0, 8, 16, 24].into_iter().zip(&mut taps) {
-            let (up, down) = (V::splat_bits(bits), V::splat_bits(32 - bits));
-            for y in 0..SIZE {
-                first[y] = low[y].shift_left(up);
-                second[y] = high[y].shift_left(up).or(low[y].shift_right(down));
-            }
-        }
-        taps
-    }
-}
-
-#[inline(always)]
-unsafe fn add_taps<V: Vector, const SIZE: usize, const STRIDE: usize, const ROWS: usize>(
-    sums: &mut [V; ROWS],
-    column: *const f32,
-    taps: &[V; SIZE],
-) {
-    for (row, &tap) in taps.iter().enumerate() {
-        for (y, sum) in sums.iter_mut().enumerate() {
-            unsafe {
-                let quads = V::load(column.add((y * STRIDE + row) * V::LANES));
-                *sum = sum.add_byte_products(quads, tap);
-            }
+        if self.bands.count == 1 {
+            run.weights.finish(group.weights.clone());
         }
     }
 }

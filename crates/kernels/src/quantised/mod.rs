@@ -1,17 +1,23 @@
 //! Layers in int8. Their sums are exact in any order, so only the rounding follows ONNX Runtime's.
 //!
-//! A convolution is cut into pieces, each one band of rows and one panel of channels. No piece reads what
-//! another has written.
+//! A piece of a convolution is one band of rows and one panel of channels.
 
 mod dense;
 mod depthwise;
+mod elementwise;
+mod ending;
 mod panels;
-mod tables;
+mod winograd;
 
-pub use self::dense::{Addition, Dense};
+use std::ops::Range;
+
+pub use self::dense::Dense;
 pub use self::depthwise::Depthwise;
-pub use self::tables::{Excite, Lookup, Mapped, Squeeze};
-use crate::network::Run;
+pub use self::elementwise::{
+    Combine, Excite, Lookup, Mapped, Quantise, Quantiser, Rounding, Squeeze,
+};
+pub use self::ending::{Addition, Ending, Finish};
+pub use self::winograd::Winograd;
 use crate::simd::Vector;
 use crate::tensor::{Tensor, Window};
 
@@ -25,10 +31,11 @@ pub struct Scale {
 /// A convolution as its model gives it.
 pub struct Filter {
     pub window: Window,
+    pub groups: usize,
     /// The input channels that each output reads.
     pub inputs: usize,
-    /// By output channel, input channel and place in the window.
-    pub weights: Vec<i8>,
+    /// By output channel, input channel and place in the window, less their zero point.
+    pub weights: Vec<i16>,
     /// It makes up for the input's zero point too.
     pub bias: Vec<i32>,
     /// What each output's sum is multiplied by. The product is far within the range of an `i32`.
@@ -42,14 +49,24 @@ impl Filter {
         self.bias.len()
     }
 
-    /// Zero for the channels that only fill a word or a vector.
-    fn weight(&self, output: usize, input: usize, tap: usize) -> u8 {
-        let at = (output * self.inputs + input) * self.window.size.pow(2) + tap;
-        if input < self.inputs && output < self.outputs() { self.weights[at] as u8 } else { 0 }
+    /// The first input channel that an output reads.
+    fn first_input(&self, output: usize) -> usize {
+        output / (self.outputs() / self.groups) * self.inputs
+    }
+
+    /// By input channel within its group, and then by tap. None for a channel that only fills a vector.
+    fn weights_of(&self, output: usize) -> &[i16] {
+        let each = self.inputs * self.window.size.pow(2);
+        self.weights.get(output * each..(output + 1) * each).unwrap_or_default()
+    }
+
+    /// Whether every weight fits a byte, as it may not if it had a zero point.
+    pub fn is_narrow(&self) -> bool {
+        self.weights.iter().fold(true, |all, &it| all & i8::try_from(it).is_ok())
     }
 
     /// Appends the biases of these outputs, and then their ratios.
-    fn pack_header(&self, packed: &mut Vec<f32>, outputs: std::ops::Range<usize>) {
+    fn pack_header(&self, packed: &mut Vec<f32>, outputs: Range<usize>) {
         let bias = |it| f32::from_bits(self.bias.get(it).map_or(0, |&it: &i32| it as u32));
         packed.extend(outputs.clone().map(bias));
         packed.extend(outputs.map(|it| self.ratios.get(it).copied().unwrap_or_default()));
@@ -57,7 +74,7 @@ impl Filter {
 }
 
 /// Where the bytes of an image lie: a vector of channels, and then the next pixel's or the next vector.
-#[derive(Clone, Copy, Hash)]
+#[derive(Clone, Copy, Hash, PartialEq)]
 pub struct Layout {
     pub tensor: Tensor,
     /// In words.
@@ -66,7 +83,6 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// As every other layer has it.
     pub fn by_pixel(tensor: Tensor, lanes: usize) -> Self {
         Self { tensor, per_pixel: tensor.step(), per_vector: lanes / 4 }
     }
@@ -76,64 +92,25 @@ impl Layout {
         Self { tensor, per_pixel: lanes / 4, per_vector: tensor.pixels() * lanes / 4 }
     }
 
+    #[inline(always)]
     fn place(&self, y: usize, x: usize) -> usize {
         (y * self.tensor.width + x) * self.per_pixel
     }
 }
 
-/// The result is still to be clipped to a byte.
+/// The result has yet to get its zero point, and to be clipped to a byte.
 #[inline(always)]
-unsafe fn requantise<V: Vector>(sum: V, ratio: V, zero: V) -> V {
-    unsafe { sum.to_floats().mul(ratio).to_integers().add_integers(zero) }
+unsafe fn requantise<V: Vector>(sum: V, ratio: V) -> V {
+    unsafe { sum.to_floats().mul(ratio).to_integers() }
 }
 
-/// Turns floats into bytes.
-#[derive(Clone, Copy, Hash)]
-pub struct Quantiser {
-    /// The bits of a float.
-    scale: u32,
-    zero: u8,
-}
-
-impl Quantiser {
-    pub fn new(Scale { scale, zero }: Scale) -> Self {
-        Self { scale: scale.to_bits(), zero }
-    }
-
-    #[inline(always)]
-    unsafe fn store<V: Vector>(self, floats: V, to: *mut f32) {
-        let least = -f32::from(self.zero);
-        unsafe {
-            floats
-                .div(V::splat_bits(self.scale))
-                .max(V::splat(least))
-                .min(V::splat(least + 255.0))
-                .to_integers()
-                .add_integers(V::splat_bits(self.zero.into()))
-                .store_bytes(to.cast());
-        }
-    }
-}
-
-#[derive(Hash)]
-pub struct Quantise {
-    pub input: Tensor,
-    pub quantiser: Quantiser,
-    pub output: Tensor,
-}
-
-impl Quantise {
-    #[inline(always)]
-    pub unsafe fn run<V: Vector>(&self, run: &mut Run) {
-        let Self { input, quantiser, output } = *self;
-        let (from, to) = (run.at(input), run.at(output));
-        for channel in (0..input.words).step_by(V::LANES) {
-            for pixel in 0..input.pixels() {
-                unsafe {
-                    let floats = V::load(from.add(pixel * input.step() + channel));
-                    quantiser.store(floats, to.add(pixel * output.step() + channel / 4));
-                }
-            }
-        }
+/// Stores up to four vectors of integers, one after another, as bytes with that zero point.
+#[inline(always)]
+unsafe fn store_narrow<V: Vector>(vectors: &[V], zero: u8, to: *mut f32) {
+    let count = vectors.len();
+    let four = [vectors[0], vectors[1 % count], vectors[2 % count], vectors[3 % count]];
+    unsafe {
+        let bytes = V::narrow(four, zero).concatenated();
+        to.copy_from_nonoverlapping((&raw const bytes).cast(), count * V::LANES / 4);
     }
 }

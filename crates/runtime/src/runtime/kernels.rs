@@ -5,10 +5,9 @@ mod body;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use ort::session::{RunOptions, Session};
-use ort::value::Tensor;
+use ort::session::{RunOptions, Session, SessionInputValue};
 use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::answers::stripes;
 use tailcut_bundle::onnx::with_outputs;
@@ -16,7 +15,7 @@ use tailcut_bundle::others::Element;
 use tailcut_bundle::{Bundle, Datatype, InputTensor, MODEL_FILE, Output, floats};
 use tailcut_core::Role;
 use tailcut_kernels::crew::Threads;
-use tailcut_kernels::{Encoder, Failure, InstructionSet, Network};
+use tailcut_kernels::{Encoder, Failure, Images, InstructionSet, Network, Shape};
 
 use self::body::Body;
 use super::{Alignment, Device, Split, outputs, processor, run_session, value};
@@ -28,94 +27,108 @@ const STRIPES: [usize; 2] = [0, 8];
 const WINS: usize = 4;
 /// The runtime must win by more than this, since its weights have yet to be checked after a run.
 const MARGIN: f32 = 1.03;
-/// Set to `always`, it leaves out that race.
+/// Set to `always`, it leaves out that race. Set to `never`, it leaves out the kernels.
 const CHOICE: &str = "TAILCUT_KERNELS";
 const NO_KERNELS: &str = "this processor has no kernels";
 
 /// Kernels that give the runtime's bits, the model of what follows them, and its outputs for the probes.
 type Compared = (Kernels, Vec<u8>, Vec<Output>);
 
+/// For the model, or for all sizes of the parity model.
 pub struct Kernels {
     body: Body,
-    /// That share each run, if it is a transformer's.
+    /// That share each run.
     threads: usize,
+    /// Whether they give the model's only output, so that a job never enters the runtime.
+    pub give_all: bool,
     /// What the last run found, until someone asks.
     was_whole: Option<bool>,
 }
 
 impl Kernels {
-    fn new(body: Body) -> Self {
-        Self { body, threads: 1, was_whole: None }
+    fn new(body: Body, threads: usize) -> Self {
+        Self { body, threads, give_all: false, was_whole: None }
     }
 
-    /// With the session for the rest of the model. The error says why the runtime must do it all.
-    pub fn open(bundle: &Bundle, threads: usize) -> Result<Split> {
-        ensure!(bundle.manifest().input.datatype == Datatype::Fp32, "its input is not in floats");
-        let (mut kernels, head, expected) = if bundle.graph(Role::Model).is_convolutional {
-            ensure!(threads == 1, "its convolutions would have only one thread");
-            Self::of_convolutions(bundle)?
-        } else {
-            Self::of_transformer(bundle)?
+    /// For the file that this role runs, and so many threads in each inference. It comes with the session
+    /// for the rest of the model. The error says why the runtime must do it all.
+    pub fn open(bundle: &Bundle, role: Role, threads: usize) -> Result<Split> {
+        ensure!(!is_chosen("never"), "{CHOICE} says so");
+        let roles = Vec::from_iter(bundle.roles().filter(|it| it.is_parity() == role.is_parity()));
+        let (mut kernels, head, expected) = match role {
+            _ if bundle.graph(Role::Model).is_convolutional => {
+                Self::of_convolutions(bundle, &roles, threads)?
+            }
+            Role::Model => Self::of_transformer(bundle, threads)?,
+            Role::Parity(_) => bail!("it is no convolutional network"),
         };
+        kernels.give_all = kernels.body.output_name() == bundle.output_name(role)
+            && bundle.other_outputs(role).is_empty();
         let mut head = Device::ONE_CORE.seal(library::environment()?, head)?;
         ensure!(
-            probe(bundle, Some(&mut kernels), &mut head.0)? == expected,
+            probe(bundle, &roles, Some(&mut kernels), &mut head.0)? == expected,
             "they give other bits"
         );
-        Ok((Self { threads, ..kernels }, head))
+        Ok((kernels, head))
     }
 
     /// No race is needed, since the runtime takes several times as long for this form.
-    fn of_transformer(bundle: &Bundle) -> Result<Compared> {
+    fn of_transformer(bundle: &Bundle, threads: usize) -> Result<Compared> {
         let (graph, device) = (bundle.graph(Role::Model), Device::ONE_CORE);
+        ensure!(bundle.manifest().input.datatype == Datatype::Fp32, "its input is not in floats");
         ensure!(graph.rounds_coarsely && !graph.is_opaque, "it is no plain network in int8");
         let set = InstructionSet::available().find(is_shown).context(NO_KERNELS)?;
         let shape = bundle.manifest().input.shape[..].try_into()?;
         let (encoder, head) = Encoder::split(bundle.read_verified(MODEL_FILE)?.into(), shape, set)?;
         let whole = with_outputs(device.read(bundle, Role::Model)?, &[encoder.output_name()]);
         let mut whole = device.open(library::environment()?, &Bytes::from(whole))?;
-        let mut kernels = Self::new(Body::Transformer(encoder, None));
-        kernels.compare_with(&mut whole, bundle)?;
-        Ok((kernels, head, probe(bundle, None, &mut whole)?))
+        let mut kernels = Self::new(Body::Transformer(encoder, None), threads);
+        kernels.compare_with(&mut whole, bundle, Role::Model)?;
+        Ok((kernels, head, probe(bundle, &[Role::Model], None, &mut whole)?))
     }
 
-    fn of_convolutions(bundle: &Bundle) -> Result<Compared> {
-        let (graph, input) = (bundle.graph(Role::Model), &bundle.manifest().input);
-        ensure!(!graph.may_hang, "it is no plain convolutional network");
+    fn of_convolutions(bundle: &Bundle, roles: &[Role], threads: usize) -> Result<Compared> {
+        // A parity model's only loop is over its members, or the kernels do not take it.
+        ensure!(!bundle.graph(Role::Model).may_hang, "it is no plain convolutional network");
+        let (role, graph) = (roles[0], bundle.graph(roles[0]));
+        ensure!(!graph.is_random, "it draws random numbers");
+        ensure!(
+            threads == 1 || graph.rounds_coarsely,
+            "its convolutions would have only one thread"
+        );
         let set = instruction_set(graph.rounds_coarsely).context(NO_KERNELS)?;
+        let shapes = roles.iter().map(|&it| shape(bundle, it)).collect::<Result<Vec<_>>>()?;
 
         let (environment, device) = (library::environment()?, Device::ONE_CORE);
-        let (mut whole, optimised) =
-            device.optimise(environment, device.read(bundle, Role::Model)?)?;
-        let expected = probe(bundle, None, &mut whole)?;
-        drop(whole);
+        let (mut whole, optimised) = device.optimise(environment, device.read(bundle, role)?)?;
         let optimised = Bytes::from(optimised()?);
-        let evaluate = |model: &[u8], shape: &[usize], values: Vec<f32>| {
+        let evaluate = |model: &[u8]| {
             let mut session = device.open(environment, model)?;
-            let given = session.run(vec![("x", Tensor::from_array((shape.to_vec(), values))?)])?;
+            let given = session.run(Vec::<(&str, SessionInputValue)>::new())?;
             Ok(given[0].try_extract_tensor::<f32>()?.1.to_vec())
         };
-        let tailcut_kernels::Split { network, stem, head } =
-            Network::split(optimised.clone(), input.shape[..].try_into()?, set, &evaluate)?;
-        let names = Vec::from_iter(stem.iter().chain([&network]).map(Network::output_name));
-        let mut body = device.open(environment, &with_outputs(optimised.into(), &names))?;
-        stem.map_or(Ok(()), |it| {
-            Self::new(Body::Convolutions(it, None)).compare_with(&mut body, bundle)
-        })?;
-        let mut kernels = Self::new(Body::Convolutions(network, None));
-        kernels.compare_with(&mut body, bundle)?;
-        let is_wanted = std::env::var_os(CHOICE).is_some_and(|it| it == "always");
-        ensure!(is_wanted || kernels.outrun(&mut body, bundle)?, "the runtime is quicker");
-        Ok((kernels, head, expected))
+        let tailcut_kernels::Split { network, head } =
+            Network::split(optimised.clone(), &shapes, set, &evaluate)?;
+        let expected = probe(bundle, roles, None, &mut whole)?;
+        drop(whole);
+        let mut body =
+            device.open(environment, &with_outputs(optimised.into(), &[network.output_name()]))?;
+        let mut kernels = Self::new(Body::Convolutions(network, None), 1);
+        roles.iter().try_for_each(|&it| kernels.compare_with(&mut body, bundle, it))?;
+        ensure!(
+            is_chosen("always") || kernels.outrun(&mut body, bundle, role)?,
+            "the runtime is quicker"
+        );
+        Ok((Self { threads, ..kernels }, head, expected))
     }
 
-    /// On the convolutions' own output, since a head may give one answer for very different ones.
-    fn compare_with(&mut self, runtime: &mut Session, bundle: &Bundle) -> Result<()> {
+    /// On the kernels' own output, since a head may give one answer for very different ones.
+    fn compare_with(&mut self, runtime: &mut Session, bundle: &Bundle, role: Role) -> Result<()> {
         let mut last = Vec::new();
-        for row in STRIPES.map(|it| stripes(bundle, Role::Model, it)) {
-            let image = &bundle.tensors(Role::Model, &row)?[0];
+        for row in STRIPES.map(|it| stripes(bundle, role, it)) {
+            let image = &bundle.tensors(role, &row)?[0];
             let given = runtime.run(vec![(image.name, value(image)?)])?;
-            let ours = self.run(image, &false.into())?;
+            let ours = self.run(bundle, (role, &row), &false.into())?;
             let element =
                 if ours.datatype == Datatype::Fp32 { Element::Fp32 } else { Element::Uint8 };
             let theirs = outputs::tensor(&given[ours.name], element)?;
@@ -127,23 +140,44 @@ impl Kernels {
         Ok(())
     }
 
-    fn outrun(&mut self, runtime: &mut Session, bundle: &Bundle) -> Result<bool> {
-        let row = stripes(bundle, Role::Model, STRIPES[0]);
-        let image = &bundle.tensors(Role::Model, &row)?[0];
+    fn outrun(&mut self, runtime: &mut Session, bundle: &Bundle, role: Role) -> Result<bool> {
+        let row = stripes(bundle, role, STRIPES[0]);
+        let image = &bundle.tensors(role, &row)?[0];
         wins_most_turns(|| {
-            let ours = cpu_time(|| self.run(image, &false.into()).map(drop))?;
+            let ours = cpu_time(|| self.run(bundle, (role, &row), &false.into()).map(drop))?;
             let theirs =
                 cpu_time(|| Ok(runtime.run(vec![(image.name, value(image)?)]).map(drop)?))?;
             Ok(ours <= theirs.mul_f32(MARGIN))
         })
     }
 
-    pub fn run(&mut self, image: &InputTensor, stop: &AtomicBool) -> Result<InputTensor<'_>> {
-        let crew = Threads(self.threads);
-        let result = match bytemuck::try_cast_slice(&image.data) {
-            Ok(aligned) => self.body.run(aligned, (&crew, stop))?,
-            Err(_) => self.body.run(&Vec::from_iter(floats(&image.data)), (&crew, stop))?,
+    /// The input has been checked.
+    pub fn run(
+        &mut self,
+        bundle: &Bundle,
+        (role, row): (Role, &[u8]),
+        stop: &AtomicBool,
+    ) -> Result<InputTensor<'_>> {
+        let (spec, shape) = (&bundle.manifest().input, role.size().map_or(0, |it| it.index()));
+        let (decoded, aligned): (_, Vec<f32>);
+        let images = if role.is_parity() || spec.datatype == Datatype::Uint8 {
+            Images::Bytes(row)
+        } else if let Some((pixels, palette)) =
+            spec.planes(row).filter(|_| self.body.takes_pixels())
+        {
+            aligned = floats(palette.as_flattened()).collect();
+            Images::Coded { pixels, palette: &aligned }
+        } else {
+            decoded = spec.tensor(row);
+            Images::Floats(match bytemuck::try_cast_slice(&decoded) {
+                Ok(floats) => floats,
+                Err(_) => {
+                    aligned = floats(&decoded).collect();
+                    &aligned
+                }
+            })
         };
+        let result = self.body.run((shape, images), (&Threads(self.threads), stop))?;
         self.was_whole = (!matches!(result, Err(Failure::Stopped))).then_some(result.is_ok());
         Ok(result?)
     }
@@ -197,25 +231,40 @@ fn instruction_set(is_int8: bool) -> Option<InstructionSet> {
     })
 }
 
+fn is_chosen(choice: &str) -> bool {
+    std::env::var_os(CHOICE).is_some_and(|it| it == choice)
+}
+
+fn shape(bundle: &Bundle, role: Role) -> Result<Shape> {
+    match &bundle.tensors(role, &stripes(bundle, role, 0))?[..] {
+        [InputTensor { shape, .. }]
+            if let Some((batch, &[channels, height, width])) = shape.split_last_chunk() =>
+        {
+            Ok([batch.iter().product(), channels, height, width])
+        }
+        _ => bail!("it takes more than images"),
+    }
+}
+
 fn probe(
     bundle: &Bundle,
+    roles: &[Role],
     mut kernels: Option<&mut Kernels>,
     session: &mut Session,
 ) -> Result<Vec<Output>> {
     let stop = (RunOptions::new()?, AtomicBool::new(false));
-    let inputs = STRIPES.iter().map(|&it| stripes(bundle, Role::Model, it));
-    inputs
-        .map(|it| {
-            run_session(
-                bundle,
-                (Role::Model, &it),
-                Alignment::Aligned,
-                kernels.as_deref_mut(),
-                session,
-                &stop,
-            )
-        })
-        .collect()
+    let jobs = roles.iter().flat_map(|&role| STRIPES.map(|it| (role, stripes(bundle, role, it))));
+    jobs.map(|(role, row)| {
+        run_session(
+            bundle,
+            (role, &row),
+            Alignment::Aligned,
+            kernels.as_deref_mut(),
+            session,
+            &stop,
+        )
+    })
+    .collect()
 }
 
 #[cfg(test)]

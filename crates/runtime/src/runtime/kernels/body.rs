@@ -3,10 +3,10 @@
 use std::io;
 use std::sync::atomic::AtomicBool;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tailcut_bundle::InputTensor;
 use tailcut_kernels::crew::Crew;
-use tailcut_kernels::{Encoder, EncoderSpace, Failure, Network, WorkingSpace};
+use tailcut_kernels::{Encoder, EncoderSpace, Failure, Images, Network, WorkingSpace};
 
 pub enum Body {
     Convolutions(Network, Option<WorkingSpace>),
@@ -23,20 +23,29 @@ macro_rules! either {
 }
 
 impl Body {
-    /// The outer error is a want of memory.
+    /// With the number of their shape. The outer error is a want of memory.
     pub fn run(
         &mut self,
-        image: &[f32],
+        input: (usize, Images),
         (crew, stop): (&dyn Crew, &AtomicBool),
     ) -> Result<Result<InputTensor<'_>, Failure>> {
         Ok(match self {
             Self::Convolutions(network, space) => {
-                network.run(image, made(space, || network.working_space())?, stop)
+                network.run(input, made(space, || network.working_space())?, crew, stop)
             }
             Self::Transformer(encoder, space) => {
+                let (_, Images::Floats(image)) = input else { bail!("it takes only floats") };
                 encoder.run(image, made(space, || encoder.working_space())?, (crew, stop))
             }
         })
+    }
+
+    pub fn takes_pixels(&self) -> bool {
+        matches!(self, Self::Convolutions(..))
+    }
+
+    pub fn output_name(&self) -> &str {
+        either!(self, |kernels, _| kernels.output_name())
     }
 
     pub fn bytes(&self) -> usize {

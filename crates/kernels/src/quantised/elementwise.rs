@@ -1,0 +1,278 @@
+//! The layers in int8 that have no weights: rounding, activations, sums and squeeze-and-excite.
+//!
+//! A model does most of them in floats between two roundings. Those floats are never stored here. Each
+//! depends on one byte, so a table holds all that there are.
+
+use std::ops::Range;
+
+use super::{Addition, Layout, Scale};
+use crate::run::{Pieces, Run};
+use crate::simd::{Vector, entered};
+use crate::tensor::{Parts, Tensor};
+
+/// A piece has about so many bytes.
+const PIECE: usize = 64 << 10;
+
+/// Turns floats into bytes.
+#[derive(Clone, Copy, Hash)]
+pub struct Quantiser {
+    /// The bits of a float.
+    scale: u32,
+    zero: u8,
+}
+
+impl Quantiser {
+    pub fn new(Scale { scale, zero }: Scale) -> Self {
+        Self { scale: scale.to_bits(), zero }
+    }
+
+    #[inline(always)]
+    pub unsafe fn store<V: Vector>(self, floats: V, to: *mut f32) {
+        let least = -f32::from(self.zero);
+        unsafe {
+            floats
+                .div(V::splat_bits(self.scale))
+                .max(V::splat(least))
+                .min(V::splat(least + 255.0))
+                .to_integers()
+                .add_integers(V::splat_bits(self.zero.into()))
+                .store_bytes(to.cast());
+        }
+    }
+}
+
+#[derive(Hash)]
+pub struct Quantise {
+    pub input: Tensor,
+    pub quantiser: Quantiser,
+    pub output: Tensor,
+}
+
+impl Pieces for Quantise {
+    unsafe fn run<V: Vector>(&self, _: usize, run: &mut Run) {
+        let Self { input, quantiser, output } = *self;
+        let (from, to) = (run.at(input), run.at(output));
+        unsafe {
+            entered!(V, {
+                for pixel in 0..input.pixels() {
+                    for channel in (0..input.words).step_by(V::LANES) {
+                        let floats = V::load(from.add(pixel * input.step() + channel));
+                        quantiser.store(floats, to.add(pixel * output.step() + channel / 4));
+                    }
+                }
+            })
+        }
+    }
+}
+
+impl Layout {
+    /// Its channels in sixteens, cut into pieces.
+    fn pieces(&self) -> Parts {
+        Parts::new(self.tensor.words.div_ceil(4), (PIECE / 16 / self.tensor.pixels()).max(1))
+    }
+
+    fn vectors<V: Vector>(&self, piece: usize) -> Range<usize> {
+        let (Range { start, end }, words) = (self.pieces().get(piece), V::LANES / 4);
+        4 * start / words..self.tensor.words.min(4 * end) / words
+    }
+
+    #[inline(always)]
+    fn at(&self, start: *mut f32, vector: usize, pixel: usize) -> *mut f32 {
+        start.wrapping_add(vector * self.per_vector + pixel * self.per_pixel)
+    }
+}
+
+/// An image of bytes, each of which stands for a float.
+#[derive(Hash)]
+pub struct Mapped {
+    pub layout: Layout,
+    /// The bits of each byte's float.
+    pub table: [u32; 256],
+    /// The zero point and the bits of the scale, if those give the same floats, which is quicker.
+    pub line: Option<(u8, u32)>,
+}
+
+/// Evaluates `$body` with `$float!(vector, pixel)` giving the floats of a [`Mapped`] that lies at `$start`.
+macro_rules! with_floats {
+    ($mapped:expr, $start:expr, |$float:ident| $body:expr) => {{
+        let (&Mapped { layout, table, line }, start) = ($mapped, $start);
+        macro_rules! bytes {
+            ($vector:expr, $pixel:expr) => {
+                V::load_bytes(layout.at(start, $vector, $pixel).cast())
+            };
+        }
+        if let Some((zero, scale)) = line {
+            let (zero, scale) = (V::splat_bits(zero.into()), V::splat_bits(scale));
+            macro_rules! $float {
+                ($vector:expr, $pixel:expr) => {
+                    bytes!($vector, $pixel).sub_integers(zero).to_floats().mul(scale)
+                };
+            }
+            $body
+        } else {
+            macro_rules! $float {
+                ($vector:expr, $pixel:expr) => {
+                    bytes!($vector, $pixel).look_up(&table)
+                };
+            }
+            $body
+        }
+    }};
+}
+
+/// The output is laid out as the input is.
+#[derive(Hash)]
+pub struct Lookup {
+    pub input: Tensor,
+    pub table: [u8; 256],
+    pub output: Tensor,
+}
+
+impl Pieces for Lookup {
+    fn count(&self) -> usize {
+        self.input.size().div_ceil(PIECE / 4)
+    }
+
+    unsafe fn run<V: Vector>(&self, piece: usize, run: &mut Run) {
+        let (from, to) = (run.at(self.input), run.at(self.output));
+        let words = piece * PIECE / 4..self.input.size().min((piece + 1) * PIECE / 4);
+        unsafe {
+            entered!(V, {
+                let table = self.table;
+                // Each tensor has room up to a whole vector.
+                for word in words.step_by(V::LANES) {
+                    V::load(from.add(word)).look_up_bytes(&table).store(to.add(word));
+                }
+            })
+        }
+    }
+}
+
+/// Copies an image into another layout, and adds a second one if there is one.
+#[derive(Hash)]
+pub struct Combine {
+    pub input: Layout,
+    pub addend: Option<(Layout, Addition)>,
+    pub output: Layout,
+}
+
+impl Pieces for Combine {
+    fn count(&self) -> usize {
+        self.output.tensor.bands(PIECE / 4 / self.output.tensor.words).count
+    }
+
+    unsafe fn run<V: Vector>(&self, piece: usize, run: &mut Run) {
+        let Self { input, addend, output } = *self;
+        let Tensor { width, words, .. } = output.tensor;
+        let rows = output.tensor.bands(PIECE / 4 / words).get(piece);
+        let (from, to) = (run.at(input.tensor), run.at(output.tensor));
+        let addend = addend.map(|(layout, addition)| (layout, run.at(layout.tensor), addition));
+        unsafe {
+            entered!(V, {
+                for pixel in rows.start * width..rows.end * width {
+                    for vector in 0..4 * words / V::LANES {
+                        let mut bytes = V::load_bytes(input.at(from, vector, pixel).cast());
+                        if let Some((layout, from, addition)) = addend {
+                            let other = V::load_bytes(layout.at(from, vector, pixel).cast());
+                            bytes = addition.add(bytes.to_floats(), other.to_floats());
+                        }
+                        bytes.store_bytes(output.at(to, vector, pixel).cast());
+                    }
+                }
+            })
+        }
+    }
+}
+
+/// Adds up each channel's pixels in their order, divides, multiplies and rounds.
+#[derive(Hash)]
+pub struct Squeeze {
+    pub input: Mapped,
+    /// The bits of floats.
+    pub divisor: u32,
+    pub factor: u32,
+    pub quantiser: Quantiser,
+    pub output: Tensor,
+}
+
+impl Pieces for Squeeze {
+    fn count(&self) -> usize {
+        self.input.layout.pieces().count
+    }
+
+    unsafe fn run<V: Vector>(&self, piece: usize, run: &mut Run) {
+        let Self { ref input, divisor, factor, quantiser, output } = *self;
+        let (from, to) = (run.at(input.layout.tensor), run.at(output));
+        unsafe {
+            entered!(
+                V,
+                with_floats!(input, from, |float| {
+                    for vector in input.layout.vectors::<V>(piece) {
+                        let mut sum = V::splat(0.0);
+                        for pixel in 0..input.layout.tensor.pixels() {
+                            sum = sum.add(float!(vector, pixel));
+                        }
+                        let mean = sum.div(V::splat_bits(divisor)).mul(V::splat_bits(factor));
+                        quantiser.store(mean, to.add(vector * V::LANES / 4));
+                    }
+                })
+            )
+        }
+    }
+}
+
+/// Multiplies each pixel by the one of `gate`, and rounds. The output is laid out as the input is.
+#[derive(Hash)]
+pub struct Excite {
+    pub input: Mapped,
+    pub gate: Mapped,
+    pub rounding: Rounding,
+    pub output: Tensor,
+}
+
+#[derive(Clone, Copy, Hash)]
+pub enum Rounding {
+    Quantised(Quantiser),
+    /// It is multiplied by the float with these bits, and gets its zero point while it is still a float.
+    Scaled {
+        ratio: u32,
+        zero: u8,
+    },
+}
+
+impl Pieces for Excite {
+    fn count(&self) -> usize {
+        self.input.layout.pieces().count
+    }
+
+    unsafe fn run<V: Vector>(&self, piece: usize, run: &mut Run) {
+        let Self { ref input, ref gate, rounding, output } = *self;
+        let [from, gates, to] =
+            [input.layout.tensor, gate.layout.tensor, output].map(|it| run.at(it));
+        let layout = input.layout;
+        unsafe {
+            entered!(
+                V,
+                with_floats!(input, from, |float| {
+                    for vector in layout.vectors::<V>(piece) {
+                        let factor = V::load_bytes(gate.layout.at(gates, vector, 0).cast())
+                            .look_up(&gate.table);
+                        for pixel in 0..output.pixels() {
+                            let (product, to) =
+                                (float!(vector, pixel).mul(factor), layout.at(to, vector, pixel));
+                            match rounding {
+                                Rounding::Quantised(it) => it.store(product, to),
+                                Rounding::Scaled { ratio, zero } => {
+                                    let scaled = product
+                                        .mul(V::splat_bits(ratio))
+                                        .add(V::splat(zero.into()));
+                                    scaled.to_integers().store_bytes(to.cast());
+                                }
+                            }
+                        }
+                    }
+                })
+            )
+        }
+    }
+}
