@@ -196,6 +196,10 @@ impl Code for Bundle {
         likeness::is_same(self, role, a, b)
     }
 
+    fn bytes(&self, role: Role, input: &Input) -> usize {
+        if input.is_encoded() { input.as_ref().len() } else { self.input_bytes(role) }
+    }
+
     fn fingerprint(&self, input: &Input) -> Fingerprint {
         likeness::fingerprint(self.digest(), input.as_ref())
     }

@@ -71,6 +71,11 @@ pub trait Code {
     /// nobody can make collide.
     fn fingerprint(&self, input: &Self::Input) -> Fingerprint;
 
+    /// What the input of a job in `role` takes on a link.
+    fn bytes(&self, _: Role, _input: &Self::Input) -> usize {
+        0
+    }
+
     /// Whether the model may turn the last bit of a float into a real difference.
     fn has_steps(&self, _: Role) -> bool {
         false

@@ -56,9 +56,9 @@ pub struct Assumptions {
     /// The largest share of answers that may be rebuilt because no server has room or time for the model itself.
     #[arg(long, value_name = "SHARE", default_value_t = Config::DEFAULT_MOST_REBUILT, value_parser = share)]
     most_rebuilt: f32,
-    /// What a query's input takes on a link, where the workload caps one [default: a photo's pixels, as the bundle resizes it].
-    #[arg(long, value_name = "BYTES")]
-    input_bytes: Option<u32>,
+    /// The mean size of the JPEGs, where the workload caps a link [default: they are larger than the model's pixels, which are then sent].
+    #[arg(long, value_name = "KB")]
+    jpeg_kb: Option<u16>,
     /// The share of each core that a shared host gives to others, in bursts. `top` shows it as `st`.
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = stolen)]
     stolen: f64,
@@ -152,9 +152,8 @@ impl Assumptions {
             repeat_images: false,
             poison: None,
             machines: Machines {
-                input_bytes: self
-                    .input_bytes
-                    .map_or(bundle.manifest().input.shape.iter().product(), |it| it as usize),
+                row_bytes: bundle.manifest().input.size().values(),
+                file_bytes: self.jpeg_kb.map(|it| 1000 * usize::from(it)),
                 parity_bytes: parity().map(|role| bundle.input_bytes(role)).collect(),
                 stolen: self.stolen,
             },

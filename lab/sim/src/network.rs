@@ -7,11 +7,12 @@ use rand::Rng;
 use rand_distr::Exp1;
 use tailcut_core::client::FromClient;
 use tailcut_core::protocol::{ToFrontend, ToServer, Update};
-use tailcut_core::{Role, Time};
+use tailcut_core::{Code, Role, Time};
 use tailcut_workload::{Node, Workload};
 
 use crate::events::{Event, Packet, Relayed};
 use crate::nodes::{Channel, Connection};
+use crate::symbols::Symbol;
 use crate::world::World;
 
 /// From a client to its frontend, or back. Load generators run beside their frontends.
@@ -25,32 +26,34 @@ const WIRE_BITS: f64 = 8.0 * 1538.0 / 1448.0;
 
 impl World<'_> {
     pub fn transmit(&mut self, connection: usize, packet: Packet) {
-        let role =
-            if let Packet::ToServer(ToServer::Run(job)) = &packet { Some(job.role) } else { None };
+        let input = match &packet {
+            Packet::ToServer(ToServer::Run(job)) => Some(self.codes[0].bytes(job.role, &job.input)),
+            _ => None,
+        };
         if self.is_measuring() {
             let heartbeat =
                 matches!(packet, Packet::ToFrontend(ToFrontend { update: Update::Heartbeat, .. }));
             self.counters.messages += 1;
-            self.counters.jobs += u64::from(role.is_some());
+            self.counters.jobs += u64::from(input.is_some());
             self.counters.heartbeats += u64::from(heartbeat);
         }
         let Connection { frontend, server, .. } = self.connections[connection];
         let legs = if matches!(packet, Packet::Open) { LEGS_TO_OPEN } else { 1 };
         let delay: Duration =
-            (0..legs).map(|_| self.send(frontend, Node::Server(server), role.is_some())).sum();
+            (0..legs).map(|_| self.send(frontend, Node::Server(server), input.is_some())).sum();
         let mut ends = [Some(Node::Server(server)), Some(Node::Frontend(frontend))];
         ends.rotate_left(packet.is_for_server().into());
-        let carried = self.carry(ends, role);
+        let carried = self.carry(ends, input.unwrap_or(0));
         let arrival =
             &mut self.connections[connection].last_arrival[usize::from(packet.is_for_server())];
         *arrival = (carried + delay).max(*arrival);
         self.agenda.add(*arrival, Event::Packet { connection, packet });
     }
 
-    /// When the sender's link and the receiver's will both have carried a message, which may have the
-    /// input of a job in some `role`. A proxy is no node, and its link has no limit.
-    fn carry(&mut self, ends: [Option<Node>; 2], role: Option<Role>) -> Time {
-        let bytes = HEADER_BYTES + role.map_or(0, |role| self.settings.machines.bytes_of(role));
+    /// When the sender's link and the receiver's will both have carried a message, which has an input
+    /// of so many bytes. A proxy is no node, and its link has no limit.
+    fn carry(&mut self, ends: [Option<Node>; 2], input: usize) -> Time {
+        let bytes = HEADER_BYTES + input;
         let (mut starts, mut carried, usual) = (self.now, self.now, self.workload.network.mbit);
         for (way, node) in ends.into_iter().enumerate() {
             let Some(link) = node.map(|node| &mut self.condition(node).link) else { continue };
@@ -82,13 +85,18 @@ impl World<'_> {
 
     pub fn relay(&mut self, channel: usize, message: Relayed) {
         let Channel { frontend, proxy, .. } = self.channels[channel];
-        let has_row = matches!(message, Relayed::ToFrontend(FromClient::Call { .. }));
+        let input = match &message {
+            Relayed::ToFrontend(FromClient::Call { request, .. }) => {
+                Some(self.codes[0].bytes(Role::Model, &Symbol::One(request.input)))
+            }
+            _ => None,
+        };
         // A proxy is in the zone of the frontend whose share of the traffic it has.
-        let delay = self.send(frontend, Node::Frontend(proxy), has_row);
+        let delay = self.send(frontend, Node::Frontend(proxy), input.is_some());
         let way = usize::from(message.is_for_frontend());
         let mut ends = [Some(Node::Frontend(frontend)), None];
         ends.rotate_left(way);
-        let carried = self.carry(ends, has_row.then_some(Role::Model));
+        let carried = self.carry(ends, input.unwrap_or(0));
         let arrival = &mut self.channels[channel].last_arrival[way];
         *arrival = (carried + delay).max(*arrival);
         self.agenda.add(*arrival, Event::Relayed { channel, message });

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use tailcut_core::ParitySize;
 use tailcut_core::frontend::Policy;
 use tailcut_core::protocol::{DropReason, RanOn};
-use tailcut_core::{ParitySize, Role};
 use tailcut_workload::{Client, Job};
 
 /// Everything about a run that its workload leaves open.
@@ -37,20 +37,13 @@ pub struct Settings {
 /// What only real machines suffer from.
 #[derive(Clone, Debug, Default)]
 pub struct Machines {
-    /// What a query's input takes on a link, and a parity query of each size.
-    pub input_bytes: usize,
+    /// What a query's row takes on a link, and a parity query of each size.
+    pub row_bytes: usize,
     pub parity_bytes: Vec<usize>,
+    /// The mean size of the files that travel in their place, if any do.
+    pub file_bytes: Option<usize>,
     /// The share of each core that its host gives to others.
     pub stolen: f64,
-}
-
-impl Machines {
-    pub fn bytes_of(&self, role: Role) -> usize {
-        *role
-            .size()
-            .and_then(|size| self.parity_bytes.get(size.index()))
-            .unwrap_or(&self.input_bytes)
-    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId};
 
-use crate::settings::Settings;
+use crate::settings::{Machines, Settings};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Symbol {
@@ -78,6 +78,7 @@ pub struct SymbolCode {
     losses_covered: usize,
     agreement: f32,
     repeat_images: bool,
+    machines: Machines,
 }
 
 impl SymbolCode {
@@ -90,6 +91,7 @@ impl SymbolCode {
             losses_covered,
             agreement: agreement as f32,
             repeat_images,
+            machines: settings.machines.clone(),
         }
     }
 
@@ -138,6 +140,16 @@ impl Code for SymbolCode {
 
     fn distance(&self, a: &Symbol, b: &Symbol) -> f32 {
         f32::from(a != b)
+    }
+
+    fn bytes(&self, role: Role, input: &Symbol) -> usize {
+        let Machines { row_bytes, parity_bytes, file_bytes, .. } = &self.machines;
+        let Some(mean) = file_bytes else {
+            return *role.size().and_then(|it| parity_bytes.get(it.index())).unwrap_or(row_bytes);
+        };
+        // A file has from half to one and a half times the mean. A parity query carries its members'.
+        let file = mean / 2 + mean * (sum([input].into_iter()) % 1000) as usize / 1000;
+        file.min(*row_bytes) * role.size().map_or(1, |it| self.sizes[it.index()].members)
     }
 
     fn fingerprint(&self, input: &Symbol) -> Fingerprint {

@@ -9,6 +9,7 @@
 mod api;
 mod budget;
 mod calls;
+mod congestion;
 mod frontends;
 mod in_transit;
 mod round_trip;

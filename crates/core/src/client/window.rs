@@ -1,11 +1,11 @@
-//! A frontend's [congestion control](Congestion), for a client's calls. A queue on their way may be of
+//! [Congestion control](Congestion) for a client's calls. A queue on their way may be of
 //! others' making, and may do no harm. So the window begins only while most calls fail too.
 
 use std::time::Duration;
 
 use super::CallId;
+use super::congestion::Congestion;
 use crate::Time;
-use crate::frontend::congestion::Congestion;
 use crate::protocol::LinkId;
 
 /// The network is full if calls keep queueing in it for one part in this many of their time.

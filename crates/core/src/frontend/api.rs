@@ -176,6 +176,8 @@ pub enum Cause {
     Socket,
     /// It was being decoded, or waited to be.
     Decoding,
+    /// The network to the servers had no room for its bytes.
+    Network,
     /// No server could have started it in time.
     NoRoom,
     /// It waited for a lane, and then had too little time left.
@@ -191,10 +193,11 @@ pub enum Cause {
 }
 
 impl Cause {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Client,
         Self::Socket,
         Self::Decoding,
+        Self::Network,
         Self::NoRoom,
         Self::ServerQueue,
         Self::SlowModel,
@@ -209,6 +212,7 @@ impl Cause {
             Self::Client => "client",
             Self::Socket => "socket",
             Self::Decoding => "decoding",
+            Self::Network => "network",
             Self::NoRoom => "no_room",
             Self::ServerQueue => "server_queue",
             Self::SlowModel => "slow_model",

@@ -1,81 +1,183 @@
-//! Congestion control. A network that is sent more than it carries makes every query late, and each
-//! late one adds a cancellation. So once that happens, only a window of jobs may be in flight.
+//! Keeps a frontend from sending more bytes than its network carries.
+//!
+//! A job that queues in a socket cannot be taken back or overtaken, and makes all later ones late. So
+//! we learn the rate of the way to the servers from the jobs that queued on it, and follow that queue:
+//! what the last jobs to come back found, and the bytes sent since. A job waits at the frontend while
+//! the queue is long. Where no queue has stood, no rate is known and nothing waits.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Time;
-use crate::protocol::LinkId;
 
-/// The network is full if no job has come back in time for this long, though several servers' keep coming.
-const LASTING: Duration = Duration::from_millis(150);
-const ENOUGH: u32 = 16;
-/// A server that wakes gives back all of its jobs at once, and those count as one.
-const BURST: Duration = Duration::from_millis(1);
-/// The window goes once it has shed nothing for this long, or no job has come back.
-const CALM: Duration = Duration::from_secs(1);
-/// Shares of the time that a job could spare. The window grows by half in a round of trips that are
-/// below the first, and shrinks by an eighth in a round above the second. Between them it grows slowly.
-const SHORT_TRIP: f32 = 0.25;
-const LONG_TRIP: f32 = 0.75;
-const LEAST_JOBS: f32 = 4.0;
+/// Of the jobs that leave within this long, only the quickest counts. Chance delays some jobs, and a
+/// queue delays them all.
+const SLOT: Duration = Duration::from_millis(4);
+const SLOTS: usize = 128;
+/// A queue stands once so many jobs in a row have each found at least the first, and the second in all.
+const JOBS_IN_A_ROW: usize = 3;
+const STANDING: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(60));
+/// Twice the jitter is no part of a queue. Each slot moves it by this much.
+const JITTER_STEP: Duration = Duration::from_micros(50);
+const MOST_JITTER: Duration = Duration::from_millis(5);
+/// The rate comes from the latest so many that found one.
+const JOBS_FOR_RATE: usize = 32;
+/// The queue is reckoned from whichever of the last so many makes it shortest.
+const JOBS_FOR_QUEUE: usize = 3;
+/// A job may join a queue this long, which keeps the link busy and its rate known.
+const ALLOWED_QUEUE: Duration = Duration::from_millis(8);
+/// This often a job waits for the queue to empty, or the quickest trip would come to include it.
+const DRAIN_EVERY: Duration = Duration::from_millis(250);
+/// Each slot adds this to the least distance, since the way may have become longer.
+const AGEING: Duration = Duration::from_micros(2);
+/// The network stays full if jobs have had to wait for the first, with no break as long as the second.
+const LASTING: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(20));
 
 #[derive(Default)]
 pub struct Congestion {
-    last_back: Time,
-    late: Option<Late>,
-    window: Option<Window>,
+    bytes_sent: u64,
+    /// In the order of sending.
+    trips: VecDeque<Trip>,
+    /// The least that a trip has ever taken besides its bytes' time, and how much more that is in `trips`.
+    least_distance: Option<Duration>,
+    creep: Duration,
+    /// While no queue stood, a quarter of the trips took no more than this beyond the quickest.
+    jitter: Duration,
+    seconds_per_byte: f64,
+    /// When all that has been sent will have left.
+    empty_at: Time,
+    drained_at: Time,
+    /// The first and the last time that jobs lately found no room.
+    full: Option<(Time, Time)>,
 }
 
-/// The jobs that have come back late in a row.
-struct Late {
-    since: Time,
-    count: u32,
-    link: LinkId,
+/// A job's own, and all that had been sent with them.
+#[derive(Clone, Copy, Default)]
+pub struct Bytes {
+    own: u64,
+    so_far: u64,
 }
 
-struct Window {
-    jobs: f32,
-    /// What the jobs that were late had. A query with far more time can wait for the network.
-    allowed: Duration,
-    needed_at: Time,
+#[derive(Clone, Copy)]
+pub struct Trip {
+    pub sent_at: Time,
+    pub bytes: Bytes,
+    /// There and back, without its time at its server.
+    pub took: Duration,
+}
+
+impl Trip {
+    fn slot(&self) -> u128 {
+        (self.sent_at - Time::ZERO).as_nanos() / SLOT.as_nanos()
+    }
+
+    fn end(&self) -> Time {
+        self.sent_at + self.took
+    }
 }
 
 impl Congestion {
-    /// A job that was `allowed` so long, and could `spare` so much of that, was on its way for `trip`.
-    pub fn record(&mut self, link: LinkId, [allowed, spare, trip]: [Duration; 3], now: Time) {
-        let gap = now - std::mem::replace(&mut self.last_back, now);
-        if let Some(Window { jobs, .. }) = &mut self.window {
-            let change = match trip.div_duration_f32(spare.max(allowed / 4)) {
-                ..SHORT_TRIP => 0.5,
-                SHORT_TRIP..LONG_TRIP => 1.0 / jobs.min(32.0),
-                _ => -0.125,
+    pub fn send(&mut self, bytes: usize, now: Time) -> Bytes {
+        if now >= self.empty_at + self.creep {
+            self.drained_at = now;
+        }
+        self.empty_at = self.empty_at.max(now) + self.time_for(bytes as u64);
+        self.bytes_sent += bytes as u64;
+        Bytes { own: bytes as u64, so_far: self.bytes_sent }
+    }
+
+    /// A job has come back.
+    pub fn record(&mut self, trip: Trip) {
+        match self.trips.binary_search_by_key(&trip.slot(), Trip::slot) {
+            Ok(at) if self.trips[at].took <= trip.took => return,
+            Ok(at) => self.trips[at] = trip,
+            Err(at) => self.trips.insert(at, trip),
+        }
+        if self.trips.len() > SLOTS {
+            self.trips.pop_front();
+        }
+        let quickest = self.trips.iter().map(|it| it.took).min().unwrap_or_default();
+        if self.seconds_per_byte == 0.0 {
+            self.jitter = match trip.took > quickest + self.jitter {
+                true => (self.jitter + JITTER_STEP).min(MOST_JITTER),
+                false => self.jitter.saturating_sub(3 * JITTER_STEP),
             };
-            *jobs = LEAST_JOBS.max(*jobs + change);
         }
-        if trip <= allowed || gap > CALM {
-            self.late = None;
-            return;
-        }
-        let late = self.late.get_or_insert(Late { since: now, count: 0, link });
-        late.count += u32::from(std::mem::replace(&mut late.link, link) != link && gap >= BURST);
-        if late.count >= ENOUGH && now - late.since >= LASTING {
-            self.window = Some(Window { jobs: LEAST_JOBS, allowed, needed_at: now });
-        }
+        self.seconds_per_byte = self.pace_of_queues(quickest + 2 * self.jitter);
+        let but_for_bytes = |it: &Trip| it.took.saturating_sub(self.time_for(it.bytes.own));
+        let distance = self.trips.iter().map(but_for_bytes).min().unwrap_or_default();
+        let least = self.least_distance.map_or(distance, |it| distance.min(it + AGEING));
+        (self.least_distance, self.creep) = (Some(least), distance - least);
+        let empty_after =
+            |it: &Trip| it.end() - distance + self.time_for(self.bytes_sent - it.bytes.so_far);
+        let latest = self.trips.iter().rev().take(JOBS_FOR_QUEUE);
+        self.empty_at = latest.map(empty_after).min().unwrap_or_default();
     }
 
-    pub fn is_full(&self) -> bool {
-        self.window.is_some()
+    /// The seconds that a byte took while a queue stood, or 0. A trip with no queue takes `unqueued`.
+    fn pace_of_queues(&self, unqueued: Duration) -> f64 {
+        let mut trips = self.trips.iter().rev();
+        let Some(mut later) = trips.next() else { return 0.0 };
+        let (mut uncounted, mut in_a_row, mut found_in_all) = (later, 0, Duration::ZERO);
+        let (mut counted, mut time, mut bytes) = (0, Duration::ZERO, 0);
+        for trip in trips {
+            // One that was overtaken was held up by its own server or connection.
+            if trip.end() > later.end() {
+                continue;
+            }
+            let found = trip.took.min(later.took).saturating_sub(unqueued);
+            if found <= STANDING.0 || trip.end() < later.sent_at {
+                (uncounted, in_a_row, found_in_all) = (trip, 0, Duration::ZERO);
+            } else {
+                (in_a_row, found_in_all) = (in_a_row + 1, found_in_all + found);
+            }
+            if in_a_row >= JOBS_IN_A_ROW && found_in_all > STANDING.1 && counted < JOBS_FOR_RATE {
+                time += uncounted.end() - trip.end();
+                bytes += uncounted.bytes.so_far - trip.bytes.so_far;
+                (counted, uncounted) = (counted + 1, trip);
+            }
+            later = trip;
+        }
+        if bytes > 0 { time.as_secs_f64() / bytes as f64 } else { 0.0 }
     }
 
-    /// Whether to refuse a query that is `allowed` so long.
-    pub fn sheds(&mut self, allowed: Duration, jobs: impl FnOnce() -> usize, now: Time) -> bool {
-        self.window.take_if(|it| now - it.needed_at.min(self.last_back) > CALM);
-        let Some(window) = &mut self.window else { return false };
-        let is_shed = allowed <= 4 * window.allowed && jobs() as f32 >= window.jobs;
-        if is_shed {
-            window.needed_at = now;
+    fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(self.seconds_per_byte * bytes as f64)
+    }
+
+    /// How long a job would queue in the network.
+    pub fn queue(&self, now: Time) -> Duration {
+        self.empty_at - now
+    }
+
+    /// How long a job would take there and back.
+    pub fn trip(&self, bytes: usize, now: Time) -> Duration {
+        self.queue(now) + self.least_distance.unwrap_or_default() + self.time_for(bytes as u64)
+    }
+
+    /// When there will be room for a job, if there is none now.
+    pub fn room_at(&mut self, now: Time) -> Option<Time> {
+        let must_drain = now > self.drained_at + DRAIN_EVERY;
+        let at = if must_drain {
+            self.empty_at + self.creep
+        } else {
+            self.empty_at - ALLOWED_QUEUE - 2 * self.jitter
+        };
+        if now >= at || self.seconds_per_byte == 0.0 {
+            return None;
         }
-        is_shed
+        let since = self.full.filter(|&(_, last)| now <= last + LASTING.1).map_or(now, |it| it.0);
+        self.full = Some((since, now));
+        Some(at)
+    }
+
+    pub fn was_full_since(&self, then: Time) -> bool {
+        self.full.is_some_and(|(_, last)| last >= then)
+    }
+
+    /// Whether it has been full for longer than a burst, when it last was.
+    pub fn stays_full(&self) -> bool {
+        self.full.is_some_and(|(first, last)| last - first > LASTING.0)
     }
 }
 
@@ -83,30 +185,60 @@ impl Congestion {
 mod tests {
     use super::*;
 
-    const ALLOWED: Duration = Duration::from_millis(60);
+    const BYTES: usize = 100_000;
 
-    /// A hundred late jobs come back from so many `servers`, `gap_us` apart.
-    fn after_late_jobs(servers: u64, gap_us: u64) -> (Congestion, Time) {
-        let (mut congestion, mut now) = (Congestion::default(), Time::ZERO);
-        for job in 0..100 {
-            now = now + Duration::from_micros(gap_us);
-            congestion.record(LinkId(job % servers), [ALLOWED, ALLOWED, 2 * ALLOWED], now);
+    /// Offers a job every 2 ms for 4 s. Each comes back 20 ms after its trip, which `took` gives.
+    /// Returns the trips of those that found room, each with its turn.
+    fn play(mut took: impl FnMut(u64, Time) -> Duration) -> Vec<(u64, Duration)> {
+        let (mut congestion, ms) = (Congestion::default(), Duration::from_millis);
+        let (mut on_the_way, mut sent) = (Vec::<Trip>::new(), Vec::new());
+        for turn in 0..2000 {
+            let now = Time::ZERO + ms(1000 + 2 * turn);
+            for trip in on_the_way.extract_if(.., |it| it.end() + ms(20) <= now) {
+                congestion.record(trip);
+            }
+            if congestion.room_at(now).is_none() {
+                let (bytes, took) = (congestion.send(BYTES, now), took(turn, now));
+                on_the_way.push(Trip { sent_at: now, bytes, took });
+                sent.push((turn, took));
+            }
         }
-        (congestion, now)
+        sent
     }
 
     #[test]
-    fn neither_a_pause_nor_one_slow_server_passes_for_a_full_network() {
-        let is_full = |(servers, gap_us)| after_late_jobs(servers, gap_us).0.is_full();
-        assert_eq!([(9, 50), (1, 5000), (9, 5000)].map(is_full), [false, false, true]);
+    fn a_full_link_stays_busy_with_a_short_queue_and_is_used_in_full_once_it_is_quicker() {
+        let mut free_at = Time::ZERO;
+        let sent = play(|turn, now| {
+            free_at = free_at.max(now) + Duration::from_millis(if turn < 1000 { 5 } else { 1 });
+            free_at - now
+        });
+        let during =
+            |turns: std::ops::Range<u64>| sent.iter().filter(move |it| turns.contains(&it.0));
+        assert!(during(200..1000).count() >= 310, "it carries 320");
+        let longest = during(200..1000).max_by_key(|it| it.1).unwrap();
+        assert!(longest.1 <= Duration::from_millis(15), "{longest:?}");
+
+        assert_eq!(during(1500..2000).count(), 500);
     }
 
     #[test]
-    fn a_patient_query_is_not_shed_and_the_window_opens_once_trips_are_short() {
-        let (mut congestion, now) = after_late_jobs(9, 5000);
-        assert!(congestion.sheds(ALLOWED, || 400, now));
-        assert!(!congestion.sheds(10 * ALLOWED, || 400, now));
-        (0..1000).for_each(|_| congestion.record(LinkId(0), [ALLOWED, ALLOWED, BURST], now));
-        assert!(!congestion.sheds(ALLOWED, || 400, now));
+    fn no_job_waits_for_jitter_loss_a_stalled_server_or_a_pause() {
+        let jitter = |turn: u64| turn * turn * 7919 % 11;
+        let loss = |turn: u64| if turn % 7 < 2 { 30 } else { 0 };
+        let stalled_server =
+            |turn: u64| if turn.is_multiple_of(3) { 400 - 2 * (turn % 200) } else { 0 };
+        let pause = |turn: u64| 100_u64.saturating_sub(2 * (turn % 200));
+        let troubles: [fn(u64) -> u64; 4] = [jitter, loss, stalled_server, pause];
+        for (number, extra_ms) in troubles.into_iter().enumerate() {
+            let sent = play(|turn, _| Duration::from_millis(4 + extra_ms(turn)));
+            assert_eq!(sent.len(), 2000, "trouble {number}");
+        }
+    }
+
+    #[test]
+    fn a_way_that_has_become_longer_soon_stops_passing_for_a_queue() {
+        let sent = play(|turn, _| Duration::from_millis(if turn < 500 { 2 } else { 22 }));
+        assert_eq!(sent.iter().filter(|it| it.0 >= 1100).count(), 900);
     }
 }

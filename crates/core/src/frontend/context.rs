@@ -8,6 +8,7 @@ use rand_pcg::Pcg32;
 
 use super::api::{Action, Tenant};
 use super::config::Config;
+use super::congestion::Congestion;
 use super::cpu_only::CpuOnly;
 use super::servers::{Flight, Pace, Servers};
 use super::versions::Versions;
@@ -23,6 +24,7 @@ pub struct Context<C: Code, T> {
     pub servers: Servers,
     pub versions: Versions<C>,
     pub cpu_only: CpuOnly,
+    pub congestion: Congestion,
     pub actions: VecDeque<Action<C, T>>,
     pub rng: Pcg32,
     last_id: u64,
@@ -34,6 +36,7 @@ impl<C: Code, T> Context<C, T> {
             servers: Servers::new(config.name.clone()),
             versions: Versions::new(config),
             cpu_only: CpuOnly::default(),
+            congestion: Congestion::default(),
             actions: VecDeque::new(),
             rng: Pcg32::seed_from_u64(config.seed),
             last_id: 0,
@@ -50,7 +53,10 @@ impl<C: Code, T> Context<C, T> {
     }
 
     pub fn launch(&mut self, link: LinkId, job: Job<C::Input>, flight: Flight, pace: Option<Pace>) {
-        self.servers.launch(link, flight, pace);
+        let bytes =
+            self.versions.get(job.bundle).map_or(0, |it| it.code.bytes(job.role, &job.input));
+        let bytes = self.congestion.send(bytes, job.sent_at);
+        self.servers.launch(link, Flight { bytes, ..flight }, pace);
         self.send(link, ToServer::Run(job));
     }
 

@@ -20,7 +20,7 @@ mod admission;
 mod api;
 mod checks;
 mod config;
-pub(crate) mod congestion;
+mod congestion;
 mod context;
 mod cpu_only;
 mod fairness;

@@ -13,6 +13,8 @@ const MOST_OTHERWISE: f64 = 0.01;
 const MOST_REBUILT: f64 = 0.05;
 /// Beyond this, bursts queue.
 const BUSY: f64 = 0.7;
+/// Servers that are less busy than this on average are mostly idle.
+const IDLE: f64 = 0.5;
 
 impl Traffic {
     /// One sentence, and a second if a model is too slow for its deadline.
@@ -68,6 +70,7 @@ impl Traffic {
         let ours = [
             both(Cause::Socket, Cause::OwnPause),
             of(Cause::Decoding),
+            of(Cause::Network),
             both(Cause::NoRoom, Cause::ServerQueue),
             of(Cause::SlowModel),
             of(Cause::StalledServer),
@@ -112,8 +115,18 @@ impl Traffic {
                 "Have clients send smaller photos, or allow a longer deadline: {share} of queries \
                  could not be decoded in time."
             ),
+            Cause::Network => format!(
+                "Give the frontends' and servers' machines more bandwidth, or have clients send \
+                 smaller photos: the network between them had no room for {share} of queries."
+            ),
             Cause::NoRoom | Cause::ServerQueue if !lost.is_empty() => format!(
                 "Restart or replace {lost}: the other servers had no room for {unmet} of queries."
+            ),
+            Cause::NoRoom | Cause::ServerQueue if self.servers.busy < IDLE => format!(
+                "Look for bursts, a slow network, or a model that is placed on few servers: {unmet} \
+                 of queries found no room, though on average the servers are only {:.0}% busy.{}",
+                100.0 * self.servers.busy,
+                self.costliest_model()
             ),
             Cause::NoRoom | Cause::ServerQueue if self.servers.busy < BUSY => format!(
                 "Add servers, or have clients spread their bursts: {unmet} of queries found no \
@@ -179,6 +192,15 @@ mod tests {
         assert_eq!(traffic(&[("no_room", 0.5)], 2.0).advice(&[]), "Nothing needs doing.");
         let advice = traffic(&[("no_room", 0.5)], 40.5).advice(&[]);
         assert_eq!(advice, "Add servers: they had no room for 4.1% of queries.");
+    }
+
+    #[test]
+    fn more_servers_are_no_remedy_for_a_full_network_or_where_they_are_idle() {
+        let advice = traffic(&[("network", 300.0), ("no_room", 20.0)], 0.0).advice(&[]);
+        assert!(advice.ends_with("the network between them had no room for 30% of queries."));
+        let mut idle = traffic(&[("no_room", 20.0)], 0.0);
+        idle.servers.busy = 0.3;
+        assert!(idle.advice(&[]).starts_with("Look for bursts, a slow network"));
     }
 
     #[test]

@@ -161,6 +161,7 @@ fn meaning(cause: Cause) -> &'static str {
         Cause::Client => "the client hung up, sent slowly, or was over its share",
         Cause::Socket => "waited for a frontend to read them",
         Cause::Decoding => "took too long to decode",
+        Cause::Network => "the network to the servers was full",
         Cause::NoRoom => "no server had room",
         Cause::ServerQueue => "waited too long in a server's queue",
         Cause::SlowModel => "the model took longer than the deadline allows",

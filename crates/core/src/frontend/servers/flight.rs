@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::frontend::congestion::Bytes;
 use crate::protocol::{Job, JobId, Priority};
 use crate::{Digest, Role, Time};
 
@@ -19,6 +20,7 @@ pub struct Flight {
     /// For how long it was expected to queue, if it was sent ahead of its lane.
     pub planned_wait: Duration,
     pub sent_at: Time,
+    pub bytes: Bytes,
     /// For how long it is taken to hold its lane.
     pub turn: Duration,
     /// When its output stops being of use.
@@ -46,6 +48,7 @@ impl Flight {
             had_lane: false,
             planned_wait: Duration::ZERO,
             sent_at: job.sent_at,
+            bytes: Bytes::default(),
             turn: Duration::ZERO,
             expires,
             hangs_at: expires,

@@ -120,10 +120,6 @@ impl Servers {
         })
     }
 
-    pub fn is_remote(&self, id: LinkId) -> bool {
-        self.link(id).is_some_and(|link| link.remote.is_some())
-    }
-
     /// The share of the bundle's servers that have fallen silent.
     pub fn silent_share(&self, bundle: Digest) -> f32 {
         let links = || self.links.iter().filter(|link| link.serves(bundle));

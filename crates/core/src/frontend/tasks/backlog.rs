@@ -257,6 +257,10 @@ impl<C: Code, T> Tasks<C, T> {
 
     fn reserve_lanes(&mut self, now: Time) {
         let Some(&(.., most_urgent)) = self.backlog.first().first() else { return };
+        if let Some(at) = self.cx.congestion.room_at(now) {
+            self.backlog.next_ping = Some(at);
+            return;
+        }
         if let Some(depth) = self.queue_depth(most_urgent) {
             // Queues shorten with no word from their servers.
             self.backlog.next_ping = Some(now + depth / 2);

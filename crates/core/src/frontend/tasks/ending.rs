@@ -269,7 +269,14 @@ impl<C: Code, T> Tasks<C, T> {
             }
             refusal => refusal,
         };
-        let cause = task.cause(refusal, self.pauses.total);
+        let cause = match task.cause(refusal, self.pauses.total) {
+            Cause::NoRoom | Cause::ServerQueue | Cause::SlowModel
+                if self.cx.congestion.was_full_since(task.schedule.began) =>
+            {
+                Cause::Network
+            }
+            cause => cause,
+        };
         let copies = (refusal == Refusal::ModelFailed).then(|| self.unanswered_copies(id));
         for id in [id].into_iter().chain(copies.into_iter().flatten()) {
             self.finish(id, Err(Miss { refusal, cause }), now);
@@ -334,9 +341,10 @@ impl<C: Code, T> Tasks<C, T> {
                 }
                 self.stats.rebuilt_for_room += u64::from(for_want_of_room);
             }
-            (Err(Miss { cause: Cause::NoRoom | Cause::ServerQueue, .. }), Role::Model)
-                if task.priority != Priority::BACKGROUND =>
-            {
+            (
+                Err(Miss { cause: Cause::Network | Cause::NoRoom | Cause::ServerQueue, .. }),
+                Role::Model,
+            ) if task.priority != Priority::BACKGROUND => {
                 version.budget.crowded_out();
                 self.fairness.refuse(task.tenant, &task.schedule, now);
                 version.is_owed_a_turn = task.makes_way()

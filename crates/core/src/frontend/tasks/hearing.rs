@@ -40,7 +40,7 @@ impl<C: Code, T> Tasks<C, T> {
                     return self.cut_off(link, fault, now);
                 }
                 let flight = self.cx.servers.land(link, job, now).expect("it has been checked");
-                self.note_trip(link, &flight, queued + ran, now);
+                self.note_trip(&flight, queued + ran, now);
                 self.note_for_copies(job);
                 if ran_on == RanOn::CpuAfterFailure {
                     self.inputs_of(&flight).for_each(|input| self.cx.cpu_only.flag(input, now));
@@ -66,11 +66,9 @@ impl<C: Code, T> Tasks<C, T> {
             }
             Update::Dropped { job, why } => match self.cx.servers.land(link, job, now) {
                 Some(flight) => {
-                    // For all we know, its server held it until it was of no use.
-                    if matches!(why, DropReason::Busy | DropReason::Cancelled)
-                        && now > flight.expires + (flight.expires - flight.sent_at)
-                    {
-                        self.note_trip(link, &flight, flight.expires - flight.sent_at, now);
+                    // No server keeps a job waiting for so long, so it came too late to wait at all.
+                    if why == DropReason::Busy && now > flight.expires {
+                        self.note_trip(&flight, Duration::ZERO, now);
                     }
                     self.report_inputs(link, &flight, why, now);
                     self.job_dropped(link, &flight, why, now);
@@ -107,13 +105,6 @@ impl<C: Code, T> Tasks<C, T> {
         }
     }
 
-    /// For a job that its server `held` for so long.
-    fn note_trip(&mut self, link: LinkId, flight: &Flight, held: Duration, now: Time) {
-        let allowed = flight.expires - flight.sent_at;
-        let [spare, trip] = [allowed, now - flight.sent_at].map(|it| it.saturating_sub(held));
-        self.congestion.record(link, [allowed, spare, trip], now);
-    }
-
     fn time_job(&mut self, link: LinkId, flight: &Flight, sample: Sample, now: Time) {
         let Some(version) = self.cx.versions.get_mut(flight.bundle) else { return };
         let usual = version.latency.measured(flight.role);
@@ -129,9 +120,6 @@ impl<C: Code, T> Tasks<C, T> {
         }
         if flight.sent_at < self.pauses.woke_at {
             return;
-        }
-        if !self.cx.servers.is_remote(link) {
-            version.latency.note_trip(sample);
         }
         if let Some(usual) = usual.filter(|_| flight.role == Role::Model) {
             self.cx.servers.time_answer(link, flight, sample.service(), usual.median, now);

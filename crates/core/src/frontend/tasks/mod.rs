@@ -17,6 +17,7 @@ mod copies;
 mod covering;
 mod ending;
 mod hearing;
+mod pacing;
 mod queues;
 mod sending;
 mod task;
@@ -31,10 +32,9 @@ use rustc_hash::FxHashMap;
 use task::{Client, Task, Why};
 use timers::{Timer, Timers};
 
-use super::api::{Action, Cause, Query, Refusal};
+use super::api::{Action, Query, Refusal};
 use super::checks::Checks;
 use super::config::Config;
-use super::congestion::Congestion;
 use super::context::Context;
 use super::fairness::Fairness;
 use super::groups::{Group, Groups};
@@ -72,7 +72,6 @@ pub struct Tasks<C: Code, T> {
     arriving: Option<(u64, Time)>,
     timers: Timers,
     pub(super) pauses: Pauses,
-    congestion: Congestion,
     fairness: Fairness,
 }
 
@@ -94,7 +93,6 @@ impl<C: Code, T> Tasks<C, T> {
             arriving: None,
             timers: Timers::default(),
             pauses: Pauses::default(),
-            congestion: Congestion::default(),
             fairness: Fairness::default(),
             config,
         }
@@ -107,12 +105,6 @@ impl<C: Code, T> Tasks<C, T> {
         }
         let Query { client, code, input, tenant, deadline, min_confidence, claim, .. } = query;
         let (expires, fingerprint) = (self.config.expiry(deadline, now), OnceCell::new());
-        if !self.rules.is_blind
-            && self.congestion.sheds(expires - now, || self.cx.servers.jobs(), now)
-        {
-            let miss = Refusal::Overloaded.because(Cause::Socket);
-            return self.cx.actions.push_back(Action::respond(client, deadline, Err(miss), now));
-        }
         let hash = || *fingerprint.get_or_init(|| code.fingerprint(&input));
         let limit = self.quarantine.limit(hash, now);
         self.copies.forget_old_answers(now);
@@ -139,7 +131,7 @@ impl<C: Code, T> Tasks<C, T> {
             stall_risk: self.cx.servers.stall_risk(),
             false_alarms: self.cx.servers.false_alarms(),
             lateness: self.pauses.lateness,
-            is_network_full: self.congestion.is_full(),
+            is_network_full: self.cx.congestion.was_full_since(now - (expires - now)),
             trial: self
                 .groups
                 .filling(code.digest(), tenant)

@@ -100,6 +100,9 @@ impl<C: Code, T> Tasks<C, T> {
         now: Time,
     ) -> Result<Option<(Route, Attempt)>, Refusal> {
         let binds_late = self.binds_late(id);
+        if self.wait_for_network(id, why, binds_late, now)?.is_some() {
+            return self.join_backlog(id, why, now).map(|()| None);
+        }
         if binds_late && let Ok(route) = self.route(id, why, true, now) {
             let attempt = match self.queue_depth(id) {
                 Some(_) => self.in_a_short_queue(id, why, &route, now)?,

@@ -25,8 +25,6 @@ const TRIAL_EVERY: u64 = 512;
 const COPIES_PER_TRIAL: u32 = 64;
 /// This many overruns in a row are no chance.
 const ALWAYS: u32 = 4;
-/// The network is full when messages queue in it for one part in this many of a query's time.
-const CONGESTED: u32 = 8;
 
 /// For this long, a query shows that more as hasty may come.
 const HASTE_LASTS: Duration = Duration::from_secs(10);
@@ -200,9 +198,7 @@ impl<C: Code> Version<C> {
         let stream = self.tenants.stream(tenant);
         stream.count_query(now);
         // On a full network every alarm is false, and every extra message makes the rest later.
-        let is_congested = inputs.is_network_full
-            || self.latency.congestion() > (schedule.expires - now) / CONGESTED;
-        if is_congested && rules.is_budgeted() && rules.parity != Use::Always {
+        if inputs.is_network_full && rules.is_budgeted() && rules.parity != Use::Always {
             return Plan { cover: 0.0, ..Plan::NONE };
         }
         // A trial of agreement needs groups, whatever they are worth.

@@ -116,7 +116,6 @@ pub struct Latency {
     timing: Option<Timing>,
     best_median: Option<Duration>,
     runs: Runs,
-    trips: Gauge,
     quickest_trip: Option<Duration>,
     sizes: Vec<Size>,
 }
@@ -154,7 +153,6 @@ impl Latency {
             timing: None,
             best_median: None,
             runs: Runs::default(),
-            trips: Gauge::default(),
             quickest_trip: None,
             sizes: sizes
                 .iter()
@@ -221,17 +219,6 @@ impl Latency {
         let trip = sample.service().saturating_sub(sample.ran);
         self.runs.push(sample.ran);
         self.quickest_trip = Some(self.quickest_trip.map_or(trip, |it| trip.min(it + TRIP_AGEING)));
-    }
-
-    /// Takes even a job that set off an alarm, as every job does on a full network.
-    pub fn note_trip(&mut self, sample: Sample) {
-        self.trips.record(sample.service().saturating_sub(sample.ran).as_secs_f32());
-    }
-
-    /// How long messages have lately queued in the network, there and back.
-    pub fn congestion(&self) -> Duration {
-        let usual = self.trips.median * f32::from(self.trips.samples >= ENOUGH);
-        Duration::from_secs_f32(usual).saturating_sub(self.quickest_trip.unwrap_or_default())
     }
 
     pub fn median_run(&self) -> Option<Duration> {
