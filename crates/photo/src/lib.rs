@@ -305,8 +305,7 @@ impl<'a> Photo<'a> {
                 let part = Fit::part_of_all(fits);
                 let wanted =
                     jpeg::Wanted { reduction: self.reduction(), is_sharp: self.is_sharp(), part };
-                let take = |top, strip| Fit::take_all(fits, top, strip);
-                return jpeg::decode(self.file, self.header, &wanted, allowance, take);
+                return jpeg::decode(self.file, self.header, &wanted, allowance, fits);
             }
             Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance),
             Encoding::Gif => {
@@ -317,7 +316,7 @@ impl<'a> Photo<'a> {
                 None => self.decode_webp(allowance),
             },
         };
-        Fit::take_all(fits, 0, image?);
+        Fit::take_image(fits, 0, image?);
         Ok(())
     }
 

@@ -1,20 +1,31 @@
 //! From decoded pixels to a model's input: alpha is dropped, and the photo is brought to size.
 
+mod finely;
+mod resizing;
 mod sampling;
-mod strips;
+mod taps;
 
-use std::mem;
 use std::ops::Range;
 
 use bytes::Bytes;
-use fast_image_resize::images::{Image, ImageRef};
-use fast_image_resize::{FilterType, PixelType, ResizeAlg, ResizeOptions, Resizer};
+use fearless_simd::{Level, dispatch};
 use image::metadata::Orientation;
 use image::{DynamicImage, GrayImage, RgbImage};
-use tailcut_bundle::manifest::{InputSpec, Interpolation, Recipe, Resize, Rounding};
+use tailcut_bundle::Layout;
+use tailcut_bundle::manifest::{Channels, InputSpec, Interpolation, Recipe, Resize, Rounding};
 
+use self::finely::FineResizer;
+use self::resizing::Resizer;
 use self::sampling::Sampler;
-use self::strips::FirstPass;
+use self::taps::Taps;
+
+/// One row of a decoded photo, from the column `left` on: its greys, or its reds, greens and blues.
+#[derive(Clone, Copy)]
+pub struct Line<'a> {
+    pub row: usize,
+    pub left: usize,
+    pub planes: &'a [&'a [u8]],
+}
 
 /// One of a file's axes. Its `side` pixels become `resized`, and `kept` of those come after the upright
 /// photo's `margin`.
@@ -52,14 +63,10 @@ struct Span {
 }
 
 impl Span {
-    fn unchanged(start: u32, end: u32) -> Self {
-        Self { start: start.into(), length: (end - start).into(), count: end - start }
-    }
-
     /// The pixels that resampling reads of a `side`, and this span as it lies in those.
     fn narrowed(self, side: u32, interpolation: Interpolation) -> (Range<u32>, Self) {
         let Self { start, length, count } = self;
-        let reach = filter(interpolation).1 * (length / f64::from(count)).max(1.0);
+        let reach = reach(interpolation) * (length / f64::from(count)).max(1.0);
         let low = (start - reach).floor().max(0.0) as u32;
         let high = ((start + length + reach).ceil() as u32).min(side);
         let start = start - f64::from(low);
@@ -78,13 +85,15 @@ pub struct Fit<'a> {
     sides: [u32; 2],
     spans: [Span; 2],
     progress: Progress,
+    /// Room for a line of a colour photo, if the model takes greys.
+    greys: Vec<u8>,
 }
 
 enum Progress {
     None,
     Sampling(Sampler),
-    Strips(FirstPass),
-    Resized(DynamicImage),
+    Resizing(Box<Resizer>),
+    ResizingFinely(FineResizer),
 }
 
 impl<'a> Fit<'a> {
@@ -133,11 +142,12 @@ impl<'a> Fit<'a> {
             }
         });
         let progress = match is_sampled {
-            true => Progress::Sampling(Sampler::new(axes, recipe.interpolation, size.channels)),
+            true => Progress::Sampling(Sampler::new(axes, recipe.interpolation)),
             false => Progress::None,
         };
         let spans = axes.map(|axis| axis.span(reduction));
-        Self { spec, recipe, orientation, is_sideways, reduction, sides, spans, progress }
+        let greys = Vec::new();
+        Self { spec, recipe, orientation, is_sideways, reduction, sides, spans, progress, greys }
     }
 
     /// The decoded image's columns and rows that are read.
@@ -160,87 +170,117 @@ impl<'a> Fit<'a> {
 
     /// A row for each, from the whole photo.
     pub fn apply_all(mut fits: Vec<Self>, image: DynamicImage) -> Vec<Bytes> {
-        Self::take_all(&mut fits, 0, image);
+        Self::take_image(&mut fits, 0, image);
         fits.into_iter().map(Self::row).collect()
     }
 
-    /// Gives each the decoded lines from `top` on. They are the whole photo, or the next strip of one
-    /// that is not reduced.
-    pub fn take_all(fits: &mut [Self], top: u32, mut image: DynamicImage) {
-        // Greys can be made from colours, so they come last.
-        for channels in [3, 1] {
-            for fit in fits.iter_mut().filter(|it| it.spec.size().channels == channels) {
-                image = converted(image, channels);
-                fit.take(top, &image);
-            }
-        }
-    }
-
-    fn take(&mut self, top: u32, image: &DynamicImage) {
-        if let Progress::Sampling(sampler) = &mut self.progress {
-            return sampler.take(top, image);
-        }
-        let ((axis, [first, second]), interpolation) = (self.passes(), self.recipe.interpolation);
-        match &mut self.progress {
-            Progress::Strips(pass) => pass.take(top, image),
-            _ if image.height() < self.sides[1] => {
-                let channels = self.spec.size().channels;
-                let mut pass = FirstPass::new(first, axis, self.sides[1], interpolation, channels);
-                pass.take(top, image);
-                self.progress = Progress::Strips(pass);
-            }
-            _ => {
-                self.progress = Progress::Resized(match self.spec.recipe {
-                    Some(_) if self.reduction > 1 => {
-                        resample_finely(image, self.spans, interpolation)
-                    }
-                    Some(_) => {
-                        resample(&resample(image, first, interpolation), second, interpolation)
-                    }
-                    None => resample(image, self.spans, interpolation),
-                });
-            }
-        }
-    }
-
-    /// The axis that is resampled first, and the spans of both passes. Pixels are rounded to 8 bits in
-    /// between, so the order shows. Pillow begins across the upright photo, and [`resample`] downwards.
-    fn passes(&self) -> (usize, [[Span; 2]; 2]) {
-        let Self { spec, recipe, sides, spans, .. } = *self;
-        let first = usize::from(self.is_sideways || spec.recipe.is_none());
-        let second = 1 - first;
-        // The first pass skips the lines that the second will not read.
-        let (lines, narrowed) = match spec.recipe {
-            Some(_) => spans[second].narrowed(sides[second], recipe.interpolation),
-            None => (0..sides[second], spans[second]),
+    /// Gives each the decoded lines from `top` on, without any alpha.
+    pub fn take_image(fits: &mut [Self], top: usize, image: DynamicImage) {
+        let image = match image {
+            DynamicImage::ImageRgb8(_) | DynamicImage::ImageRgba8(_) => image,
+            _ if image.color().has_color() => image.into_rgb8().into(),
+            _ => image.into_luma8().into(),
         };
-        let (mut before, mut after) = (spans, spans);
-        before[second] = Span::unchanged(lines.start, lines.end);
-        after[first] = Span::unchanged(0, spans[first].count);
-        after[second] = narrowed;
-        (first, [before, after])
+        let ([columns, rows], level) = (Self::part_of_all(fits), Level::new());
+        let (depth, left) = (usize::from(image.color().channel_count()), columns.start);
+        let mut planes = [(); 3].map(|()| vec![0; columns.len()]);
+        let lines = (top..).zip(image.as_bytes().chunks_exact(image.width() as usize * depth));
+        for (row, line) in lines.filter(|(row, _)| rows.contains(row)) {
+            let line = &line[left * depth..columns.end * depth];
+            dispatch!(level, _ => match depth {
+                1 => planes[0].copy_from_slice(line),
+                3 => separate::<3>(line, &mut planes),
+                _ => separate::<4>(line, &mut planes),
+            });
+            let planes = &planes.each_ref().map(Vec::as_slice)[..depth.min(3)];
+            Self::take_all(fits, Line { row, left, planes });
+        }
+    }
+
+    /// Every line of [`Self::part_of_all`] must come, in order.
+    pub fn take_all(fits: &mut [Self], line: Line) {
+        fits.iter_mut().for_each(|fit| fit.take(line));
+    }
+
+    fn take(&mut self, line: Line) {
+        let channels = line.planes.len().min(self.spec.size().channels);
+        if matches!(self.progress, Progress::None) {
+            self.progress = self.begin(channels);
+        }
+        let mut planes = line.planes;
+        let greys;
+        if let (&[reds, greens, blues], 1) = (planes, channels) {
+            let colours = reds.iter().zip(greens).zip(blues);
+            self.greys.clear();
+            self.greys.extend(colours.map(|((&red, &green), &blue)| grey([red, green, blue])));
+            greys = [&self.greys[..]];
+            planes = &greys;
+        }
+        match &mut self.progress {
+            Progress::None => unreachable!("it has begun"),
+            Progress::Sampling(sampler) => sampler.take(Line { planes, ..line }),
+            Progress::Resizing(resizer) => resizer.take(Line { planes, ..line }),
+            Progress::ResizingFinely(resizer) => resizer.take(Line { planes, ..line }),
+        }
+    }
+
+    fn begin(&self, channels: usize) -> Progress {
+        let Self { spec, recipe: Recipe { interpolation, .. }, sides, spans, .. } = *self;
+        let narrowed = |axis: usize| spans[axis].narrowed(sides[axis], interpolation);
+        if spec.recipe.is_some() && self.reduction > 1 {
+            let resizer = FineResizer::new([0, 1].map(narrowed), interpolation, channels);
+            return Progress::ResizingFinely(resizer);
+        }
+        // Pillow begins across the upright photo. Versions without a recipe have always begun downwards.
+        let first = usize::from(self.is_sideways || spec.recipe.is_none());
+        let taps = [0, 1].map(|axis| {
+            // Where a span counts from shows in the last bit of its weights.
+            let (pixels, span) = match spec.recipe {
+                Some(_) if axis != first => narrowed(axis),
+                _ => (0..sides[axis], spans[axis]),
+            };
+            Taps::new(span, pixels, interpolation)
+        });
+        Progress::Resizing(Resizer::new(taps, first == 0, channels).into())
     }
 
     /// What it has taken: converted, resized and turned upright.
-    pub fn row(mut self) -> Bytes {
-        let Self { spec, recipe, orientation, .. } = self;
-        let upright = |mut image: DynamicImage| {
-            image.apply_orientation(orientation);
-            image
+    pub fn row(self) -> Bytes {
+        let Self { spec, recipe, orientation, spans: [across, down], .. } = self;
+        let upright = |planes: Vec<Vec<u8>>| {
+            let planes =
+                planes.into_iter().map(|it| turned([across.count, down.count], it, orientation));
+            planes.collect()
         };
-        let fitted = match mem::replace(&mut self.progress, Progress::None) {
+        let fitted: Vec<GrayImage> = match self.progress {
             Progress::None => unreachable!("a photo has pixels"),
             Progress::Sampling(sampler) => sampler.finish(orientation),
-            Progress::Strips(pass) => {
-                let (_, [_, second]) = self.passes();
-                upright(resample(&pass.finish(), second, recipe.interpolation))
-            }
-            Progress::Resized(image) => upright(image),
+            Progress::Resizing(resizer) => upright(resizer.finish()),
+            Progress::ResizingFinely(resizer) => upright(resizer.finish()),
         };
-        match spec.resize {
-            Resize::Pad => spec.row_from_interleaved(&padded(&fitted, spec, recipe.pad_colour)),
-            _ => spec.row_from_interleaved(fitted.as_bytes()),
+        let size = spec.size();
+        let margins =
+            if size.channels == 1 { [grey(recipe.pad_colour); 3] } else { recipe.pad_colour };
+        let mut row = Vec::with_capacity(size.values());
+        for channel in 0..size.channels {
+            let own =
+                if spec.channels == Channels::Bgr { size.channels - 1 - channel } else { channel };
+            let plane = &fitted[own % fitted.len()];
+            let (width, height) = (plane.width() as usize, plane.height() as usize);
+            // A padded photo is in the middle, and an odd pixel of margin goes right or below.
+            let (left, top) = ((size.width - width) / 2, (size.height - height) / 2);
+            for (line, pixels) in (channel * size.height + top..).zip(plane.chunks(width)) {
+                row.resize(line * size.width + left, margins[own]);
+                row.extend_from_slice(pixels);
+            }
+            row.resize((channel + 1) * size.plane(), margins[own]);
         }
+        if spec.layout == Layout::Hwc && size.channels == 3 {
+            let (reds, rest) = row.split_at(size.plane());
+            let colours = reds.iter().zip(rest).zip(&rest[size.plane()..]);
+            row = Vec::from_iter(colours.map(|((&a, &b), &c)| [a, b, c])).into_flattened();
+        }
+        row.into()
     }
 }
 
@@ -258,111 +298,34 @@ fn resized_sides(from: [f64; 2], to: [f64; 2], spec: &InputSpec) -> [f64; 2] {
     }
 }
 
-/// Resamples in 16 bits. A reduced photo has too few lines to average out a rounding between the passes.
-fn resample_finely(
-    image: &DynamicImage,
-    [across, down]: [Span; 2],
-    interpolation: Interpolation,
-) -> DynamicImage {
-    let channels = usize::from(image.color().channel_count());
-    let (columns, across) = across.narrowed(image.width(), interpolation);
-    let (rows, down) = down.narrowed(image.height(), interpolation);
-    let mut wide = Vec::with_capacity(columns.len() * rows.len() * channels);
-    for row in rows.clone() {
-        let start = (row * image.width() + columns.start) as usize * channels;
-        let values = &image.as_bytes()[start..][..columns.len() * channels];
-        wide.extend(values.iter().map(|&value| u16::from(value) << 8));
-    }
-    let kind = if channels == 1 { PixelType::U16 } else { PixelType::U16x3 };
-    let source =
-        ImageRef::new(columns.len() as u32, rows.len() as u32, bytemuck::cast_slice(&wide), kind);
-    let wide = convolve(&source.expect("the pixels fill the image"), [across, down], interpolation);
-    let narrow = |&value| (u16::from_ne_bytes(value).saturating_add(128) >> 8) as u8;
-    let pixels = wide.as_chunks().0.iter().map(narrow).collect();
-    image_of(across.count, down.count, channels, pixels).expect("they fill it")
-}
-
-fn resample(
-    image: &DynamicImage,
-    [across, down]: [Span; 2],
-    interpolation: Interpolation,
-) -> DynamicImage {
-    let channels = image.color().channel_count().into();
-    let kind = if channels == 1 { PixelType::U8 } else { PixelType::U8x3 };
-    let source = ImageRef::new(image.width(), image.height(), image.as_bytes(), kind)
-        .expect("the pixels fill the image");
-    let pixels = convolve(&source, [across, down], interpolation);
-    image_of(across.count, down.count, channels, pixels).expect("they fill it")
-}
-
-fn convolve(source: &ImageRef, [across, down]: [Span; 2], interpolation: Interpolation) -> Vec<u8> {
-    let options = ResizeOptions::new()
-        .resize_alg(ResizeAlg::Convolution(filter(interpolation).0))
-        .crop(across.start, down.start, across.length, down.length);
-    let mut target = Image::new(across.count, down.count, source.pixel_type());
-    Resizer::new().resize(source, &mut target, &options).expect("the crop lies within the image");
-    target.into_vec()
-}
-
-/// With how many pixels it reaches to each side.
-fn filter(interpolation: Interpolation) -> (FilterType, f64) {
+/// How many pixels a filter reaches to each side.
+fn reach(interpolation: Interpolation) -> f64 {
     match interpolation {
-        Interpolation::Bilinear => (FilterType::Bilinear, 1.0),
-        Interpolation::Bicubic => (FilterType::CatmullRom, 2.0),
-        Interpolation::Lanczos => (FilterType::Lanczos3, 3.0),
+        Interpolation::Bilinear => 1.0,
+        Interpolation::Bicubic => 2.0,
+        Interpolation::Lanczos => 3.0,
         _ => unreachable!("a sampler takes the filters that do not antialias"),
     }
 }
 
-/// In the middle of an image of the model's size. An odd pixel of margin goes right or below.
-fn padded(image: &DynamicImage, spec: &InputSpec, colour: [u8; 3]) -> Vec<u8> {
-    let (size, width, height) = (spec.size(), image.width() as usize, image.height() as usize);
-    let colour = converted(RgbImage::from_pixel(1, 1, colour.into()).into(), size.channels);
-    let mut pixels = colour.as_bytes().repeat(size.plane());
-    let (left, top) = ((size.width - width) / 2, (size.height - height) / 2);
-    let rows = pixels.chunks_exact_mut(size.width * size.channels).skip(top);
-    for (row, given) in rows.zip(image.as_bytes().chunks_exact(width * size.channels)) {
-        row[left * size.channels..][..given.len()].copy_from_slice(given);
-    }
-    pixels
-}
-
-fn converted(image: DynamicImage, channels: usize) -> DynamicImage {
-    let (width, height) = (image.width(), image.height());
-    let pixels = if channels == 1 { grey(image) } else { rgb(image) };
-    image_of(width, height, channels, pixels).expect("the pixels fill the image")
+fn turned([width, height]: [u32; 2], pixels: Vec<u8>, orientation: Orientation) -> GrayImage {
+    let plane = GrayImage::from_raw(width, height, pixels);
+    let mut plane = DynamicImage::from(plane.expect("every line that is read has come"));
+    plane.apply_orientation(orientation);
+    plane.into_luma8()
 }
 
 /// Uses BT.601's weights, as Pillow does. The `image` crate's own are BT.709's, which give other greys.
-fn grey(image: DynamicImage) -> Vec<u8> {
-    if !image.color().has_color() {
-        return image.into_luma8().into_raw();
-    }
-    let luma = |pixel: &[u8; 3]| {
-        let [red, green, blue] = pixel.map(u32::from);
-        ((19_595 * red + 38_470 * green + 7_471 * blue + (1 << 15)) >> 16) as u8
-    };
-    rgb(image).as_chunks().0.iter().map(luma).collect()
+fn grey(pixel: [u8; 3]) -> u8 {
+    let [red, green, blue] = pixel.map(u32::from);
+    ((19_595 * red + 38_470 * green + 7_471 * blue + (1 << 15)) >> 16) as u8
 }
 
-/// The `image` crate's own conversion takes several times as long as decoding did.
-fn rgb(image: DynamicImage) -> Vec<u8> {
-    match image {
-        DynamicImage::ImageLuma8(greys) => {
-            Vec::from_iter(greys.iter().map(|&grey| [grey; 3])).into_flattened()
-        }
-        // In place, or a phone's photo with alpha would not fit in a frontend's default memory.
-        DynamicImage::ImageRgba8(image) => {
-            let mut pixels = image.into_raw();
-            let count = pixels.len() / 4;
-            for at in 0..count {
-                let pixel: [u8; 3] = *pixels[4 * at..].first_chunk().expect("it has four values");
-                *pixels[3 * at..].first_chunk_mut().expect("that is no further on") = pixel;
-            }
-            pixels.truncate(3 * count);
-            pixels
-        }
-        image => image.into_rgb8().into_raw(),
+#[inline(always)]
+fn separate<const DEPTH: usize>(line: &[u8], [reds, greens, blues]: &mut [Vec<u8>; 3]) {
+    let planes = reds.iter_mut().zip(greens).zip(blues);
+    for (((red, green), blue), pixel) in planes.zip(line.as_chunks::<DEPTH>().0) {
+        (*red, *green, *blue) = (pixel[0], pixel[1], pixel[2]);
     }
 }
 
@@ -371,51 +334,5 @@ pub fn image_of(width: u32, height: u32, channels: usize, pixels: Vec<u8>) -> Op
     match channels {
         1 => GrayImage::from_raw(width, height, pixels).map(DynamicImage::from),
         _ => RgbImage::from_raw(width, height, pixels).map(DynamicImage::from),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-
-    #[test]
-    fn strips_give_the_pixels_that_the_whole_photo_does() {
-        let mut state = 1_u64;
-        let mut below = |end: usize| {
-            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-            (state >> 33) as usize % end
-        };
-        for _ in 0..900 {
-            let [width, height, depth] = [1 + below(150), 2 + below(900), 1 + 2 * below(2)];
-            let (shape, margin) = ([1 + 2 * below(2), 1 + below(40), 1 + below(40)], below(9));
-            let resize = ["squeeze", "crop", "pad"][below(3)];
-            let interpolation =
-                ["bilinear", "bicubic", "lanczos", "nearest", "bilinear-opencv"][below(5)];
-            let recipe = (resize == "pad" || below(4) > 0).then(|| {
-                let resize_to = [shape[1] + margin, shape[2] + margin];
-                json!({"resize_to": resize_to, "interpolation": interpolation, "rounding": "even",
-                    "pad_colour": [0, 0, 0]})
-            });
-            let spec: InputSpec = serde_json::from_value(json!({
-                "name": "", "datatype": "UINT8", "shape": shape, "layout": "CHW", "mean": [0],
-                "std": [1], "resize": resize, "recipe": recipe,
-            }))
-            .unwrap();
-            let orientation = Orientation::from_exif(1 + below(8) as u8).unwrap();
-            let pixels = Vec::from_iter((0..width * height * depth).map(|_| 255 * below(2) as u8));
-            let row_from_strips_of = |lines: usize| {
-                let mut fits = [Fit::new([width as u32, height as u32], 1, orientation, &spec)];
-                for (index, strip) in pixels.chunks(lines * width * depth).enumerate() {
-                    let count = (strip.len() / width / depth) as u32;
-                    let strip = image_of(width as u32, count, depth, strip.into()).unwrap();
-                    Fit::take_all(&mut fits, (index * lines) as u32, strip);
-                }
-                fits.map(Fit::row)
-            };
-            let is_same = row_from_strips_of(1 + below(height - 1)) == row_from_strips_of(height);
-            assert!(is_same, "{width}x{height}, {orientation:?}, {spec:?}");
-        }
     }
 }

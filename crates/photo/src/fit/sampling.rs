@@ -7,11 +7,11 @@
 use std::iter;
 use std::ops::Range;
 
-use image::DynamicImage;
+use image::GrayImage;
 use image::metadata::Orientation;
 use tailcut_bundle::manifest::Interpolation;
 
-use super::{Axis, image_of};
+use super::{Axis, Line, turned};
 
 /// OpenCV's weights are in 2048ths.
 const ONE: f32 = 2048.0;
@@ -22,17 +22,16 @@ const MOST_STEPS: u32 = 1 << 16;
 type Taps = [(u32, i32); 2];
 
 pub struct Sampler {
-    /// Across and down the upright result. Their sources count within the upright `pixels`.
+    /// Across and down the upright result. Their sources count within the upright `planes`.
     taps: [Vec<Taps>; 2],
     /// The columns and rows of the file that are read, in rising order.
     read: [Vec<u32>; 2],
-    channels: usize,
-    pixels: Vec<u8>,
+    planes: Vec<Vec<u8>>,
 }
 
 impl Sampler {
     /// The `axes` are across and down in the file.
-    pub(super) fn new(axes: [Axis; 2], interpolation: Interpolation, channels: usize) -> Self {
+    pub(super) fn new(axes: [Axis; 2], interpolation: Interpolation) -> Self {
         let [across, down] = axes.map(|axis| {
             let mut taps = taps(axis, interpolation);
             let mut read = Vec::from_iter(taps.iter().flatten().map(|it| it.0));
@@ -50,7 +49,7 @@ impl Sampler {
         if !axes[0].is_horizontal {
             taps.reverse();
         }
-        Self { taps, read: [across.1, down.1], channels, pixels: Vec::new() }
+        Self { taps, read: [across.1, down.1], planes: Vec::new() }
     }
 
     /// The columns and rows that hold all that it reads.
@@ -58,41 +57,33 @@ impl Sampler {
         self.read.each_ref().map(|read| read[0]..read[read.len() - 1] + 1)
     }
 
-    /// The next strip, which begins at the photo's line `top`.
-    pub fn take(&mut self, top: u32, strip: &DynamicImage) {
-        let ([columns, rows], channels) = (&self.read, self.channels);
-        self.pixels.reserve_exact(columns.len() * rows.len() * channels - self.pixels.len());
-        for row in rows.iter().filter(|row| (top..top + strip.height()).contains(row)) {
-            let line = &strip.as_bytes()[((row - top) * strip.width()) as usize * channels..];
-            for &column in columns {
-                self.pixels.extend_from_slice(&line[column as usize * channels..][..channels]);
+    pub fn take(&mut self, line: Line) {
+        let [columns, rows] = &self.read;
+        self.planes
+            .resize_with(line.planes.len(), || Vec::with_capacity(columns.len() * rows.len()));
+        if rows.binary_search(&(line.row as u32)).is_ok() {
+            for (plane, values) in self.planes.iter_mut().zip(line.planes) {
+                plane.extend(columns.iter().map(|&column| values[column as usize - line.left]));
             }
         }
     }
 
-    /// The result, upright.
-    pub fn finish(self, orientation: Orientation) -> DynamicImage {
-        let Self { taps: [across, down], read, channels, pixels } = self;
-        let mut image = image_of(read[0].len() as u32, read[1].len() as u32, channels, pixels)
-            .expect("every line that is read has come");
-        image.apply_orientation(orientation);
-        let (values, width) = (image.as_bytes(), image.width() as usize);
-        let mut pixels = Vec::with_capacity(across.len() * down.len() * channels);
-        for rows in &down {
-            for columns in &across {
-                pixels.extend((0..channels).map(|channel| {
-                    let value = |row: u32, column: u32| {
-                        values[(row as usize * width + column as usize) * channels + channel]
-                    };
-                    let line = |row| columns.map(|(it, weight)| weight * i32::from(value(row, it)));
-                    // OpenCV drops these bits, so that its products fit in 16.
-                    let [upper, lower] = rows
-                        .map(|(it, weight)| (weight * (line(it).iter().sum::<i32>() >> 4)) >> 16);
-                    ((upper + lower + 2) >> 2) as u8
-                }));
-            }
-        }
-        image_of(across.len() as u32, down.len() as u32, channels, pixels).expect("they fill it")
+    /// The result's planes, upright.
+    pub fn finish(self, orientation: Orientation) -> Vec<GrayImage> {
+        let Self { taps: [across, down], read, planes } = self;
+        let sampled = |pixels| {
+            let plane = turned(read.each_ref().map(|it| it.len() as u32), pixels, orientation);
+            GrayImage::from_fn(across.len() as u32, down.len() as u32, |column, row| {
+                let (columns, rows) = (across[column as usize], down[row as usize]);
+                let line =
+                    |row| columns.map(|(it, weight)| weight * i32::from(plane[(it, row)][0]));
+                // OpenCV drops these bits, so that its products fit in 16.
+                let [upper, lower] =
+                    rows.map(|(it, weight)| (weight * (line(it).iter().sum::<i32>() >> 4)) >> 16);
+                [((upper + lower + 2) >> 2) as u8].into()
+            })
+        };
+        planes.into_iter().map(sampled).collect()
     }
 }
 

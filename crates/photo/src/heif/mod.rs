@@ -213,7 +213,7 @@ fn fitted(
         let rows = top..rows.end.min(top + STRIP);
         let mut strip = RgbImage::new(view.size()[0], rows.len() as u32);
         view.cropped([columns.clone(), rows]).draw(&mut strip, columns.start, &mut fill);
-        Fit::take_all(&mut fits, top as u32, DynamicImage::from(strip));
+        Fit::take_image(&mut fits, top, DynamicImage::from(strip));
     }
     fits.into_iter().map(Fit::row).collect()
 }

@@ -2,8 +2,6 @@
 //! other data in place of its end is often sound codes. But those seldom make just the blocks that
 //! the image has, so each scan must end at its last block.
 
-use fearless_simd::{Level, dispatch};
-
 use super::baseline::huffman::{QuickCodes, unstuff};
 use super::baseline::progressive::Coefficients;
 use super::scans::{Scan, next_marker};
@@ -31,7 +29,7 @@ pub fn read(file: &[u8], scans: &[Scan], kept: &mut Coefficients) -> Result<(), 
     let mut begun = [const { Vec::new() }; 4];
     for scan in scans {
         let begun = scan.owners.last().and_then(|&it| begun.get_mut(it)).ok_or(NONSENSE)?;
-        dispatch!(Level::new(), _ => read_scan(file, scan, begun, kept))?;
+        read_scan(file, scan, begun, kept)?;
     }
     check_end(file, scans)
 }
@@ -44,7 +42,6 @@ fn check_end(file: &[u8], scans: &[Scan]) -> Result<(), &'static str> {
     }
 }
 
-#[inline(always)]
 fn read_scan(
     file: &[u8],
     scan: &Scan,
@@ -61,22 +58,18 @@ fn read_scan(
     for first in (0..count).step_by(interval) {
         let end = next_marker(file, start).map_or(file.len(), |(at, _)| at);
         unstuff(&file[start..end], &mut data);
-        let (mut units, mut unused) = (Units::new(scan, &codes, &data), 0);
-        for unit in first..count.min(first + interval) {
-            let begun = begun.get_mut(unit).filter(|_| has_history).unwrap_or(&mut unused);
-            if units
-                .read(begun, kept.of_scan(scan, unit % scan.units[0], unit / scan.units[0]))
-                .is_none()
-            {
-                return Err(if units.bytes_read() < data.len() { NONSENSE } else { PART_MISSING });
-            }
+        let mut units = Units::new(scan, &codes, &data);
+        let begun = if has_history { &mut begun[..] } else { &mut [] };
+        if units.read(first..count.min(first + interval), begun, kept).is_none() {
+            return Err(if units.bytes_read() < data.len() { NONSENSE } else { PART_MISSING });
         }
         let (read, stray) = data.split_at(units.bytes_read());
         if units.has_more_blocks() {
             return Err(TOO_LONG);
         }
         let fills_a_word = stray.len() < WORD && scan.band.len() == 64 && end < file.len();
-        if !(is_padding(read, stray) || fills_a_word && units.read(&mut 0, &mut []).is_none()) {
+        let mut is_no_unit = || units.read(0..1, &mut [], &mut Coefficients::default()).is_none();
+        if !(is_padding(read, stray) || fills_a_word && is_no_unit()) {
             return Err(TOO_LONG);
         }
         check_zeros(scan, read)?;

@@ -10,7 +10,6 @@ mod usual_tables;
 use std::collections::HashSet;
 use std::ops::Range;
 
-use image::DynamicImage;
 use jpeg_decoder::{CodingProcess, PixelFormat};
 use zune_jpeg::errors::DecodeErrors;
 use zune_jpeg::zune_core::bytestream::ZCursor;
@@ -20,7 +19,7 @@ use zune_jpeg::{JpegDecoder, JpegScale};
 
 use self::scans::Scan;
 use super::file::{END_OF_IMAGE, Encoding, Header, bytes_at, jpeg_hides_a_segment, jpeg_segments};
-use super::fit::image_of;
+use super::fit::{Fit, image_of};
 use super::meter::Allowance;
 use super::{CUT_OFF, PhotoError, damaged};
 
@@ -38,14 +37,13 @@ pub struct Wanted {
     pub part: [Range<usize>; 2],
 }
 
-/// `take` gets the wanted lines in one strip or several, each with its first line's number. Damage may
-/// show only afterwards.
+/// Damage may show only after the `fits` have had their lines.
 pub fn decode(
     file: &[u8],
     header: Header,
     wanted: &Wanted,
     allowance: Allowance,
-    mut take: impl FnMut(u32, DynamicImage),
+    fits: &mut [Fit],
 ) -> Result<(), PhotoError> {
     let file = without_records(file).unwrap_or(file);
     // This spares the decoder the plainest cases. Each block of 8x8 takes a bit at the least.
@@ -60,7 +58,7 @@ pub fn decode(
     let [width, height] = [header.width, header.height].map(|side| side.div_ceil(reduction));
 
     if let Some(decoder) = baseline::Decoder::new(file, &scans, header, wanted) {
-        return decoder.decode(take);
+        return decoder.decode(|line| Fit::take_all(fits, line));
     }
     let pixels = if header.encoding == Encoding::ArithmeticJpeg {
         arithmetic::decode(file, header, &scans, |image| {
@@ -76,7 +74,7 @@ pub fn decode(
         }
     };
     let image = image_of(width, height, header.depth.into(), pixels);
-    take(0, image.ok_or_else(|| damaged(HEADERS_DISAGREE))?);
+    Fit::take_image(fits, 0, image.ok_or_else(|| damaged(HEADERS_DISAGREE))?);
     Ok(())
 }
 

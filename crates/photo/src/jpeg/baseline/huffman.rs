@@ -108,10 +108,10 @@ impl<'a> Codes<'a> {
 impl<'a, const SIZE: usize> Table<'a, SIZE> {
     const BITS: u32 = SIZE.ilog2();
 
-    pub fn new(table: HuffmanTable<'a>, in_pairs: bool) -> Option<Box<Self>> {
+    pub fn new(table: HuffmanTable<'a>, in_pairs: bool) -> Option<Self> {
         let mut short = Vec::new();
         let codes = Codes::listing(table, |code| short.push(code))?;
-        let mut table = Box::new(Self { pairs: [Pair::TOO_LONG; _], codes });
+        let mut table = Self { pairs: [Pair::TOO_LONG; _], codes };
         fill(&mut table.pairs, &short, None, in_pairs);
         Some(table)
     }
@@ -187,7 +187,7 @@ pub fn unstuff(coded: &[u8], data: &mut Vec<u8>) {
 #[derive(Clone, Copy, Default)]
 pub struct Bits {
     /// How many bytes have gone into the window.
-    fetched: usize,
+    fetched: u32,
     /// The next bits, from the high end.
     window: u64,
     held: u32,
@@ -196,7 +196,7 @@ pub struct Bits {
 impl Bits {
     /// It is more than the data has if a step has read beyond its end.
     pub fn bytes_read(&self) -> usize {
-        self.fetched - self.held as usize / 8
+        (self.fetched - self.held / 8) as usize
     }
 
     #[inline(always)]
@@ -297,12 +297,12 @@ impl Bits {
 
     #[inline(always)]
     pub fn refill(&mut self, data: &[u8]) {
-        let next = match data.get(self.fetched..self.fetched + 8) {
+        let next = match data.get(self.fetched as usize..self.fetched as usize + 8) {
             Some(bytes) => u64::from_be_bytes(bytes.try_into().expect("they are eight")),
-            None => last_bytes(data, self.fetched),
+            None => last_bytes(data, self.fetched as usize),
         };
         self.window |= next >> self.held;
-        self.fetched += (63 - self.held as usize) / 8;
+        self.fetched += (63 - self.held) / 8;
         self.held |= 56;
     }
 }

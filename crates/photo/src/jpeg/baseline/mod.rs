@@ -11,40 +11,40 @@ pub mod huffman;
 pub mod progressive;
 mod transform;
 
-use std::mem;
 use std::ops::Range;
 use std::rc::Rc;
 
 use fearless_simd::{Level, dispatch};
-use image::DynamicImage;
 
 use self::huffman::{AcTable, Bits, DcTable};
 use self::progressive::Coefficients;
 use self::transform::{Basis, Blocks, LANES};
 use super::scans::{Scan, next_marker};
-use super::{HEADERS_DISAGREE, NONSENSE, PART_MISSING, Wanted, damage};
+use super::{NONSENSE, PART_MISSING, Wanted, damage};
 use crate::file::{Encoding, Header};
-use crate::{PhotoError, damaged, image_of};
+use crate::fit::Line;
+use crate::{PhotoError, damaged};
 
 /// Before each row of a plane, with room for a copy of its first sample.
 const MARGIN: usize = 64;
 /// libjpeg spreads the colours of a narrower photo in another way.
 const LEAST_WIDTH: usize = 5;
-/// A strip of so many pixels stays in a cache, and its pages serve for the next.
-const STRIP_PIXELS: usize = 1 << 20;
 
 pub struct Decoder<'a> {
     file: &'a [u8],
     scans: &'a [Scan<'a>],
     is_progressive: bool,
     components: Vec<Component>,
-    /// Each component's, in a baseline scan.
-    tables: Vec<Rc<(Box<DcTable<'a>>, Box<AcTable<'a>>)>>,
+    /// For each block of a unit.
+    members: Vec<Member<'a>>,
+    /// Those of [`LANES`] units: each component's, row by row.
+    blocks: Vec<Blocks>,
+    /// The first coefficient of each component's latest block.
+    dc: [i16; 4],
     /// The pixels that come out, across and down: of the image, of one unit, and those that are wanted.
     size: [usize; 2],
     unit: [usize; 2],
     wanted: [Range<usize>; 2],
-    strip_lines: usize,
     /// The restart interval that is being read: where it is in the file, its data, and its units to come.
     interval: Range<usize>,
     data: Vec<u8>,
@@ -53,12 +53,17 @@ pub struct Decoder<'a> {
     level: Level,
 }
 
+struct Member<'a> {
+    component: usize,
+    /// Its lane among all the blocks' for the first unit, and how much further on for each next one.
+    place: usize,
+    step: usize,
+    /// In a baseline scan.
+    tables: Option<Rc<(DcTable<'a>, AcTable<'a>)>>,
+}
+
 struct Component {
     frame: frame::Component,
-    /// The first coefficient of its latest block.
-    dc: i16,
-    /// Those of [`LANES`] units, row by row.
-    blocks: Vec<Blocks>,
     bases: [Basis; 2],
     /// Whether it has half as many samples as there are pixels, across and down.
     is_halved: [bool; 2],
@@ -76,7 +81,7 @@ impl<'a> Decoder<'a> {
         let (side, densest) = (8 / wanted.reduction as usize, listed[0].density);
         let unit = densest.map(|blocks| blocks * side);
 
-        let (mut components, mut tables, mut block) = (Vec::new(), Vec::new(), 0);
+        let (mut components, mut members) = (Vec::new(), Vec::<Member>::new());
         for frame in listed {
             let [across, down] = frame.density;
             let covered = [unit[0] / across, unit[1] / down];
@@ -88,27 +93,31 @@ impl<'a> Decoder<'a> {
                 1 => Basis::flat(pixels),
                 _ => Basis::of(side),
             });
-            if !is_progressive {
-                let [dc, ac] = scan.blocks[block];
-                dc.iter().skip(16).all(|&size| size < 16).then_some(())?;
-                tables.push(match tables.last() {
-                    Some(last) if scan.blocks[block - 1] == [dc, ac] => Rc::clone(last),
-                    _ => Rc::new((DcTable::new(dc, false)?, AcTable::new(ac, true)?)),
-                });
-            }
-            block += across * down;
+            let first = members.len();
+            let tables = match (scan.blocks.get(first).filter(|_| !is_progressive), members.last())
+            {
+                (None, _) => None,
+                (Some(own), Some(last)) if scan.blocks[first - 1] == *own => last.tables.clone(),
+                (Some(&[dc, ac]), _) => {
+                    dc.iter().skip(16).all(|&size| size < 16).then_some(())?;
+                    Some(Rc::new((DcTable::new(dc, false)?, AcTable::new(ac, true)?)))
+                }
+            };
+            members.extend((0..across * down).map(|block| Member {
+                component: components.len(),
+                place: (first + block - block % across) * LANES + block % across,
+                step: across,
+                tables: tables.clone(),
+            }));
             let stride = MARGIN + (size[0].div_ceil(unit[0]) + LANES) * across * bases[0].samples;
             components.push(Component {
                 frame,
-                dc: 0,
-                blocks: vec![Blocks::EMPTY; across * down],
                 bases,
                 is_halved: [0, 1].map(|axis| bases[axis].samples < covered[axis]),
-                plane: vec![0; stride * 2 * down * bases[1].samples],
+                plane: vec![0; stride * 2 * down * bases[1].samples + 2 * colour::BLOCK],
                 stride,
             });
         }
-        let strip_lines = if wanted.reduction == 1 { STRIP_PIXELS / size[0] } else { size[1] };
         // Colours are spread two pixels at a time.
         let [columns, rows] = wanted.part.clone();
         let wanted = [columns.start & !1..columns.end, rows];
@@ -119,11 +128,12 @@ impl<'a> Decoder<'a> {
             scans,
             is_progressive,
             components,
-            tables,
+            blocks: vec![Blocks::EMPTY; members.len()],
+            members,
+            dc: [0; 4],
             size,
             unit,
             wanted,
-            strip_lines,
             interval,
             data,
             bits,
@@ -132,11 +142,11 @@ impl<'a> Decoder<'a> {
         })
     }
 
-    /// It fails if the file is damaged, which may show only after the last strip.
-    pub fn decode(mut self, mut take: impl FnMut(u32, DynamicImage)) -> Result<(), PhotoError> {
-        let ([across, down], [width, height]) =
-            ([0, 1].map(|axis| self.size[axis].div_ceil(self.unit[axis])), self.size);
-        let (channels, mut pixels) = (self.components.len(), Vec::new());
+    /// It fails if the file is damaged, which may show only after the last line.
+    pub fn decode(mut self, mut take: impl FnMut(Line)) -> Result<(), PhotoError> {
+        let [across, down] = [0, 1].map(|axis| self.size[axis].div_ceil(self.unit[axis]));
+        let mut room =
+            [(); 5].map(|()| vec![0; self.wanted[0].len().next_multiple_of(colour::BLOCK)]);
         let mut took_all = true;
         // A pixel's colour may come in part from the units around it.
         let [columns, rows] = [0, 1].map(|axis| {
@@ -156,31 +166,28 @@ impl<'a> Decoder<'a> {
         for row in 0..down {
             let mut column = 0;
             while column < across {
-                let end = if column < columns.start { columns.start } else { across };
-                let count = LANES.min(end - column);
+                let is_wanted = columns.contains(&column) && rows.contains(&row);
+                let end = match is_wanted {
+                    true => columns.end.min(column + LANES),
+                    false if column < columns.start => columns.start,
+                    false => across,
+                };
+                let count = end.min(across) - column;
                 match self.is_progressive {
-                    true => self.load_units(&mut kept, column..column + count, row),
-                    false => self.read_units(count, &mut took_all)?,
+                    true if is_wanted => self.load_units(&mut kept, column..column + count, row),
+                    true => {}
+                    false => self.read_units(count, is_wanted, &mut took_all)?,
                 }
-                if columns.contains(&column) && rows.contains(&row) {
-                    self.transform(column, row);
+                if is_wanted {
+                    self.transform(column..column + count, row);
                 }
                 column += count;
             }
             // The last line needs the next row's colours.
             let ready = if row + 1 == down { lines.end } else { (row + 1) * self.unit[1] - 1 };
             while lines.start < ready.min(lines.end) {
-                let top = lines.start - lines.start % self.strip_lines;
-                let bottom = height.min(top + self.strip_lines);
-                let last = bottom.min(lines.end);
-                pixels.resize((bottom - top) * width * channels, 0);
-                self.draw(lines.start..ready.min(last), top, &mut pixels);
-                lines.start = ready.min(last);
-                if lines.start == last {
-                    let pixels = mem::take(&mut pixels);
-                    let strip = image_of(width as u32, (bottom - top) as u32, channels, pixels);
-                    take(top as u32, strip.ok_or_else(|| damaged(HEADERS_DISAGREE))?);
-                }
+                self.draw(lines.start, &mut room, &mut take);
+                lines.start += 1;
             }
         }
         if self.is_progressive {
@@ -193,21 +200,20 @@ impl<'a> Decoder<'a> {
     /// Puts those of these units that were kept in their lanes.
     fn load_units(&mut self, kept: &mut Coefficients, columns: Range<usize>, row: usize) {
         for (unit, column) in columns.enumerate() {
-            let mut sources = kept.of_unit(column, row).iter();
-            for Component { frame, blocks, .. } in &mut self.components {
-                let [across, down] = frame.density;
-                let places = (0..down).flat_map(|row| {
-                    (row * LANES + unit) * across..(row * LANES + unit + 1) * across
-                });
-                for (place, source) in places.zip(&mut sources) {
-                    let lanes = blocks[place / LANES].0.iter_mut();
-                    lanes.zip(source).for_each(|(lanes, &value)| lanes[place % LANES] = value);
-                }
+            for (member, source) in self.members.iter().zip(kept.of_unit(column, row)) {
+                let place = member.place + unit * member.step;
+                let lanes = self.blocks[place / LANES].0.iter_mut();
+                lanes.zip(source).for_each(|(lanes, value)| lanes[place % LANES] = *value);
             }
         }
     }
 
-    fn read_units(&mut self, count: usize, took_all: &mut bool) -> Result<(), PhotoError> {
+    fn read_units(
+        &mut self,
+        count: usize,
+        is_wanted: bool,
+        took_all: &mut bool,
+    ) -> Result<(), PhotoError> {
         let mut lane = 0;
         while lane < count {
             if self.units_left == 0 {
@@ -216,7 +222,10 @@ impl<'a> Decoder<'a> {
             }
             let lanes = lane..count.min(lane + self.units_left);
             (lane, self.units_left) = (lanes.end, self.units_left - lanes.len());
-            let read = dispatch!(self.level, _ => self.read_lanes(lanes));
+            let read = match is_wanted {
+                true => dispatch!(self.level, _ => self.read_lanes::<true>(lanes)),
+                false => dispatch!(self.level, _ => self.read_lanes::<false>(lanes)),
+            };
             if self.bits.bytes_read() > self.data.len() {
                 return Err(damaged(PART_MISSING));
             }
@@ -226,24 +235,22 @@ impl<'a> Decoder<'a> {
     }
 
     #[inline(always)]
-    fn read_lanes(&mut self, lanes: Range<usize>) -> Option<()> {
-        if lanes.start == 0 {
-            self.components.iter_mut().flat_map(|it| &mut it.blocks).for_each(Blocks::clear);
+    fn read_lanes<const KEEPS: bool>(&mut self, lanes: Range<usize>) -> Option<()> {
+        if KEEPS && lanes.start == 0 {
+            self.blocks.iter_mut().for_each(Blocks::clear);
         }
-        // A copy can stay in registers.
-        let (mut bits, data) = (self.bits, &self.data[..]);
+        // Copies can stay in registers.
+        let (mut bits, data, blocks) = (self.bits, &self.data[..], &mut self.blocks[..]);
         for unit in lanes {
-            for (Component { frame, dc, blocks, .. }, tables) in
-                self.components.iter_mut().zip(&self.tables)
-            {
-                let [across, down] = frame.density;
-                for row in 0..down {
-                    for place in (row * LANES + unit) * across..(row * LANES + unit + 1) * across {
-                        let (Blocks(coefficients), lane) =
-                            (&mut blocks[place / LANES], place % LANES);
-                        let put = |at: u8, value| coefficients[usize::from(at)][lane] = value;
-                        bits.block(data, (&tables.0, &tables.1), dc, put)?;
-                    }
+            for Member { component, place, step, tables } in &self.members {
+                let ((dc_table, ac_table), dc) = (tables.as_deref()?, &mut self.dc[component % 4]);
+                if KEEPS {
+                    let place = place + unit * step;
+                    let (Blocks(coefficients), lane) = (&mut blocks[place / LANES], place % LANES);
+                    let put = |at: u8, value| coefficients[usize::from(at)][lane] = value;
+                    bits.block(data, (dc_table, ac_table), dc, put)?;
+                } else {
+                    bits.block(data, (dc_table, ac_table), dc, |_, _| {})?;
                 }
             }
         }
@@ -260,16 +267,18 @@ impl<'a> Decoder<'a> {
         (self.interval, self.bits) = (start..end, Bits::default());
         self.units_left =
             if *restart_interval == 0 { units[0] * units[1] } else { *restart_interval };
-        self.components.iter_mut().for_each(|component| component.dc = 0);
+        self.dc = [0; 4];
         Some(())
     }
 
-    /// The units that were last read begin here.
-    fn transform(&mut self, column: usize, row: usize) {
-        for Component { frame, blocks, bases, plane, stride, .. } in &mut self.components {
+    /// These are the units that were last read.
+    fn transform(&mut self, columns: Range<usize>, row: usize) {
+        let mut all = self.blocks.iter();
+        for Component { frame, bases, plane, stride, .. } in &mut self.components {
             let ([across, down], [width, height]) = (frame.density, bases.map(|it| it.samples));
-            for (index, blocks) in blocks.iter().enumerate() {
-                let left = MARGIN + (column * across + index % across * LANES) * width;
+            let own = all.by_ref().take(across * down).enumerate();
+            for (index, blocks) in own.filter(|it| it.0 % across * LANES < columns.len() * across) {
+                let left = MARGIN + (columns.start * across + index % across * LANES) * width;
                 let top = (row % 2 * down + index / across) * height;
                 let plane = &mut plane[top * *stride + left..];
                 dispatch!(self.level, simd => blocks.transform(simd, &frame.quantisers, *bases, plane, *stride));
@@ -277,62 +286,56 @@ impl<'a> Decoder<'a> {
         }
     }
 
-    /// The `pixels` begin at the line `top`.
-    fn draw(&mut self, lines: Range<usize>, top: usize, pixels: &mut [u8]) {
-        let (columns, size) = (self.wanted[0].clone(), self.size);
-        let mut spread = [(); 3].map(|()| Vec::new());
-        for line in lines {
-            let start = (line - top) * size[0];
-            let place = start + columns.start..start + columns.end;
-            dispatch!(self.level, _ => match (&mut self.components[..], &mut spread) {
-                ([luma, blue, red], [lumas, blues, reds]) => colour::to_rgb(
-                    [
-                        luma.line(line, columns.clone(), size, lumas),
-                        blue.line(line, columns.clone(), size, blues),
-                        red.line(line, columns.clone(), size, reds),
-                    ],
-                    &mut pixels.as_chunks_mut().0[place],
-                ),
-                (grey, [greys, ..]) => {
-                    pixels[place].copy_from_slice(grey[0].line(line, columns.clone(), size, greys));
-                }
-            });
-        }
+    fn draw(&mut self, row: usize, room: &mut [Vec<u8>; 5], mut take: impl FnMut(Line)) {
+        let (left, size) = (self.wanted[0].start, self.size);
+        let [blue_room, red_room, colours @ ..] = room;
+        let [luma, blue, red] = &mut self.components[..] else {
+            let greys = self.components[0].line([left, row], size, blue_room);
+            return take(Line { row, left, planes: &[greys] });
+        };
+        dispatch!(self.level, _ => {
+            let lumas = &luma.plane[luma.start_of(row) + left..];
+            let blues = blue.line([left, row], size, blue_room);
+            colour::to_rgb([lumas, blues, red.line([left, row], size, red_room)], colours);
+        });
+        take(Line { row, left, planes: &colours.each_ref().map(Vec::as_slice) });
     }
 }
 
 impl Component {
-    /// A sample for each of these pixels, in an image of `size`.
+    #[inline(always)]
+    fn start_of(&self, row: usize) -> usize {
+        // The plane has a power of two rows.
+        let rows = 2 * self.frame.density[1] * self.bases[1].samples;
+        (row & (rows - 1)) * self.stride + MARGIN
+    }
+
+    /// As many samples as there is `room` for, from this pixel on, in an image of `size`.
     #[inline(always)]
     fn line<'a>(
         &'a mut self,
-        line: usize,
-        columns: Range<usize>,
+        [left, row]: [usize; 2],
         size: [usize; 2],
-        spread: &'a mut Vec<u8>,
+        room: &'a mut [u8],
     ) -> &'a [u8] {
         let [across, down] = self.is_halved.map(|is_halved| 1 + usize::from(is_halved));
-        // The plane has a power of two rows.
-        let rows = 2 * self.frame.density[1] * self.bases[1].samples;
-        let start_of = |row: usize| (row & (rows - 1)) * self.stride + MARGIN;
         if self.is_halved == [false; 2] {
-            return &self.plane[start_of(line)..][columns];
+            return &self.plane[self.start_of(row) + left..][..room.len()];
         }
-        let (near, is_lower) = (line / down, line % 2 == 1);
+        let (near, is_lower) = (row / down, row % 2 == 1);
         let far = match (down, is_lower) {
             (1, _) => near,
             (_, false) => near.saturating_sub(1),
             (_, true) => (near + 1).min((size[1] - 1) / 2),
         };
-        let (starts, width) = ([start_of(near), start_of(far)], size[0].div_ceil(across));
+        let (starts, width) = ([near, far].map(|it| self.start_of(it)), size[0].div_ceil(across));
         for start in starts {
             self.plane[start - 1] = self.plane[start];
             self.plane[start + width] = self.plane[start + width - 1];
         }
-        let around = columns.start / across..columns.end.div_ceil(across) + 2;
-        let (near, far) = (&self.plane[starts[0] - 1..], &self.plane[starts[1] - 1..]);
-        spread.resize(columns.len() + 1, 0);
-        colour::spread(&near[around.clone()], &far[around], self.is_halved, is_lower, spread);
-        spread
+        let [near, far] =
+            starts.map(|it| &self.plane[it - 1 + left / across..][..room.len() / across + 2]);
+        colour::spread(near, far, self.is_halved, is_lower, room);
+        room
     }
 }

@@ -3,7 +3,7 @@
 //! Each block has one lane of a vector, so no lanes change places until the samples are stored.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Simd, i32x16};
+use fearless_simd::{Simd, i16x32, i32x16};
 
 pub const LANES: usize = 16;
 
@@ -16,7 +16,7 @@ pub struct Blocks(pub [[i16; LANES]; 256]);
 #[derive(Clone, Copy)]
 pub struct Basis {
     /// What each frequency adds to each sample of the first half. For the sample opposite, the odd
-    /// frequencies change sign.
+    /// frequencies change sign. Eight samples have none, as they are [`factored`].
     weights: &'static [[i32; 8]],
     pub samples: usize,
     /// The weights are in units of `2^-bits / sqrt(8)`.
@@ -25,6 +25,7 @@ pub struct Basis {
 
 impl Basis {
     /// The cosines, averaged over the pixels of each sample, and rounded as in libjpeg's exact transform.
+    #[inline(always)]
     pub fn of(samples: usize) -> Self {
         let (weights, bits): (&[_], _) = match samples {
             1 => (&[[8192, 0, 0, 0, 0, 0, 0, 0]], 13),
@@ -36,15 +37,7 @@ impl Basis {
                 ],
                 14,
             ),
-            _ => (
-                &[
-                    [8192, 11363, 10703, 9633, 8192, 6437, 4433, 2260],
-                    [8192, 9633, 4433, -2259, -8192, -11362, -10704, -6436],
-                    [8192, 6437, -4433, -11362, -8192, 2261, 10704, 9633],
-                    [8192, 2260, -10703, -6436, 8192, 9633, -4433, -11363],
-                ],
-                13,
-            ),
+            _ => (&[], 13),
         };
         Self { weights, samples, bits }
     }
@@ -65,21 +58,42 @@ impl Basis {
 
     /// The samples, less this many of their last bits.
     #[inline(always)]
-    fn apply<S: Simd>(
-        self,
-        values: [i32x16<S>; 8],
-        shift: u32,
-        mut put: impl FnMut(usize, i32x16<S>),
-    ) {
-        for (sample, it) in self.weights.iter().enumerate() {
-            let even =
-                values[0] * it[0] + values[2] * it[2] + values[4] * it[4] + values[6] * it[6];
-            let odd = values[1] * it[1] + values[3] * it[3] + values[5] * it[5] + values[7] * it[7];
-            let even = even + (1 << (shift - 1));
-            put(sample % 8, (even + odd) >> shift);
-            put((self.samples - 1 - sample) % 8, (even - odd) >> shift);
+    fn apply<S: Simd>(self, values: [i32x16<S>; 8], shift: u32) -> [i32x16<S>; 8] {
+        let (mut samples, half) = (values, 1 << (shift - 1));
+        if self.samples == 8 {
+            for (sample, (even, odd)) in factored(values, half).into_iter().enumerate() {
+                (samples[sample], samples[7 - sample]) =
+                    ((even + odd) >> shift, (even - odd) >> shift);
+            }
+            return samples;
         }
+        for (sample, it) in self.weights.iter().enumerate() {
+            let even = values[0] * it[0] + values[2] * it[2] + values[6] * it[6] + half;
+            let odd = values[1] * it[1] + values[3] * it[3] + values[5] * it[5] + values[7] * it[7];
+            samples[sample % 8] = (even + odd) >> shift;
+            samples[(self.samples - 1 - sample) % 8] = (even - odd) >> shift;
+        }
+        samples
     }
+}
+
+/// For the first four of eight samples, what the even frequencies add to `start`, and what the odd ones
+/// add. This is Loeffler's factoring, which takes 12 products in place of 32.
+#[inline(always)]
+fn factored<S: Simd>(values: [i32x16<S>; 8], start: i32) -> [(i32x16<S>, i32x16<S>); 4] {
+    let [zero, one, two, three, four, five, six, seven] = values;
+    let (sum, difference) = (((zero + four) << 13) + start, ((zero - four) << 13) + start);
+    let turned = (two + six) * 4433;
+    let (outer, inner) = (turned + two * 6270, turned - six * 15_137);
+    let all = (seven + three + (five + one)) * 9633;
+    let (high, low) = (all - (seven + three) * 16_069, all - (five + one) * 3196);
+    let (ends, middle) = ((seven + one) * 7373, (five + three) * 20_995);
+    [
+        (sum + outer, one * 12_299 - ends + low),
+        (difference + inner, three * 25_172 - middle + high),
+        (difference - inner, five * 16_819 - middle + low),
+        (sum - outer, seven * 2446 - ends + high),
+    ]
 }
 
 /// For each column and row of a block, its place in zigzag order.
@@ -117,6 +131,22 @@ impl Blocks {
         plane: &mut [u8],
         stride: usize,
     ) {
+        // The compiler makes much better code of constants.
+        match [across.samples, down.samples] {
+            [8, 8] => self.transform_by(simd, quantisers, [Basis::of(8); 2], plane, stride),
+            _ => self.transform_by(simd, quantisers, [across, down], plane, stride),
+        }
+    }
+
+    #[inline(always)]
+    fn transform_by<S: Simd>(
+        &self,
+        simd: S,
+        quantisers: &[i32; 64],
+        [across, down]: [Basis; 2],
+        plane: &mut [u8],
+        stride: usize,
+    ) {
         /// The first pass keeps this many bits of fraction.
         const KEPT: u32 = 2;
 
@@ -125,46 +155,38 @@ impl Blocks {
         for column in 0..8 {
             let mut values = [zero; 8];
             for row in 0..8 {
-                let at = ZIGZAG[column][row];
+                let at = ZIGZAG[column][row] % 64;
                 values[row] =
                     i32x16::from_fn(simd, |lane| self.0[at][lane].into()) * quantisers[at];
             }
-            down.apply(
-                values,
-                down.bits - KEPT,
-                #[inline(always)]
-                |row, sample| rows[row][column] = sample,
-            );
+            for (row, sample) in rows.iter_mut().zip(down.apply(values, down.bits - KEPT)) {
+                row[column] = sample;
+            }
         }
         for (row, &values) in rows[..down.samples].iter().enumerate() {
-            let mut samples = [zero; 8];
-            across.apply(
-                values,
-                across.bits + KEPT + 3,
-                #[inline(always)]
-                |column, sample| {
-                    samples[column] = (sample + 128).max(0).min(255);
-                },
-            );
+            let samples = across.apply(values, across.bits + KEPT + 3);
             let (left, line) = (word(&samples[..4]), &mut plane[row * stride..]);
             match across.samples {
                 1 => store::<1>(left.as_array(), line),
                 2 => store::<2>(left.as_array(), line),
-                4 => store::<4>(left.as_array(), line),
+                4 => left.to_bytes().store_slice(&mut line[..4 * LANES]),
                 _ => {
                     let (first, second) = left.interleave(word(&samples[4..]));
-                    store::<4>(first.as_array(), line);
-                    store::<4>(second.as_array(), &mut line[4 * LANES..]);
+                    first.to_bytes().store_slice(&mut line[..4 * LANES]);
+                    second.to_bytes().store_slice(&mut line[4 * LANES..8 * LANES]);
                 }
             }
         }
     }
 }
 
-/// Four samples of each block in its lane.
+/// Four samples of each block as bytes in its lane. Each is within 16 bits, so two share the work.
 #[inline(always)]
 fn word<S: Simd>(samples: &[i32x16<S>]) -> i32x16<S> {
-    samples[0] | samples[1] << 8 | samples[2] << 16 | samples[3] << 24
+    let even: i16x32<S> = (samples[0] & 0xFFFF | samples[2] << 16).bitcast();
+    let odd: i16x32<S> = (samples[1] & 0xFFFF | samples[3] << 16).bitcast();
+    let bytes = even.max(-128).min(127) & 0xFF | odd.max(-128).min(127) << 8;
+    (bytes ^ 0x8080_u16.cast_signed()).bitcast()
 }
 
 /// The low `N` bytes of each word.
