@@ -58,7 +58,7 @@ enum Command {
     LoadModel,
     /// Decodes a HEIC or AVIF photo, in a process of its own.
     #[command(hide = true)]
-    DecodeHeif(tailcut_photo::DecoderArgs),
+    DecodeHeif,
     #[command(flatten)]
     Lab(lab::Command),
 }
@@ -76,7 +76,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::RecordAnswers(args) => deploy::record_answers(args),
         Command::RunProbes(args) => tailcut_runtime::recorder::run_recorder(args),
         Command::LoadModel => tailcut_server::run_loader(allocator::keep_freed_memory),
-        Command::DecodeHeif(args) => tailcut_photo::run_decoder(args),
+        Command::DecodeHeif => tailcut_photo::run_decoder(),
         Command::Undeploy(args) => commands::undeploy::run(args),
         Command::Sync(args) => commands::sync::run(args),
         Command::Unfence(args) => commands::unfence::run(args),

@@ -1,20 +1,28 @@
 //! Decodes a photo in a child process, which the kernel holds to the memory and the time that the
 //! header asked for. A crash there costs one photo, and a very large one's memory is not ours.
+//!
+//! Starting one costs as much as a small photo does. So after such a photo its thread keeps it a
+//! little while for the next. A frontend's threads each serve one tenant.
 
+use std::cell::Cell;
 use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use anyhow::Context;
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, Signal, set_parent_process_death_signal, setrlimit};
-use tailcut_bundle::manifest::InputSpec;
+use rustix::time::{ClockId, clock_gettime};
+use tailcut_bundle::manifest::{HeifColours, InputSpec};
 
-use super::{Photo, PhotoError, damaged, heif};
+use super::file::Encoding;
+use super::{MOST_THREADS, Photo, PhotoError, damaged, heif};
 
+/// It comes before the child's rows. No message begins so.
+const HAS_ROWS: u8 = 0;
 /// How the child says why it gives no rows. Any other end may be the machine's fault.
 const IS_DAMAGED: i32 = 3;
 const NEEDS_LIBRARY: i32 = 4;
@@ -29,78 +37,130 @@ const SLOWEST: u32 = 20;
 /// How many times its limit on CPU it may take by the clock, since it may hang without using any.
 const PATIENCE: u32 = 4;
 
+/// A process is kept only after photos that need no more memory and time than this.
+const LIGHT: (usize, Duration) = (32 << 20, Duration::from_millis(200));
+/// It gets none after this age, so that little can leak, and its CPU time soon shows as its parent's.
+const LIFE: Duration = Duration::from_secs(2);
+
+thread_local! {
+    static KEPT: Cell<Option<Process>> = const { Cell::new(None) };
+}
+
+struct Process {
+    child: Child,
+    started: Instant,
+    /// It can load no library after its first photo, so the others must be of the same kind.
+    kind: (Encoding, HeifColours),
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+/// Why a process gave no rows: how it ended and what it said, or nothing if it had to be killed.
+type Failure = Option<(ExitStatus, String)>;
+
 /// A row for each of these views of one file. This executable must be `tailcut`.
 pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
-    let specs = Vec::from_iter(photos.iter().map(|photo| photo.spec));
-    let most_bytes = specs.iter().map(|spec| spec.size().values() as u64).sum::<u64>() + 512;
     let most_time = PATIENCE * photos.iter().map(most_cpu).max().unwrap_or_default();
-    let start = || {
-        // This name still works once an upgrade has replaced the file.
-        Command::new("/proc/self/exe")
-            .args(["decode-heif", &serde_json::to_string(&specs)?])
-            .env_clear()
-            .envs(
-                env::vars_os()
-                    .filter(|(name, _)| name == "LD_LIBRARY_PATH" || name == "LIBHEIF_PLUGIN_PATH"),
-            )
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(Stdio::null())
-            .spawn()
+    let kind = (photos[0].header.encoding, photos[0].spec.heif_colours);
+    let is_light = |it: &Photo| it.pixels_memory() <= LIGHT.0 && it.decoding_time() <= LIGHT.1;
+    let is_light = photos.iter().all(is_light);
+    let run = |kept: Option<Process>| {
+        let mut process = kept.map_or_else(|| Process::start(kind), Ok)?;
+        let outcome = process.converse(photos, most_time)?;
+        KEPT.set(Some(process).filter(|_| is_light && outcome.is_ok()));
+        Ok(outcome)
     };
-    let run = || {
-        let end = start().and_then(|child| converse(child, photos[0].file, most_bytes, most_time));
-        end.map_err(PhotoError::NoProcess)?.ok_or(PhotoError::DecoderHung(most_time))
-    };
+    let kept = KEPT.take().filter(|it| is_light && it.kind == kind && it.started.elapsed() < LIFE);
+    let kept = kept.and_then(|mut it| matches!(it.child.try_wait(), Ok(None)).then_some(it));
+    let was_kept = kept.is_some();
+    let mut outcome = run(kept).map_err(PhotoError::NoProcess)?;
     let ended_by = |status: ExitStatus, signal: Signal| status.signal() == Some(signal.as_raw());
-    let (mut status, mut said) = run()?;
     // A terminal or systemd signals all of a frontend's processes, and it still owes an answer.
-    if ended_by(status, Signal::TERM) || ended_by(status, Signal::INT) {
-        (status, said) = run()?;
+    if let Err(Some((status, _))) = outcome
+        && (ended_by(status, Signal::TERM)
+            || ended_by(status, Signal::INT)
+            || was_kept && status.code() == Some(NEEDS_LIBRARY))
+    {
+        outcome = run(None).map_err(PhotoError::NoProcess)?;
     }
-    let lengths = specs.iter().map(|spec| spec.size().values());
-    match status.code() {
-        Some(0) if said.len() == lengths.clone().sum::<usize>() => {
-            Ok(lengths.map(|it| said.split_to(it)).collect())
-        }
-        Some(IS_DAMAGED) => Err(damaged(String::from_utf8_lossy(&said))),
-        Some(NEEDS_LIBRARY) => Err(PhotoError::NeedsLibheif(String::from_utf8_lossy(&said).into())),
-        Some(IS_BEYOND_LIBRARY) => {
-            Err(PhotoError::BeyondLibheif(String::from_utf8_lossy(&said).into()))
-        }
-        _ if ended_by(status, Signal::XCPU) => Err(PhotoError::Bomb),
-        _ => Err(PhotoError::DecoderEnded(status)),
-    }
+    outcome.map_err(|failure| match failure {
+        None => PhotoError::DecoderHung(most_time),
+        Some((status, why)) => match status.code() {
+            Some(IS_DAMAGED) => damaged(why),
+            Some(NEEDS_LIBRARY) => PhotoError::NeedsLibheif(why),
+            Some(IS_BEYOND_LIBRARY) => PhotoError::BeyondLibheif(why),
+            _ if ended_by(status, Signal::XCPU) => PhotoError::Bomb,
+            _ => PhotoError::DecoderEnded(status),
+        },
+    })
 }
 
 fn most_cpu(photo: &Photo) -> Duration {
     SLOWEST * photo.decoding_time() + Duration::from_secs(2)
 }
 
-/// Gives the child its file, and waits for its end and what it says. `None` if it had to be killed.
-fn converse(
-    mut child: Child,
-    file: &[u8],
-    most_bytes: u64,
-    most_time: Duration,
-) -> io::Result<Option<(ExitStatus, Bytes)>> {
-    let (mut stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
-    let (mut said, (talking, talk)) = (Vec::new(), mpsc::channel::<()>());
-    let watched = &mut child;
-    let watch = move || {
-        talk.recv_timeout(most_time) == Err(RecvTimeoutError::Timeout) && watched.kill().is_ok()
-    };
-    let was_killed = thread::scope(|scope| {
-        let watcher = thread::Builder::new().name("watcher".into()).spawn_scoped(scope, watch)?;
-        // If it stops reading, its end says why.
-        _ = stdin.write_all(file);
-        drop(stdin);
-        let read = stdout.take(most_bytes).read_to_end(&mut said);
-        drop(talking);
-        read.map(|_| watcher.join().expect("it does not panic"))
-    });
-    let status = child.wait()?;
-    Ok((!was_killed?).then(|| (status, said.into())))
+impl Process {
+    fn start(kind: (Encoding, HeifColours)) -> io::Result<Self> {
+        let is_passed = |name: &_| name == "LD_LIBRARY_PATH" || name == "LIBHEIF_PLUGIN_PATH";
+        // This name still works once an upgrade has replaced the file.
+        let child = Command::new("/proc/self/exe")
+            .arg("decode-heif")
+            .env_clear()
+            .envs(env::vars_os().filter(|(name, _)| is_passed(name)))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()?;
+        Ok(Self { child, started: Instant::now(), kind })
+    }
+
+    /// Gives it the models' inputs and the file, each after its length, and waits for what it says.
+    fn converse(
+        &mut self,
+        photos: &[Photo],
+        most_time: Duration,
+    ) -> io::Result<Result<Vec<Bytes>, Failure>> {
+        let child = &mut self.child;
+        let specs = serde_json::to_vec(&Vec::from_iter(photos.iter().map(|photo| photo.spec)))?;
+        let lengths = photos.iter().map(|photo| photo.spec.size().values());
+        let length = 1 + lengths.clone().sum::<usize>();
+        let (mut stdin, mut stdout) =
+            child.stdin.take().zip(child.stdout.take()).expect("they are piped");
+        let (mut said, (talking, talk)) = (Vec::with_capacity(length), mpsc::channel::<()>());
+        let watched = &mut *child;
+        let watch = move || {
+            talk.recv_timeout(most_time) == Err(RecvTimeoutError::Timeout) && watched.kill().is_ok()
+        };
+        let has_rows = |said: &[u8]| said.len() == length && said[0] == HAS_ROWS;
+        let was_killed = thread::scope(|scope| {
+            let watcher =
+                thread::Builder::new().name("watcher".into()).spawn_scoped(scope, watch)?;
+            for part in [&specs, photos[0].file] {
+                // If it stops reading, its end says why.
+                _ = stdin
+                    .write_all(&(part.len() as u64).to_le_bytes())
+                    .and_then(|()| stdin.write_all(part));
+            }
+            let mut read = Read::take(&mut stdout, length as u64).read_to_end(&mut said);
+            if !has_rows(&said) {
+                read = read.and_then(|_| Read::take(&mut stdout, 512).read_to_end(&mut said));
+            }
+            drop(talking);
+            read.map(|_| watcher.join().expect("it does not panic"))
+        })?;
+        if has_rows(&said) {
+            (child.stdin, child.stdout) = (Some(stdin), Some(stdout));
+            let mut rows = Bytes::from(said).split_off(1);
+            return Ok(Ok(lengths.map(|it| rows.split_to(it)).collect()));
+        }
+        drop((stdin, stdout));
+        let status = child.wait()?;
+        Ok(Err((!was_killed).then(|| (status, String::from_utf8_lossy(&said).into()))))
+    }
 }
 
 /// By default a C library's threads get stacks as large as `ulimit -s`, and a few of 64 MiB would spend
@@ -119,47 +179,58 @@ fn fix_stack_size() {
     }
 }
 
-/// The flags of the hidden command that [`decode`] runs.
-#[derive(Debug, clap::Args)]
-pub struct DecoderArgs {
-    /// The models' inputs, as in their manifests
-    specs: String,
-}
-
-/// Reads a file from stdin, and writes the rows to stdout.
-pub fn run_decoder(args: DecoderArgs) -> anyhow::Result<()> {
+/// The hidden command that [`decode`] runs. It reads files from stdin, and writes their rows to stdout.
+pub fn run_decoder() -> anyhow::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     fix_stack_size();
     // If the machine runs out of memory, this is the process to end.
     _ = fs::write("/proc/self/oom_score_adj", "1000");
-    let (specs, mut file): (Vec<InputSpec>, _) = (serde_json::from_str(&args.specs)?, Vec::new());
-    io::stdin().read_to_end(&mut file)?;
-    let photos = specs.iter().map(|spec| Photo::open(&file, spec));
-    let photos = photos.collect::<Result<Vec<_>, _>>()?;
-    let photo = photos.iter().max_by_key(|it| it.decoding_memory()).context("there is no model")?;
-    // No file can be opened once the limits are set.
-    let heif = photo.is_heif().then(|| heif::Decoder::load(&file, photo.spec.heif_colours));
-    let heif = heif.transpose().unwrap_or_else(|it| fail(it));
+    let read = || {
+        let (mut length, mut part) = ([0; 8], Vec::new());
+        io::stdin().read_exact(&mut length)?;
+        part.resize(u64::from_le_bytes(length) as usize, 0);
+        io::stdin().read_exact(&mut part).map(|()| part)
+    };
+    let mut hard_limit = None;
+    while let Ok(specs) = read() {
+        let (specs, file): (Vec<InputSpec>, _) = (serde_json::from_slice(&specs)?, read()?);
+        let photos = specs.iter().map(|spec| Photo::open(&file, spec));
+        let photos = photos.collect::<Result<Vec<_>, _>>()?;
+        let photo =
+            photos.iter().max_by_key(|it| it.decoding_memory()).context("there is no model")?;
+        // No file can be opened once the limits are set.
+        let heif = photo.is_heif().then(|| heif::Decoder::load(&file, photo.spec.heif_colours));
+        let heif = heif.transpose().unwrap_or_else(|it| fail(it));
+        let used = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?;
+        let seconds = (used + most_cpu(photo)).as_secs();
+        let maximum = match hard_limit {
+            Some(limit) => limit,
+            None => *hard_limit.insert(confine(photo, seconds)?),
+        };
+        // The hard limit on time sends a SIGKILL, which could be anybody's.
+        _ = setrlimit(Resource::Cpu, Rlimit { current: Some(seconds), maximum: Some(maximum) });
+        let rows = match heif {
+            Some(decoder) => decoder.rows(&specs),
+            None => Photo::decode_here(&photos),
+        };
+        let said = [vec![HAS_ROWS], rows.unwrap_or_else(|it| fail(it)).concat()].concat();
+        io::stdout().write_all(&said).and_then(|()| io::stdout().flush())?;
+    }
+    Ok(())
+}
+
+/// Sets the limits for this photo and any light ones after it. It gives the most CPU time that all may take.
+fn confine(first: &Photo, seconds: u64) -> anyhow::Result<u64> {
     // Our allocator has reserved much more than it uses.
     let status = fs::read_to_string("/proc/self/status")?;
     let kib = status.split_once("VmData:").and_then(|it| it.1.split_whitespace().next());
     let reserved = kib.unwrap_or_default().parse::<u64>()? << 10;
-    for (resource, most) in [
-        (Resource::Data, reserved + photo.decoding_memory() as u64 + UNTOUCHED_BYTES),
-        (Resource::Cpu, most_cpu(photo).as_secs()),
-        (Resource::Nofile, 0),
-        (Resource::Core, 0),
-    ] {
-        // The hard limit on time sends a SIGKILL, which could be anybody's.
-        let maximum = Some(most + u64::from(resource == Resource::Cpu));
+    let bytes = reserved + first.decoding_memory().max(2 * LIGHT.0) as u64 + UNTOUCHED_BYTES;
+    for (resource, most) in [(Resource::Data, bytes), (Resource::Nofile, 0), (Resource::Core, 0)] {
         // It fails only where the limit is lower already.
-        _ = setrlimit(resource, Rlimit { current: Some(most), maximum });
+        _ = setrlimit(resource, Rlimit { current: Some(most), maximum: Some(most) });
     }
-    let rows = match heif {
-        Some(decoder) => decoder.rows(&specs),
-        None => Photo::decode_here(&photos),
-    };
-    Ok(io::stdout().write_all(&rows.unwrap_or_else(|it| fail(it)).concat())?)
+    Ok(seconds + (MOST_THREADS as u32 * LIFE + SLOWEST * LIGHT.1).as_secs() + 1)
 }
 
 fn fail(error: PhotoError) -> ! {

@@ -8,10 +8,12 @@ use zune_jpeg::zune_core::bytestream::ZByteReaderTrait;
 
 use super::PhotoError::{self, Unsupported};
 use super::animation::Frame;
-use super::{damaged, heif};
+use super::{damaged, heif, jpeg_frame};
 
 /// A header must come within this many parts, so that looking for it takes no time to speak of.
 pub const MOST_PARTS: usize = 10_000;
+/// libjpeg spreads the colours of a narrower photo in another way.
+pub const LEAST_USUAL_WIDTH: u32 = 5;
 pub const ARITHMETIC_FRAME: u8 = 0xC9;
 pub const END_OF_IMAGE: u8 = 0xD9;
 pub const START_OF_SCAN: u8 = 0xDA;
@@ -43,6 +45,10 @@ pub struct Header {
     /// A JPEG with three blocks of one component to one of another, which takes another decoder.
     pub is_sampled_in_thirds: bool,
     pub is_cmyk: bool,
+    /// A baseline JPEG that our own decoder takes, a line at a time.
+    pub is_usual: bool,
+    /// A HEIC's or an AVIF's, which several threads can share.
+    pub has_tiles: bool,
 }
 
 impl Header {
@@ -55,6 +61,8 @@ impl Header {
             scratch,
             is_sampled_in_thirds: false,
             is_cmyk: false,
+            is_usual: false,
+            has_tiles: false,
         }
     }
 
@@ -69,7 +77,12 @@ impl Header {
                      progressive, which few programs read; save it again as an ordinary one",
                 ));
             }
-            header
+            header.map(|it| Self {
+                is_usual: it.width >= LEAST_USUAL_WIDTH
+                    && it.encoding == Encoding::Jpeg
+                    && jpeg_frame::components(segments()).is_some(),
+                ..it
+            })
         } else if has(0, b"\x89PNG\r\n\x1A\n") {
             if has(12, b"IHDR") && has(24, &[16, 0]) {
                 // Pillow makes all but the darkest 256 of their 65,536 greys white.

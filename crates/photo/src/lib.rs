@@ -11,6 +11,8 @@ mod fit;
 mod heif;
 mod jpeg;
 mod lane;
+mod jpeg_frame;
+mod libwebp;
 mod margins;
 mod meter;
 mod orientation;
@@ -26,7 +28,7 @@ use tailcut_bundle::Bundle;
 use tailcut_bundle::manifest::{HeifColours, InputSpec};
 
 use self::animation::Frame;
-pub use self::apart::{DecoderArgs, run_decoder};
+pub use self::apart::run_decoder;
 pub use self::dataset::Dataset;
 use self::file::{Encoding, Header};
 pub(crate) use self::fit::{Fit, image_of};
@@ -54,6 +56,12 @@ const SPARE_BYTES: usize = 2 << 20;
 /// What it takes to start a process and load libheif.
 const PROCESS_TIME: Duration = Duration::from_millis(11);
 const PROCESS_BYTES: usize = 32 << 20;
+/// From this size on, libwebp saves more time than it takes to start a process for it.
+const LEAST_FOR_LIBWEBP: u64 = 1 << 18;
+/// An app sends fewer pixels than this, and a camera more.
+const MOST_FROM_AN_APP: u64 = 1 << 22;
+/// More would add little for a JPEG, and libheif gives as many to a grid's tiles.
+const MOST_THREADS: usize = 4;
 /// A photo that needs more memory than this, which a frontend has by default, gets a process.
 const MOST_BYTES_HERE: usize = 80 << 20;
 
@@ -136,6 +144,7 @@ pub struct Photo<'a> {
     file: &'a [u8],
     spec: &'a InputSpec,
     header: Header,
+    threads: usize,
 }
 
 impl<'a> Photo<'a> {
@@ -163,7 +172,7 @@ impl<'a> Photo<'a> {
             return Err(PhotoError::TensorsOnly);
         }
         let header @ Header { width, height, .. } = header?;
-        let photo = Self { file, spec, header };
+        let photo = Self { file, spec, header, threads: 1 };
         let most = match header.encoding {
             Encoding::Png | Encoding::Gif | Encoding::WebP | Encoding::LosslessWebP => MAX_PIXELS,
             _ => MAX_CAMERA_PIXELS,
@@ -174,15 +183,22 @@ impl<'a> Photo<'a> {
         Ok(photo)
     }
 
-    /// What [`Photo::decode`] takes on a quick core that has nothing else to do.
+    /// How long [`Photo::decode`] takes on so many quick `cores` that have nothing else to do.
+    pub fn decoding_time_on(&self, cores: usize) -> Duration {
+        let threads = if self.header.has_tiles { cores.clamp(1, MOST_THREADS) } else { 1 };
+        self.decoding_time() / threads as u32
+    }
+
+    /// The same on one.
     pub fn decoding_time(&self) -> Duration {
         // Nanoseconds for each byte, each pixel in the file, and each pixel that comes out.
         let [byte, coded, decoded] = match self.header.encoding {
-            Encoding::Jpeg => [4.5, 0.35, 0.7],
-            Encoding::ProgressiveJpeg => [30.0, 1.5, 1.3],
+            Encoding::Jpeg => [4.0, 0.2, 0.5],
+            Encoding::ProgressiveJpeg => [15.0, 0.6, 0.7],
             Encoding::ArithmeticJpeg => [450.0, 3.0, 4.0],
             Encoding::Png => [3.5, 0.0, 2.0],
             Encoding::Gif => [8.0, 0.0, 4.0],
+            Encoding::WebP if self.suits_libwebp() => [50.0, 0.0, 3.0],
             Encoding::WebP => [60.0, 0.0, 8.0],
             Encoding::LosslessWebP => [10.0, 0.0, 5.0],
             Encoding::Heic if self.spec.heif_colours == HeifColours::Planes => [130.0, 0.0, 18.0],
@@ -198,7 +214,11 @@ impl<'a> Photo<'a> {
         let nanos =
             byte * length.unwrap_or(self.file.len()) as f64 + pixel * self.header.pixels() as f64;
         Duration::from_nanos(nanos as u64)
-            + if self.is_decoded_apart() { PROCESS_TIME } else { Duration::ZERO }
+            + if self.is_decoded_apart() && !self.suits_libwebp() {
+                PROCESS_TIME
+            } else {
+                Duration::ZERO
+            }
     }
 
     /// About the most memory that [`Photo::decode`] holds at once, in bytes.
@@ -232,6 +252,13 @@ impl<'a> Photo<'a> {
             true => 2 * (pixels / reduction.pow(2)).min(4 * size.plane()) * size.channels,
             false => half_resized,
         };
+        if self.header.is_usual && reduction == 1 && !self.is_sampled() {
+            // Each band has a few rows of blocks, and the lines that a filter reaches.
+            let reached =
+                (8 * pixels / size.width.min(size.height)).min(pixels) * usize::from(depth);
+            let bands = if self.is_original() { MOST_THREADS } else { 1 };
+            return self.file.len() + bands * (256 * side + reached) + 2 * size.values();
+        }
         let decoded = pixels / reduction.pow(2) * (usize::from(depth) + copy + planes);
         // A JPEG's decoder works on whole rows of blocks, and pads the image to fill them.
         let rows = match self.header.encoding {
@@ -243,7 +270,23 @@ impl<'a> Photo<'a> {
 
     /// Whether its decoder is a process of its own, whose memory is not ours.
     pub fn is_decoded_apart(&self) -> bool {
-        self.is_heif() || self.pixels_memory() > MOST_BYTES_HERE
+        self.is_heif() || self.suits_libwebp() || self.pixels_memory() > MOST_BYTES_HERE
+    }
+
+    fn suits_libwebp(&self) -> bool {
+        (self.header.encoding, self.header.depth) == (Encoding::WebP, 3)
+            && self.header.pixels() >= LEAST_FOR_LIBWEBP
+            && Frame::first(self.file).is_none()
+    }
+
+    /// Whether it has as many pixels as a camera saves.
+    pub fn is_original(&self) -> bool {
+        self.header.pixels() > MOST_FROM_AN_APP
+    }
+
+    /// Lets a large JPEG be decoded in bands, on up to so many `cores`. That takes more CPU in all.
+    pub fn on_cores(self, cores: usize) -> Self {
+        Self { threads: if self.is_original() { cores.clamp(1, MOST_THREADS) } else { 1 }, ..self }
     }
 
     fn is_heif(&self) -> bool {
@@ -302,9 +345,8 @@ impl<'a> Photo<'a> {
         let allowance = Allowance::of(self.decoding_memory() + spare);
         let image = match self.header.encoding {
             Encoding::Jpeg | Encoding::ProgressiveJpeg | Encoding::ArithmeticJpeg => {
-                let part = Fit::part_of_all(fits);
-                let wanted =
-                    jpeg::Wanted { reduction: self.reduction(), is_sharp: self.is_sharp(), part };
+                let (reduction, is_sharp) = (self.reduction(), self.is_sharp());
+                let wanted = jpeg::Wanted { reduction, is_sharp, threads: self.threads };
                 return jpeg::decode(self.file, self.header, &wanted, allowance, fits);
             }
             Encoding::Png => self.decode_as(ImageFormat::Png, self.file, allowance),
@@ -313,7 +355,11 @@ impl<'a> Photo<'a> {
             }
             _ => match Frame::first(self.file) {
                 Some(frame) => self.decode_frame(frame, allowance),
-                None => self.decode_webp(allowance),
+                None if self.suits_libwebp() => {
+                    let planes = self.decode_webp(|file| libwebp::decode(file, self.header));
+                    return planes.map(|it| it.give_to(fits));
+                }
+                None => self.decode_webp(|file| self.decode_as(ImageFormat::WebP, file, allowance)),
             },
         };
         Fit::take_image(fits, 0, image?);
@@ -351,14 +397,18 @@ impl<'a> Photo<'a> {
     /// Black shows where the frame does not reach.
     fn decode_frame(&self, frame: Frame, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
         let file = file::plain_webp(frame.as_file).ok_or_else(|| damaged(CUT_OFF))?;
-        let still = Photo::open(&file, self.spec)?.decode_webp(allowance)?.into_rgb8();
+        let photo = Photo::open(&file, self.spec)?;
+        let still =
+            photo.decode_webp(|it| photo.decode_as(ImageFormat::WebP, it, allowance))?.into_rgb8();
         let mut canvas = RgbImage::new(self.header.width, self.header.height);
         imageops::replace(&mut canvas, &still, frame.corner[0].into(), frame.corner[1].into());
         Ok(canvas.into())
     }
 
-    fn decode_webp(&self, allowance: Allowance) -> Result<DynamicImage, PhotoError> {
-        let decode = |file: &[u8]| self.decode_as(ImageFormat::WebP, file, allowance);
+    fn decode_webp<T>(
+        &self,
+        decode: impl Fn(&[u8]) -> Result<T, PhotoError>,
+    ) -> Result<T, PhotoError> {
         if file::webp_begins_again(self.file)
             || !partitions::are_there(self.file)
             || file::webp_with_fewer(self.file).is_some_and(|shorter| decode(&shorter).is_ok())

@@ -84,6 +84,8 @@ pub struct Fit<'a> {
     reduction: u32,
     sides: [u32; 2],
     spans: [Span; 2],
+    /// The rows of the result that it makes, as the file has them.
+    band: Range<usize>,
     progress: Progress,
     /// Room for a line of a colour photo, if the model takes greys.
     greys: Vec<u8>,
@@ -94,6 +96,8 @@ enum Progress {
     Sampling(Sampler),
     Resizing(Box<Resizer>),
     ResizingFinely(FineResizer),
+    /// Each channel's rows from the bands so far.
+    Joining(Vec<Vec<u8>>),
 }
 
 impl<'a> Fit<'a> {
@@ -146,8 +150,19 @@ impl<'a> Fit<'a> {
             false => Progress::None,
         };
         let spans = axes.map(|axis| axis.span(reduction));
-        let greys = Vec::new();
-        Self { spec, recipe, orientation, is_sideways, reduction, sides, spans, progress, greys }
+        let (band, greys) = (0..spans[1].count as usize, Vec::new());
+        Self {
+            spec,
+            recipe,
+            orientation,
+            is_sideways,
+            reduction,
+            sides,
+            spans,
+            band,
+            progress,
+            greys,
+        }
     }
 
     /// The decoded image's columns and rows that are read.
@@ -156,6 +171,10 @@ impl<'a> Fit<'a> {
             |axis: usize| self.spans[axis].narrowed(self.sides[axis], self.recipe.interpolation).0;
         let part = match &self.progress {
             Progress::Sampling(sampler) => sampler.part(),
+            _ if self.band.len() < self.spans[1].count as usize => {
+                let Range { start, end } = self.taps(1).read;
+                [read(0), start as u32..end as u32]
+            }
             _ => [0, 1].map(read),
         };
         part.map(|it| it.start as usize..it.end as usize)
@@ -166,6 +185,28 @@ impl<'a> Fit<'a> {
         let both = |a: Range<usize>, b: Range<usize>| a.start.min(b.start)..a.end.max(b.end);
         let part = fits.iter().map(Self::part).reduce(|[a, b], [c, d]| [both(a, c), both(b, d)]);
         part.expect("there is one")
+    }
+
+    /// One of so many fits that make its rows between them. `None` if it cannot be shared.
+    pub fn band(&self, index: usize, count: usize) -> Option<Self> {
+        let (rows, is_shareable) = (self.band.len(), matches!(self.progress, Progress::None));
+        (is_shareable && !self.is_fine() && (2..=rows).contains(&count)).then(|| Self {
+            band: index * rows / count..(index + 1) * rows / count,
+            progress: Progress::None,
+            greys: Vec::new(),
+            ..*self
+        })
+    }
+
+    /// Takes the rows of its next band.
+    pub fn append(&mut self, band: Self) {
+        let Progress::Resizing(resizer) = band.progress else { unreachable!("a band has lines") };
+        match &mut self.progress {
+            Progress::Joining(planes) => {
+                planes.iter_mut().zip(resizer.finish()).for_each(|(all, more)| all.extend(more))
+            }
+            progress => *progress = Progress::Joining(resizer.finish()),
+        }
     }
 
     /// A row for each, from the whole photo.
@@ -217,31 +258,43 @@ impl<'a> Fit<'a> {
             planes = &greys;
         }
         match &mut self.progress {
-            Progress::None => unreachable!("it has begun"),
+            Progress::None | Progress::Joining(_) => unreachable!("it has begun, and has no bands"),
             Progress::Sampling(sampler) => sampler.take(Line { planes, ..line }),
             Progress::Resizing(resizer) => resizer.take(Line { planes, ..line }),
             Progress::ResizingFinely(resizer) => resizer.take(Line { planes, ..line }),
         }
     }
 
+    fn is_fine(&self) -> bool {
+        self.spec.recipe.is_some() && self.reduction > 1
+    }
+
+    /// Pillow begins across the upright photo. Versions without a recipe have always begun downwards.
+    fn first_axis(&self) -> usize {
+        usize::from(self.is_sideways || self.spec.recipe.is_none())
+    }
+
     fn begin(&self, channels: usize) -> Progress {
-        let Self { spec, recipe: Recipe { interpolation, .. }, sides, spans, .. } = *self;
-        let narrowed = |axis: usize| spans[axis].narrowed(sides[axis], interpolation);
-        if spec.recipe.is_some() && self.reduction > 1 {
-            let resizer = FineResizer::new([0, 1].map(narrowed), interpolation, channels);
-            return Progress::ResizingFinely(resizer);
+        let interpolation = self.recipe.interpolation;
+        if self.is_fine() {
+            let axes =
+                [0, 1].map(|axis| self.spans[axis].narrowed(self.sides[axis], interpolation));
+            return Progress::ResizingFinely(FineResizer::new(axes, interpolation, channels));
         }
-        // Pillow begins across the upright photo. Versions without a recipe have always begun downwards.
-        let first = usize::from(self.is_sideways || spec.recipe.is_none());
-        let taps = [0, 1].map(|axis| {
-            // Where a span counts from shows in the last bit of its weights.
-            let (pixels, span) = match spec.recipe {
-                Some(_) if axis != first => narrowed(axis),
-                _ => (0..sides[axis], spans[axis]),
-            };
-            Taps::new(span, pixels, interpolation)
-        });
-        Progress::Resizing(Resizer::new(taps, first == 0, channels).into())
+        let taps = [0, 1].map(|axis| self.taps(axis));
+        Progress::Resizing(Resizer::new(taps, self.first_axis() == 0, channels).into())
+    }
+
+    fn taps(&self, axis: usize) -> Taps {
+        let (span, side, interpolation) =
+            (self.spans[axis], self.sides[axis], self.recipe.interpolation);
+        // Where a span counts from shows in the last bit of its weights.
+        let (pixels, span) = match self.spec.recipe {
+            Some(_) if axis != self.first_axis() => span.narrowed(side, interpolation),
+            _ => (0..side, span),
+        };
+        let kept = if axis == 1 { self.band.clone() } else { 0..span.count as usize };
+        Taps::new(span, pixels, kept, interpolation)
     }
 
     /// What it has taken: converted, resized and turned upright.
@@ -257,6 +310,7 @@ impl<'a> Fit<'a> {
             Progress::Sampling(sampler) => sampler.finish(orientation),
             Progress::Resizing(resizer) => upright(resizer.finish()),
             Progress::ResizingFinely(resizer) => upright(resizer.finish()),
+            Progress::Joining(planes) => upright(planes),
         };
         let size = spec.size();
         let margins =

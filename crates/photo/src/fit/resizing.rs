@@ -313,7 +313,9 @@ mod tests {
                 expected = target.into_vec();
             }
 
-            let taps = [0, 1].map(|axis| Taps::new(spans[axis], 0..sides[axis], interpolation));
+            let taps = [0, 1].map(|axis| {
+                Taps::new(spans[axis], 0..sides[axis], 0..spans[axis].count as usize, interpolation)
+            });
             let mut resizer = Resizer::new(taps, first == 0, 3);
             for (row, line) in pixels.chunks(sides[0] as usize).enumerate() {
                 resizer.take(Line { row, left: 0, planes: &[line; 3] });

@@ -22,8 +22,14 @@ pub struct Taps {
 }
 
 impl Taps {
-    /// For a `span` that lies in these `pixels`, and counts from their start.
-    pub(super) fn new(span: Span, pixels: Range<u32>, interpolation: Interpolation) -> Self {
+    /// For a `span` that lies in these `pixels`, and counts from their start. Only the `kept` part of
+    /// the result is made.
+    pub(super) fn new(
+        span: Span,
+        pixels: Range<u32>,
+        kept: Range<usize>,
+        interpolation: Interpolation,
+    ) -> Self {
         let Span { start, length, count } = span;
         // From the span's two ends, which were all that the library was told.
         let step = (start + length - start) / f64::from(count);
@@ -43,6 +49,7 @@ impl Taps {
         let most = shares.iter().copied().fold(0.0, f64::max);
         let places = (1..=MOST_PLACES).rfind(|&it| fixed(most, it) <= i16::MAX.into()).unwrap_or(1);
         let weights = Vec::from_iter(shares.into_iter().map(|it| fixed(it, places) as i16));
+        let mut windows = windows[kept].to_vec();
         for (first, own) in &mut windows {
             while own.len() > 1 && weights[own.start] == 0 {
                 (*first, own.start) = (*first + 1, own.start + 1);

@@ -64,7 +64,10 @@ pub fn header(file: &[u8]) -> Result<Header, PhotoError> {
     };
     let codec = if encoding == Encoding::Avif { 5 << u8::from(main.is_deep) } else { 0 };
     let scratch = planes + codec + 3 * u8::from(!main.has_tiles) + 4 * u8::from(has_alpha);
-    Ok(Header::new(encoding, (width, height), 3, scratch.into()))
+    Ok(Header {
+        has_tiles: main.has_tiles,
+        ..Header::new(encoding, (width, height), 3, scratch.into())
+    })
 }
 
 /// How the photo itself is coded, or its first tile.

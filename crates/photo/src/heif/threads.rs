@@ -3,10 +3,7 @@
 use std::sync::Mutex;
 use std::thread;
 
-use crate::PhotoError;
-
-/// As many as libheif gives to a grid's tiles.
-const THREADS: usize = 4;
+use crate::{MOST_THREADS, PhotoError};
 
 /// Each thread takes the next job when it is free, so one whose core is busy holds up no other.
 pub fn share<T>(
@@ -16,7 +13,7 @@ pub fn share<T>(
     let jobs = Mutex::new(jobs);
     let take = || std::iter::from_fn(|| jobs.lock().unwrap().next()).try_for_each(&work);
     thread::scope(|scope| {
-        let threads = Vec::from_iter((0..THREADS).map(|_| scope.spawn(take)));
+        let threads = Vec::from_iter((0..MOST_THREADS).map(|_| scope.spawn(take)));
         threads.into_iter().try_for_each(|it| it.join().expect("it had memory"))
     })
 }

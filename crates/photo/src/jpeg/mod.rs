@@ -8,7 +8,6 @@ mod units;
 mod usual_tables;
 
 use std::collections::HashSet;
-use std::ops::Range;
 
 use jpeg_decoder::{CodingProcess, PixelFormat};
 use zune_jpeg::errors::DecodeErrors;
@@ -33,8 +32,8 @@ pub struct Wanted {
     pub reduction: u32,
     /// Whether a reduced photo may differ from libjpeg's, to come closer to a resize of the whole.
     pub is_sharp: bool,
-    /// The columns and rows that will be looked at. Any others may be left black.
-    pub part: [Range<usize>; 2],
+    /// How many may share the work.
+    pub threads: usize,
 }
 
 /// Damage may show only after the `fits` have had their lines.
@@ -58,7 +57,11 @@ pub fn decode(
     let [width, height] = [header.width, header.height].map(|side| side.div_ceil(reduction));
 
     if let Some(decoder) = baseline::Decoder::new(file, &scans, header, wanted) {
-        return decoder.decode(|line| Fit::take_all(fits, line));
+        return decoder.decode(fits, wanted.threads);
+    }
+    // No memory was set aside for the whole picture, and only broken tables get this far.
+    if header.is_usual && reduction == 1 {
+        return Err(damaged(NONSENSE));
     }
     let pixels = if header.encoding == Encoding::ArithmeticJpeg {
         arithmetic::decode(file, header, &scans, |image| {
@@ -150,7 +153,8 @@ fn pixels(
     };
     decoder.decode_headers().map_err(failed)?;
     // It makes room for the whole image at one go, so it must have read the header that we did.
-    if Header::of_decoder(&mut decoder, header.encoding == Encoding::ArithmeticJpeg) != Some(header)
+    if Header::of_decoder(&mut decoder, header.encoding == Encoding::ArithmeticJpeg)
+        != Some(Header { is_usual: false, ..header })
     {
         return Err(damaged(HEADERS_DISAGREE));
     }

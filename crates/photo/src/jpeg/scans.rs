@@ -5,6 +5,7 @@ use std::ops::{Range, RangeInclusive};
 
 use super::usual_tables::USUAL_TABLES;
 use crate::file::{ARITHMETIC_FRAME, END_OF_IMAGE, START_OF_SCAN, bytes_at, jpeg_segments};
+use crate::jpeg_frame::density;
 
 const PROGRESSIVE_FRAME: u8 = 0xC2;
 pub const HUFFMAN_TABLES: u8 = 0xC4;
@@ -207,11 +208,6 @@ impl<'a> Frame<'a> {
                 || members.chunks(2).any(|it| it[1] & !0x33 != 0),
         })
     }
-}
-
-/// Across, and down.
-pub fn density(&[_, sampling, _]: &[u8; 3]) -> [usize; 2] {
-    [sampling >> 4, sampling & 15].map(usize::from)
 }
 
 fn number_at(bytes: &[u8], at: usize) -> Option<usize> {

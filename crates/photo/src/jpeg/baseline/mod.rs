@@ -5,14 +5,14 @@
 //! Stored bundles' answers depend on these pixels, so they must never change. They are libjpeg's,
 //! but for a baseline photo that is reduced under a recipe.
 
+mod bands;
 mod colour;
-mod frame;
 pub mod huffman;
 pub mod progressive;
 mod transform;
 
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use fearless_simd::{Level, dispatch};
 
@@ -21,15 +21,14 @@ use self::progressive::Coefficients;
 use self::transform::{Basis, Blocks, LANES};
 use super::scans::{Scan, next_marker};
 use super::{NONSENSE, PART_MISSING, Wanted, damage};
-use crate::file::{Encoding, Header};
+use crate::file::{Encoding, Header, LEAST_USUAL_WIDTH, jpeg_segments};
 use crate::fit::Line;
-use crate::{PhotoError, damaged};
+use crate::{Fit, PhotoError, damaged, jpeg_frame};
 
 /// Before each row of a plane, with room for a copy of its first sample.
 const MARGIN: usize = 64;
-/// libjpeg spreads the colours of a narrower photo in another way.
-const LEAST_WIDTH: usize = 5;
 
+#[derive(Clone)]
 pub struct Decoder<'a> {
     file: &'a [u8],
     scans: &'a [Scan<'a>],
@@ -41,29 +40,34 @@ pub struct Decoder<'a> {
     blocks: Vec<Blocks>,
     /// The first coefficient of each component's latest block.
     dc: [i16; 4],
-    /// The pixels that come out, across and down: of the image, of one unit, and those that are wanted.
+    /// The pixels that come out, across and down: of the image, and of one unit.
     size: [usize; 2],
     unit: [usize; 2],
-    wanted: [Range<usize>; 2],
+    /// How many there are, across and down.
+    units: [usize; 2],
     /// The restart interval that is being read: where it is in the file, its data, and its units to come.
     interval: Range<usize>,
-    data: Vec<u8>,
+    data: Arc<Vec<u8>>,
     bits: Bits,
     units_left: usize,
+    /// Whether each interval so far has had no byte too many.
+    took_all: bool,
     level: Level,
 }
 
+#[derive(Clone)]
 struct Member<'a> {
     component: usize,
     /// Its lane among all the blocks' for the first unit, and how much further on for each next one.
     place: usize,
     step: usize,
     /// In a baseline scan.
-    tables: Option<Rc<(DcTable<'a>, AcTable<'a>)>>,
+    tables: Option<Arc<(DcTable<'a>, AcTable<'a>)>>,
 }
 
+#[derive(Clone)]
 struct Component {
-    frame: frame::Component,
+    frame: jpeg_frame::Component,
     bases: [Basis; 2],
     /// Whether it has half as many samples as there are pixels, across and down.
     is_halved: [bool; 2],
@@ -76,7 +80,9 @@ impl<'a> Decoder<'a> {
     /// `None` for a JPEG of any other kind.
     pub fn new(file: &'a [u8], scans: &'a [Scan], header: Header, wanted: &Wanted) -> Option<Self> {
         let is_progressive = header.encoding == Encoding::ProgressiveJpeg;
-        let (listed, scan) = (frame::components(file, scans, is_progressive)?, scans.first()?);
+        let (listed, scan) = (jpeg_frame::components(jpeg_segments(file))?, scans.first()?);
+        (if is_progressive { progressive::is_orderly(file, scans) } else { scans.len() == 1 })
+            .then_some(())?;
         let size = [header.width, header.height].map(|it| it.div_ceil(wanted.reduction) as usize);
         let (side, densest) = (8 / wanted.reduction as usize, listed[0].density);
         let unit = densest.map(|blocks| blocks * side);
@@ -100,7 +106,7 @@ impl<'a> Decoder<'a> {
                 (Some(own), Some(last)) if scan.blocks[first - 1] == *own => last.tables.clone(),
                 (Some(&[dc, ac]), _) => {
                     dc.iter().skip(16).all(|&size| size < 16).then_some(())?;
-                    Some(Rc::new((DcTable::new(dc, false)?, AcTable::new(ac, true)?)))
+                    Some(Arc::new((DcTable::new(dc, false)?, AcTable::new(ac, true)?)))
                 }
             };
             members.extend((0..across * down).map(|block| Member {
@@ -118,12 +124,9 @@ impl<'a> Decoder<'a> {
                 stride,
             });
         }
-        // Colours are spread two pixels at a time.
-        let [columns, rows] = wanted.part.clone();
-        let wanted = [columns.start & !1..columns.end, rows];
         let (interval, data, bits, units_left) = Default::default();
         let level = Level::new();
-        (size[0] >= LEAST_WIDTH).then_some(Self {
+        (size[0] >= LEAST_USUAL_WIDTH as usize).then_some(Self {
             file,
             scans,
             is_progressive,
@@ -133,37 +136,57 @@ impl<'a> Decoder<'a> {
             dc: [0; 4],
             size,
             unit,
-            wanted,
+            units: [0, 1].map(|axis| size[axis].div_ceil(unit[axis])),
             interval,
             data,
             bits,
             units_left,
+            took_all: true,
             level,
         })
     }
 
     /// It fails if the file is damaged, which may show only after the last line.
-    pub fn decode(mut self, mut take: impl FnMut(Line)) -> Result<(), PhotoError> {
-        let [across, down] = [0, 1].map(|axis| self.size[axis].div_ceil(self.unit[axis]));
-        let mut room =
-            [(); 5].map(|()| vec![0; self.wanted[0].len().next_multiple_of(colour::BLOCK)]);
-        let mut took_all = true;
-        // A pixel's colour may come in part from the units around it.
-        let [columns, rows] = [0, 1].map(|axis| {
-            let (wanted, unit) = (&self.wanted[axis], self.unit[axis]);
-            wanted.start.saturating_sub(2) / unit..(wanted.end + 2).div_ceil(unit)
-        });
+    pub fn decode(mut self, fits: &mut [Fit], threads: usize) -> Result<(), PhotoError> {
+        if self.is_progressive {
+            return self.decode_rows(0..self.units[1], fits);
+        }
+        let band = |index| fits.iter().map(|it| it.band(index, threads)).collect::<Option<_>>();
+        match (0..threads).map(band).collect::<Option<Vec<_>>>() {
+            Some(mut bands) => {
+                self.decode_bands(&mut bands)?;
+                for band in bands {
+                    fits.iter_mut().zip(band).for_each(|(fit, band)| fit.append(band));
+                }
+            }
+            None => self.decode_rows(0..self.units[1], fits)?,
+        }
+        damage::check(self.file, self.scans, self.took_all).map_err(damaged)
+    }
+
+    /// The columns and rows of units that these pixels need. A colour may come in part from a neighbour.
+    fn units_of(&self, pixels: &[Range<usize>; 2]) -> [Range<usize>; 2] {
+        [0, 1].map(|axis| {
+            let (pixels, unit) = (&pixels[axis], self.unit[axis]);
+            pixels.start.saturating_sub(2) / unit
+                ..(pixels.end + 2).div_ceil(unit).min(self.units[axis])
+        })
+    }
+
+    /// Reads these rows of units, which must be the next, and gives the `fits` their lines.
+    fn decode_rows(&mut self, read: Range<usize>, fits: &mut [Fit]) -> Result<(), PhotoError> {
+        let ([across, down], [wanted, mut lines]) = (self.units, Fit::part_of_all(fits));
+        // Colours are spread two pixels at a time.
+        let wanted = wanted.start & !1..wanted.end;
+        let mut room = [(); 5].map(|()| vec![0; wanted.len().next_multiple_of(colour::BLOCK)]);
+        let [columns, rows] = self.units_of(&[wanted.clone(), lines.clone()]);
         let mut kept = Coefficients::default();
         if self.is_progressive {
             let frames = self.components.iter().map(|it| &it.frame);
-            kept = Coefficients::new(
-                frames,
-                [columns.start..columns.end.min(across), rows.start..rows.end.min(down)],
-            );
+            kept = Coefficients::new(frames, [columns.clone(), rows.clone()]);
             damage::read(self.file, self.scans, &mut kept).map_err(damaged)?;
         }
-        let mut lines = self.wanted[1].clone();
-        for row in 0..down {
+        for row in read {
             let mut column = 0;
             while column < across {
                 let is_wanted = columns.contains(&column) && rows.contains(&row);
@@ -172,29 +195,24 @@ impl<'a> Decoder<'a> {
                     false if column < columns.start => columns.start,
                     false => across,
                 };
-                let count = end.min(across) - column;
                 match self.is_progressive {
-                    true if is_wanted => self.load_units(&mut kept, column..column + count, row),
+                    true if is_wanted => self.load_units(&mut kept, column..end, row),
                     true => {}
-                    false => self.read_units(count, is_wanted, &mut took_all)?,
+                    false => self.read_units(end - column, is_wanted)?,
                 }
                 if is_wanted {
-                    self.transform(column..column + count, row);
+                    self.transform(column..end, row);
                 }
-                column += count;
+                column = end;
             }
             // The last line needs the next row's colours.
             let ready = if row + 1 == down { lines.end } else { (row + 1) * self.unit[1] - 1 };
             while lines.start < ready.min(lines.end) {
-                self.draw(lines.start, &mut room, &mut take);
+                self.draw([wanted.start, lines.start], &mut room, fits);
                 lines.start += 1;
             }
         }
-        if self.is_progressive {
-            return Ok(());
-        }
-        let took_all = took_all && self.bits.bytes_read() == self.data.len();
-        damage::check(self.file, self.scans, took_all).map_err(damaged)
+        Ok(())
     }
 
     /// Puts those of these units that were kept in their lanes.
@@ -208,17 +226,11 @@ impl<'a> Decoder<'a> {
         }
     }
 
-    fn read_units(
-        &mut self,
-        count: usize,
-        is_wanted: bool,
-        took_all: &mut bool,
-    ) -> Result<(), PhotoError> {
+    fn read_units(&mut self, count: usize, is_wanted: bool) -> Result<(), PhotoError> {
         let mut lane = 0;
         while lane < count {
             if self.units_left == 0 {
-                *took_all &= self.bits.bytes_read() == self.data.len();
-                self.begin_interval().ok_or_else(|| damaged(PART_MISSING))?;
+                self.begin_interval()?;
             }
             let lanes = lane..count.min(lane + self.units_left);
             (lane, self.units_left) = (lanes.end, self.units_left - lanes.len());
@@ -230,6 +242,7 @@ impl<'a> Decoder<'a> {
                 return Err(damaged(PART_MISSING));
             }
             read.ok_or_else(|| damaged(NONSENSE))?;
+            self.took_all &= self.units_left > 0 || self.bits.bytes_read() == self.data.len();
         }
         Ok(())
     }
@@ -258,17 +271,25 @@ impl<'a> Decoder<'a> {
         Some(())
     }
 
-    fn begin_interval(&mut self) -> Option<()> {
+    fn begin_interval(&mut self) -> Result<(), PhotoError> {
         let Scan { data, last_interval, restart_interval, units, .. } = &self.scans[0];
         let start = if self.interval.end == 0 { data.start } else { self.interval.end + 2 };
-        let end =
-            if start == last_interval.0 { data.end } else { next_marker(self.file, start)?.0 };
-        huffman::unstuff(&self.file[start..end], &mut self.data);
+        let end = if start == last_interval.0 {
+            data.end
+        } else {
+            next_marker(self.file, start).ok_or_else(|| damaged(PART_MISSING))?.0
+        };
+        if Arc::get_mut(&mut self.data).is_none() {
+            self.data = Arc::default();
+        }
+        huffman::unstuff(&self.file[start..end], Arc::make_mut(&mut self.data));
         (self.interval, self.bits) = (start..end, Bits::default());
-        self.units_left =
-            if *restart_interval == 0 { units[0] * units[1] } else { *restart_interval };
+        self.units_left = match start == last_interval.0 {
+            true => units[0] * units[1] - last_interval.1,
+            false => *restart_interval,
+        };
         self.dc = [0; 4];
-        Some(())
+        Ok(())
     }
 
     /// These are the units that were last read.
@@ -286,19 +307,19 @@ impl<'a> Decoder<'a> {
         }
     }
 
-    fn draw(&mut self, row: usize, room: &mut [Vec<u8>; 5], mut take: impl FnMut(Line)) {
-        let (left, size) = (self.wanted[0].start, self.size);
+    fn draw(&mut self, [left, row]: [usize; 2], room: &mut [Vec<u8>; 5], fits: &mut [Fit]) {
+        let size = self.size;
         let [blue_room, red_room, colours @ ..] = room;
         let [luma, blue, red] = &mut self.components[..] else {
             let greys = self.components[0].line([left, row], size, blue_room);
-            return take(Line { row, left, planes: &[greys] });
+            return Fit::take_all(fits, Line { row, left, planes: &[greys] });
         };
         dispatch!(self.level, _ => {
             let lumas = &luma.plane[luma.start_of(row) + left..];
             let blues = blue.line([left, row], size, blue_room);
             colour::to_rgb([lumas, blues, red.line([left, row], size, red_room)], colours);
         });
-        take(Line { row, left, planes: &colours.each_ref().map(Vec::as_slice) });
+        Fit::take_all(fits, Line { row, left, planes: &colours.each_ref().map(Vec::as_slice) });
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use super::frame::Component;
 use crate::file::{START_OF_SCAN, bytes_at};
 use crate::jpeg::scans::{HUFFMAN_TABLES, RESTART_INTERVAL, Scan};
+use crate::jpeg_frame::Component;
 
 /// In zigzag order.
 pub type Block = [i16; 64];
