@@ -203,18 +203,12 @@ def test_the_container_image_decodes_them_unless_told_not_to(heic, tmp_path, mon
     files = [heic(picture()), saved("AVIF")]
     run(ROOT / "deploy/image/build", image, TAILCUT, sys.executable)
     try:
-        command = [
-            "docker",
-            "run",
-            "--rm",
-            "-i",
-            "--network=none",
-            image,
-            "decode-heif",
-            json.dumps([spec]),
-        ]
+        command = ["docker", "run", "--rm", "-i", "--network=none", image, "decode-heif"]
         for file, row in zip(files, prepared(tmp_path, files), strict=True):
-            said = subprocess.run(command, input=file, capture_output=True).stdout
-            assert (said == row.tobytes()) == (not without)
+            parts = [
+                len(it).to_bytes(8, "little") + it for it in (json.dumps([spec]).encode(), file)
+            ]
+            said = subprocess.run(command, input=b"".join(parts), capture_output=True).stdout
+            assert (said[1:] == row.tobytes()) == (not without)
     finally:
         run("docker", "image", "rm", image)

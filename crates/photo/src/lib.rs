@@ -10,8 +10,8 @@ mod file;
 mod fit;
 mod heif;
 mod jpeg;
-mod lane;
 mod jpeg_frame;
+mod lane;
 mod libwebp;
 mod margins;
 mod meter;
@@ -193,8 +193,8 @@ impl<'a> Photo<'a> {
     pub fn decoding_time(&self) -> Duration {
         // Nanoseconds for each byte, each pixel in the file, and each pixel that comes out.
         let [byte, coded, decoded] = match self.header.encoding {
-            Encoding::Jpeg => [4.0, 0.2, 0.5],
-            Encoding::ProgressiveJpeg => [15.0, 0.6, 0.7],
+            Encoding::Jpeg => [4.5, 0.35, 0.7],
+            Encoding::ProgressiveJpeg => [12.0, 1.5, 1.3],
             Encoding::ArithmeticJpeg => [450.0, 3.0, 4.0],
             Encoding::Png => [3.5, 0.0, 2.0],
             Encoding::Gif => [8.0, 0.0, 4.0],
@@ -254,9 +254,10 @@ impl<'a> Photo<'a> {
         };
         if self.header.is_usual && reduction == 1 && !self.is_sampled() {
             // Each band has a few rows of blocks, and the lines that a filter reaches.
-            let reached =
-                (8 * pixels / size.width.min(size.height)).min(pixels) * usize::from(depth);
-            let bands = if self.is_original() { MOST_THREADS } else { 1 };
+            let least = size.width.min(size.height);
+            let reached = (8 * side * side / least).min(pixels) * usize::from(depth);
+            let bands =
+                if self.is_original() && least >= fit::LEAST_SHARED { MOST_THREADS } else { 1 };
             return self.file.len() + bands * (256 * side + reached) + 2 * size.values();
         }
         let decoded = pixels / reduction.pow(2) * (usize::from(depth) + copy + planes);

@@ -256,7 +256,7 @@ pub async fn serve(
         tls: access.tls(protocol),
     });
     dispatcher.set_shares(&access.shares);
-    dispatcher.meter.set_decode_threads(settings.threads_for_small_photos());
+    dispatcher.meter.set_decode_threads(settings.threads_for_photos());
     let memory = Memory::of_process(&settings.limits);
     let part = |&(tenant, share): &(Tenant, f32)| {
         (tenant, memory.part(settings.buffered_bytes_for(share)))
@@ -278,8 +278,7 @@ pub async fn serve(
         memory,
         hidden_timeouts: Mutex::default(),
         second_chances: Default::default(),
-        workers: Workers::new(settings.decode_threads())
-            .with_small_photos(settings.threads_for_small_photos()),
+        workers: Workers::new(settings.decode_threads()).with_photos(settings.threads_for_photos()),
         settings,
         access,
     });

@@ -21,13 +21,12 @@ use tokio::time::timeout_at;
 
 use super::pixels::Need;
 use super::request::Request;
+use super::settings::cores;
 use super::workers::{Work, busy};
 use super::{Caller, Edge, Settings};
 
-/// Photos that take longer than these have queues of their own. The first is above a 1080p
-/// JPEG's time, and the second above a phone camera's.
+/// Photos that take longer than this have queues of their own.
 const LARGE: Duration = Duration::from_millis(10);
-const HUGE: Duration = Duration::from_millis(60);
 /// How many times slower than a quick and idle core we allow for, when we advise a `timeout`.
 const CAUTION: u32 = 3;
 /// What we advise for large JPEGs. It changes few labels.
@@ -114,7 +113,7 @@ impl Edge {
                 let photos = views(&models, file).map_err(|it| in_row(*place, rows, it))?;
                 let most =
                     photos.iter().max_by_key(|it| it.decoding_memory()).expect("there is one");
-                Ok((most.decoding_time(), Need::of(most, &settings)?))
+                Ok((most.decoding_time_on(cores()), Need::of(most, &settings)?))
             };
             headers.iter().map(cost_of).collect::<Result<(Vec<_>, Vec<_>), Error>>()
         };
@@ -123,7 +122,7 @@ impl Edge {
             _ => self.workers.run(Work::Tensor, caller.tenant, deadline, read_headers).await?,
         };
         // Any more at once would only lengthen the queue for this tenant's other requests.
-        let at_once = self.settings.decode_threads().min(count);
+        let at_once = self.settings.threads_for_photos().min(count);
         let spread = times.iter().sum::<Duration>() / at_once as u32;
         let decoding = times.iter().copied().fold(spread, Duration::max);
 
@@ -162,18 +161,25 @@ impl Edge {
             let room = self.pixels.take(caller.tenant, is_live, needs[index]);
             let room = timeout_at((end_by - 2 * takes - TIMER_SLACK).into(), room).await;
             let room = room.map_err(|_| busy())?;
-            let work = match takes {
+            let work = match needs[index] {
                 _ if !is_live => Work::BackgroundPhoto,
-                _ if needs[index].is_apart => Work::Heif,
-                _ if takes > HUGE => Work::HugePhoto,
+                Need { is_original: true, is_apart: true, .. } => Work::OriginalApart,
+                Need { is_original: true, .. } => Work::Original,
+                Need { is_apart: true, .. } => Work::PhotoApart,
                 _ if takes > LARGE => Work::LargePhoto,
                 _ => Work::Photo,
             };
+            // Bands take more CPU in all, so they are only for cores that no other photo wants.
+            let idle = if is_live { cores().saturating_sub(2 * self.workers.photos()) } else { 1 };
             let (bundles, place) = (bundles.clone(), places[index]);
             let job = move || {
                 let _room = room;
                 views(&bundles, &file)
-                    .and_then(|it| Photo::decode_all(&it))
+                    .and_then(|it| {
+                        Photo::decode_all(&Vec::from_iter(
+                            it.into_iter().map(|it| it.on_cores(idle)),
+                        ))
+                    })
                     .map_err(|it| in_row(place, rows, it))
             };
             let rows =

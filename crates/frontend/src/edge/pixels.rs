@@ -17,12 +17,17 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// Each worker may decode into this many MiB without asking, so that ordinary photos never wait for room.
 const OWN_MIB: usize = 4;
 
+/// Longer than any photo from an app takes in a usual format.
+const SLOW: Duration = Duration::from_millis(60);
+
 /// What one photo must ask for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Need {
     mib: u32,
     /// It is a child process's memory.
     pub is_apart: bool,
+    /// It is as a camera saves it, or takes as long.
+    pub is_original: bool,
 }
 
 impl Need {
@@ -33,7 +38,8 @@ impl Need {
             false => (OWN_MIB, settings.pixels_mib(), "--max-buffered-mb"),
         };
         if mib <= own + shared {
-            return Ok(Self { mib: mib.saturating_sub(own) as u32, is_apart });
+            let is_original = photo.is_original() || photo.decoding_time() > SLOW;
+            return Ok(Self { mib: mib.saturating_sub(own) as u32, is_apart, is_original });
         }
         let advice = format!(
             "the photo would take {mib} MiB to decode, and there is room for {}; shrink it, \
@@ -58,9 +64,10 @@ pub struct Reserved {
 /// A tenant waits for its own room first, and there is twice that in all, so no one tenant's photos
 /// can keep another's waiting. All background work has as much as one tenant, and none of theirs.
 /// There too a tenant waits for its own room first, so only that much of its work is ever ahead of another's.
+/// Originals have room of their own, or a smaller photo would wait behind them.
 pub struct Pixels {
-    /// For this process, and for its children.
-    pools: [Pool; 2],
+    /// For this process and for its children, each for smaller photos and for originals.
+    pools: [[Pool; 2]; 2],
     memory: Arc<Memory>,
 }
 
@@ -80,12 +87,14 @@ impl Pixels {
             live: Semaphore::new(2 * mib_each).into(),
             background: Semaphore::new(mib_each).into(),
         };
-        Self { pools: [settings.pixels_mib(), settings.max_heif_mb as usize].map(pool), memory }
+        let sizes = [settings.pixels_mib(), settings.max_heif_mb as usize];
+        Self { pools: sizes.map(|mib| [mib; 2].map(pool)), memory }
     }
 
     /// Waits for room.
     pub async fn take(&self, tenant: Tenant, is_live: bool, need: Need) -> Reserved {
-        let Pool { mib_each, each, live, background } = &self.pools[usize::from(need.is_apart)];
+        let Pool { mib_each, each, live, background } =
+            &self.pools[usize::from(need.is_apart)][usize::from(need.is_original)];
         let new = || Arc::new(Semaphore::new(*mib_each));
         let own = each.lock().unwrap().entry((tenant, is_live)).or_insert_with(new).clone();
         let mut _permits = Vec::new();

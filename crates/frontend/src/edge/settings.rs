@@ -1,5 +1,7 @@
 //! The deadline, and the bounds on what clients may make a frontend hold or do.
 
+use std::sync::LazyLock;
+use std::thread::available_parallelism;
 use std::time::Duration;
 
 use clap::value_parser;
@@ -21,7 +23,7 @@ pub struct Settings {
     #[command(flatten)]
     pub limits: Limits,
 
-    /// Memory in MiB for the processes that decode one tenant's HEIC, AVIF and very large photos,
+    /// Memory in MiB for the processes that decode one tenant's HEIC, AVIF, WebP and very large photos,
     /// which is from 3 to 20 for each megapixel
     #[arg(long, env = "TAILCUT_MAX_HEIF_MB", default_value_t = 768)]
     pub max_heif_mb: u32,
@@ -31,7 +33,7 @@ pub struct Settings {
     pub drain_ms: u32,
 
     /// Threads that one tenant may use for each kind of decoding: photos and tensors, by size
-    /// [default: 2, and for small photos all cores but one, up to 8]
+    /// [default: for photos all cores but one, and otherwise 2]
     #[arg(long, env = "TAILCUT_DECODE_THREADS", value_parser = value_parser!(u16).range(1..=256))]
     decode_threads: Option<u16>,
 
@@ -52,10 +54,9 @@ impl Settings {
         self.decode_threads.map_or(2, usize::from)
     }
 
-    /// They are most of the work, and would queue for two threads while other cores were idle.
-    pub fn threads_for_small_photos(&self) -> usize {
-        let cores = std::thread::available_parallelism().map_or(1, |it| it.get());
-        self.decode_threads.map_or((cores - 1).clamp(2, 8), usize::from)
+    /// No photo should queue while a core is idle. One is left for the thread that serves queries.
+    pub fn threads_for_photos(&self) -> usize {
+        self.decode_threads.map_or((cores() - 1).max(2), usize::from)
     }
 
     pub(crate) fn deadline(&self) -> Duration {
@@ -72,6 +73,13 @@ impl Settings {
         ((self.limits.max_buffered_bytes() as f32 * share) as usize)
             .max(2 * self.limits.max_body_bytes())
     }
+}
+
+/// Those that this process may use. Finding that out reads files, so it is done once.
+pub(super) fn cores() -> usize {
+    static CORES: LazyLock<usize> =
+        LazyLock::new(|| available_parallelism().map_or(1, usize::from));
+    *CORES
 }
 
 fn parse_deadline_ms(text: &str) -> Result<f64, String> {

@@ -25,7 +25,7 @@ use tailcut_transport::triage::wait_turn;
 
 /// An idle thread ends this soon, because a killed process keeps its sockets open until its last
 /// thread has had a core to exit on, and one of low priority may wait long for that. Those for
-/// small work stay for the second time, since a new thread is slow at its first job.
+/// small work stay for the second time, since a new thread or process is slow at its first job.
 const LINGER: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
 const SMALL_NICENESS: i32 = 5;
 /// Each waiting job also holds a connection's buffers, which `--max-buffered-mb` does not count.
@@ -47,29 +47,38 @@ pub enum Work {
     LargeTensor,
     Photo,
     LargePhoto,
-    HugePhoto,
-    Heif,
+    /// One as an app sends it, that is decoded in a process.
+    PhotoApart,
+    /// One as a camera saves it, or as slow.
+    Original,
+    OriginalApart,
     BackgroundPhoto,
     BackgroundDigest,
     Mirror,
 }
 
 impl Work {
-    /// Small work is a little below the runtime's thread, and gets eight times the CPU of the rest.
+    /// Small work is a little below the runtime's thread. Each class of photo gives way to those before it.
     fn niceness(self) -> i32 {
         match self {
             Self::Tensor | Self::Photo => SMALL_NICENESS,
-            Self::LargeTensor | Self::LargePhoto | Self::HugePhoto | Self::Heif | Self::Mirror => {
-                14
-            }
+            Self::LargePhoto | Self::PhotoApart => 9,
+            Self::Original => 13,
+            Self::LargeTensor | Self::Mirror => 14,
+            Self::OriginalApart => 16,
             Self::BackgroundPhoto | Self::BackgroundDigest => 19,
         }
+    }
+
+    fn is_live_photo(self) -> bool {
+        use Work::*;
+        matches!(self, Photo | LargePhoto | PhotoApart | Original | OriginalApart)
     }
 }
 
 pub struct Workers {
     threads: usize,
-    threads_for_small_photos: usize,
+    threads_for_photos: usize,
     queues: Mutex<HashMap<(Tenant, Work), Arc<Queue>>>,
 }
 
@@ -77,11 +86,18 @@ impl Workers {
     /// Each tenant may use `threads` for each kind of [`Work`]. They start when they are needed.
     pub fn new(threads: usize) -> Self {
         LazyLock::force(&STARTER);
-        Self { threads, threads_for_small_photos: threads, queues: Mutex::default() }
+        Self { threads, threads_for_photos: threads, queues: Mutex::default() }
     }
 
-    pub fn with_small_photos(self, threads_for_small_photos: usize) -> Self {
-        Self { threads_for_small_photos, ..self }
+    pub fn with_photos(self, threads_for_photos: usize) -> Self {
+        Self { threads_for_photos, ..self }
+    }
+
+    /// How many photos are being decoded or wait to be, without those in the background.
+    pub fn photos(&self) -> usize {
+        let queues = self.queues.lock().unwrap();
+        let live = queues.values().filter(|it| it.work.is_live_photo());
+        live.map(|it| it.waiting.load(SeqCst) + it.running.load(SeqCst)).sum()
     }
 
     /// Runs `job`, or refuses in time for `deadline`: a job may be long, or starved of CPU.
@@ -150,8 +166,7 @@ impl Workers {
     }
 
     fn queue(&self, tenant: Tenant, work: Work) -> Arc<Queue> {
-        let threads =
-            if work == Work::Photo { self.threads_for_small_photos } else { self.threads };
+        let threads = if work.is_live_photo() { self.threads_for_photos } else { self.threads };
         let queues = &mut *self.queues.lock().unwrap();
         queues.entry((tenant, work)).or_insert_with(|| Queue::new(work, threads)).clone()
     }
@@ -163,7 +178,7 @@ fn too_late() -> Error {
 
 pub fn busy() -> Error {
     let advice = "this frontend is busy decoding other requests; retry later, send less to decode, \
-                  or give it more cores and `--decode-threads`";
+                  or add frontends or cores";
     Error::overloaded(advice).because(Cause::Decoding)
 }
 
@@ -296,7 +311,8 @@ impl Queue {
 
     /// Returns false if none came, and the calling worker must end.
     fn wait_for_job(&self, index: usize) -> bool {
-        let linger = if self.work.niceness() == SMALL_NICENESS { LINGER.1 } else { LINGER.0 };
+        let is_small = matches!(self.work, Work::Tensor | Work::Photo | Work::PhotoApart);
+        let linger = if is_small { LINGER.1 } else { LINGER.0 };
         let until = Instant::now() + linger;
         self.change(index, BUSY, IDLE);
         // One that came a moment ago found us busy.
@@ -438,12 +454,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn small_photos_have_threads_beyond_those_of_other_work() {
+    async fn photos_of_every_size_have_threads_beyond_those_of_other_work() {
         let count = cores().min(3);
-        let (workers, all) = (Workers::new(1).with_small_photos(3), Arc::new(Barrier::new(count)));
-        let jobs = std::iter::repeat_n(all, count)
-            .map(|all| workers.run(Work::Photo, ANN, in_ms(30_000), move || Ok(all.wait())));
-        assert!(futures::future::try_join_all(jobs).await.is_ok());
+        let (workers, all) = (Workers::new(1).with_photos(3), Arc::new(Barrier::new(count)));
+        for work in [Work::Photo, Work::LargePhoto, Work::Original, Work::OriginalApart] {
+            let jobs = std::iter::repeat_n(all.clone(), count)
+                .map(|all| workers.run(work, ANN, in_ms(30_000), move || Ok(all.wait())));
+            assert!(futures::future::try_join_all(jobs).await.is_ok());
+        }
     }
 
     #[tokio::test]
@@ -467,7 +485,10 @@ mod tests {
         let (workers, mark) = (Workers::new(1), 54_321);
         rustix::thread::set_current_timer_slack(mark.try_into().ok()).unwrap();
         let slack = || Ok(rustix::thread::current_timer_slack().unwrap());
-        assert_ne!(workers.run(Work::Heif, ANN, in_ms(60_000), slack).await.unwrap(), mark);
+        assert_ne!(
+            workers.run(Work::OriginalApart, ANN, in_ms(60_000), slack).await.unwrap(),
+            mark
+        );
     }
 
     #[tokio::test]

@@ -19,6 +19,9 @@ use self::resizing::Resizer;
 use self::sampling::Sampler;
 use self::taps::Taps;
 
+/// Bands of a result with a shorter side than this would overlap too much.
+pub const LEAST_SHARED: usize = 64;
+
 /// One row of a decoded photo, from the column `left` on: its greys, or its reds, greens and blues.
 #[derive(Clone, Copy)]
 pub struct Line<'a> {
@@ -190,12 +193,16 @@ impl<'a> Fit<'a> {
     /// One of so many fits that make its rows between them. `None` if it cannot be shared.
     pub fn band(&self, index: usize, count: usize) -> Option<Self> {
         let (rows, is_shareable) = (self.band.len(), matches!(self.progress, Progress::None));
-        (is_shareable && !self.is_fine() && (2..=rows).contains(&count)).then(|| Self {
-            band: index * rows / count..(index + 1) * rows / count,
-            progress: Progress::None,
-            greys: Vec::new(),
-            ..*self
-        })
+        (is_shareable
+            && !self.is_fine()
+            && count > 1
+            && rows.min(self.spans[0].count as usize) >= LEAST_SHARED)
+            .then(|| Self {
+                band: index * rows / count..(index + 1) * rows / count,
+                progress: Progress::None,
+                greys: Vec::new(),
+                ..*self
+            })
     }
 
     /// Takes the rows of its next band.

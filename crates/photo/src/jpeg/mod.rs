@@ -17,7 +17,10 @@ use zune_jpeg::zune_core::options::DecoderOptions;
 use zune_jpeg::{JpegDecoder, JpegScale};
 
 use self::scans::Scan;
-use super::file::{END_OF_IMAGE, Encoding, Header, bytes_at, jpeg_hides_a_segment, jpeg_segments};
+use super::file::{
+    END_OF_IMAGE, Encoding, Header, LEAST_USUAL_WIDTH, bytes_at, jpeg_hides_a_segment,
+    jpeg_segments,
+};
 use super::fit::{Fit, image_of};
 use super::meter::Allowance;
 use super::{CUT_OFF, PhotoError, damaged};
@@ -60,7 +63,7 @@ pub fn decode(
         return decoder.decode(fits, wanted.threads);
     }
     // No memory was set aside for the whole picture, and only broken tables get this far.
-    if header.is_usual && reduction == 1 {
+    if header.is_usual && width >= LEAST_USUAL_WIDTH {
         return Err(damaged(NONSENSE));
     }
     let pixels = if header.encoding == Encoding::ArithmeticJpeg {
@@ -89,11 +92,12 @@ pub fn is_plain(file: &[u8], header: Header) -> bool {
     const BYTES_FOR_EACH_FF: usize = 16;
 
     let file = without_records(file).unwrap_or(file);
-    let wanted = Wanted { reduction: 1, is_sharp: false, part: [0..0, 0..0] };
+    let wanted = Wanted { reduction: 1, is_sharp: false, threads: 1 };
     memchr::memchr_iter(0xFF, file).count() <= file.len() / BYTES_FOR_EACH_FF
         && scans::find(file).is_some_and(|scans| {
             scans.len() <= MOST_SCANS
-                && baseline::Decoder::new(file, &scans, header, &wanted).is_some()
+                && (header.is_usual
+                    || baseline::Decoder::new(file, &scans, header, &wanted).is_some())
         })
 }
 
