@@ -378,6 +378,44 @@ def test_avx2_joins_avx_512_only_if_no_sum_depends_on_the_width(nodes, channels,
     assert ("loaded version" if is_alike else "and this one cannot") in log()
 
 
+def padded_pointwise(net, x):
+    return net.conv_by(x, net.weights(32, 32, 1, 1), net.weights(32), 1, 1, pads=[1] * 4)
+
+
+def doubling_depthwise(net, x):
+    return net.conv_by(x, net.weights(64, 1, 7, 7), net.weights(64), 2, 32, pads=[3] * 4)
+
+
+@pytest.mark.skipif("avx512f" not in Path("/proc/cpuinfo").read_text(), reason="needs AVX-512")
+@pytest.mark.parametrize("layer", [padded_pointwise, doubling_depthwise])
+def test_avx2_stays_out_of_a_convolution_that_has_a_kernel_for_each_width(nodes, layer):
+    net = Network(16, 16)
+    gated = net.add("Relu", net.add("Sub", "image", np.float32(9)))
+    x = layer(net, net.conv_by(gated, net.weights(32, 3, 1, 1), np.zeros(32, "f"), 1, 1))
+    path = net.save(
+        nodes.folder / "net.onnx", net.add("Round", net.add("ReduceMax", x, axes=[2, 3]))
+    )
+    nodes.server().ready()
+    nodes.run("deploy", path, "--mean=0", "--std=255")
+    log = server_on(nodes, processors.AVX2).log.read_text
+    wait_until(lambda: "cannot load" in log() or "loaded version" in log(), "its load to end")
+    assert "and this one cannot" in log()
+
+
+def test_a_processor_with_no_fma_stays_out_of_a_model_that_sums_across_channels(nodes):
+    net = Network(16, 16)
+    x = net.add("ReduceSum", net.add("Relu", net.add("Sub", "image", np.float32(9))), np.int64([1]))
+    x = net.add("Round", x)
+    ports = [port("image", 1, [1, 3, 16, 16])], [port(x, 1, [1, 1, 16, 16])]
+    model = export(helper.make_graph(net.nodes, "net", *ports, net.constants), {})
+    (nodes.folder / "net.onnx").write_bytes(model)
+    server_on(nodes, processors.AVX2).ready()
+    nodes.run("deploy", nodes.folder / "net.onnx", "--mean=0", "--std=255")
+    log = server_on(nodes, processors.SSE).log.read_text
+    wait_until(lambda: "cannot load" in log() or "loaded version" in log(), "its load to end")
+    assert "and this one cannot" in log()
+
+
 @pytest.mark.skipif("avx512f" not in Path("/proc/cpuinfo").read_text(), reason="needs AVX-512")
 def test_a_server_that_computes_as_avx2_keeps_its_own_kernels(nodes):
     net = Network(16, 16)

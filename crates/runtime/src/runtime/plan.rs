@@ -12,12 +12,11 @@ use super::{processor, saturation};
 const ALIKE: &str = "Abs Add ArgMax Cast Clip Concat Constant ConvInteger CumSum DequantizeLinear Div \
     DynamicQuantizeLinear Expand Flatten Gather GlobalMaxPool Identity If MatMulInteger Max MaxPool Min \
     Mul Neg NhwcMaxPool Pad QGemm QLinearAveragePool QLinearConcat QLinearConv QLinearGlobalAveragePool \
-    QLinearLeakyRelu QLinearMatMul QuantizeLinear Reciprocal ReduceMax ReduceMean ReduceMin ReduceSum \
-    Relu ReorderInput ReorderOutput Reshape Round Shape Slice Split Sqrt Squeeze Sub TopK Transpose \
-    Unsqueeze";
+    QLinearLeakyRelu QLinearMatMul QuantizeLinear Reciprocal ReduceMax ReduceMin Relu ReorderInput \
+    ReorderOutput Reshape Round Shape Slice Split Sqrt Squeeze Sub TopK Transpose Unsqueeze";
 /// These are alike only on processors with AVX2 and FMA, and in one layout.
-const SUMS: &str =
-    "AveragePool FusedGemm Gemm GlobalAveragePool MatMul QLinearAdd QLinearMul QLinearSigmoid";
+const SUMS: &str = "AveragePool FusedGemm Gemm GlobalAveragePool MatMul QLinearAdd QLinearMul \
+    QLinearSigmoid ReduceMean ReduceSum";
 
 /// A hash of the sums of floats in the `optimised` graph, unless the width of vectors may change one.
 pub fn plan(optimised: &Graph) -> Option<u64> {
@@ -45,8 +44,17 @@ fn list_sums(graph: &Graph, sums: &mut Vec<String>) -> bool {
 }
 
 /// Channels come in blocks of 8 with AVX2 and of 16 with AVX-512. Those that fill no block have one
-/// kernel, and the others are added a block at a time for each place of the window.
+/// kernel, and the others are added a block at a time for each place of the window. Only a 1x1 window
+/// with no padding has a kernel that adds across blocks. AVX-512 has one of its own for a depthwise
+/// convolution that multiplies its channels (journal 3980).
 fn adds_in_one_order(graph: &Graph, convolution: &Node) -> bool {
     let weights = graph.initializers.iter().find(|it| convolution.inputs.get(1) == Some(&it.name));
-    weights.is_some_and(|it| matches!(it.shape[..], [_, (16..), 1, 1] | [_, ..8, _, _]))
+    let groups = convolution.int("group").unwrap_or(1);
+    weights.is_some_and(|it| match it.shape[..] {
+        [_, (16..), 1, 1] => {
+            convolution.attribute("pads").iter().flat_map(|it| &it.ints).all(|it| *it == 0)
+        }
+        [outputs, ..8, _, _] => groups == 1 || groups == outputs,
+        _ => false,
+    })
 }
