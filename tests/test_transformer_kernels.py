@@ -7,23 +7,25 @@ import numpy as np
 import onnx
 import pytest
 from onnx import numpy_helper
+from PIL import Image
 
 import processors
 from bit_flips import flip
 from clients import Triton, json_request, request
 from fleets import wait_until
-from tailcut.train import train, transformer
+from tailcut.train import train
+from tailcut.train.derived import transformer
 from tailcut.train.derived.network import Cannot
+from tailcut.train.graphs import Graph
 from test_kernels import ON_KERNELS, Network, run_directly
 from test_known_answers import server_on
-from test_train_derived import paint
 
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="the kernels are for x86")
 
 PATCH = 5
 
 
-def encoder(net, width=128, head=64, hidden=512, ending="first", activation="Relu"):
+def encoder(net, width=128, head=64, hidden=512, ending="first", activation="Relu", layers=2):
     def linear(x, inputs, outputs):
         product = net.add("MatMul", x, net.weights(outputs, inputs).T.copy())
         return net.add("Add", product, net.weights(1, outputs)[0])
@@ -40,7 +42,7 @@ def encoder(net, width=128, head=64, hidden=512, ending="first", activation="Rel
     places = net.weights(1 + (net.shape[1] // PATCH) * (net.shape[2] // PATCH), width)
     x = net.add("Add", net.add("Pad", x, [0, 1, 0, 0, 0, 0]), places)
     x = norm(x) if ending == "as CLIP" else x
-    for _ in range(2):
+    for _ in range(layers):
         y, orders = norm(x), ([0, 2, 1, 3], [0, 2, 3, 1], [0, 2, 1, 3])
         query, key, value = (heads(linear(y, width, width), order) for order in orders)
         shares = net.add("Softmax", net.add("Div", net.add("MatMul", query, key), np.float32(16)))
@@ -64,7 +66,7 @@ def quantise(folder, size=(20, 15), **options):
     net = Network(*size)
     original = net.save(folder / "original.onnx", encoder(net, **options))
     seen, images = np.split(np.float32(net.random.normal(0, 1, [21, *net.shape])), [16])
-    onnx.save(transformer.in_int8(onnx.load(original), seen), folder / "net.onnx")
+    onnx.save(transformer.in_int8(onnx.load(original), seen).model(), folder / "net.onnx")
     images[1], images[2] = 0, 30 * images[2]
     return original, folder / "net.onnx", images
 
@@ -111,12 +113,28 @@ def test_the_head_has_no_operator_whose_last_bit_depends_on_the_processor(tmp_pa
     assert not {"Gemm", "LayerNormalization", "ReduceMean"} & {x.op_type for x in graph.node}
 
 
-def trained(folder, serve="int8", **options):
-    net = Network(32, 32)
+def trained(folder, serve="int8", weights="none", **options):
+    net = Network(60, 60)
     model = net.save(folder / "net.onnx", encoder(net, **options))
+    # One more layer gives each of the photos' three colours a class.
+    colours = (15 + 220 * np.eye(3, dtype=np.float32) - 128) / 64
+    scores = run_directly(model, np.tile(colours[..., None, None], (60, 60)))
+    graph = Graph(onnx.load(model))
+    classes = graph.add("MatMul", "scores", 8 * np.linalg.pinv(scores)), "scores", ["N", 3]
+    onnx.save(graph.finish(("image", ["N", *net.shape]), classes, onnx.TensorProto.FLOAT), model)
     (photos := folder / "photos").mkdir()
-    settings = {"mean": 128, "std": 64, "form": "logits", "weights": "none", "threads": 2}
-    report = train(model, paint(photos, 32, 32), folder / "bundle", serve=serve, **settings)
+    for number in range(120):
+        pixels = net.random.integers(30, size=(60, 60, 3)) + 220 * np.eye(3)[number % 3]
+        Image.fromarray(np.uint8(pixels)).save(photos / f"{number}.png")
+    settings = {
+        "mean": 128,
+        "std": 64,
+        "form": "logits",
+        "weights": weights,
+        "steps": 0,
+        "threads": 2,
+    }
+    report = train(model, photos, folder / "bundle", serve=serve, **settings)
     return str(report), folder / "bundle"
 
 
@@ -128,8 +146,22 @@ def test_train_times_a_transformer_on_the_kernels_that_serve_it(nodes):
     nodes.run("deploy", bundle)
     (server := nodes.server(lanes=1)).ready()
     assert ON_KERNELS in server.log.read_text()
-    images = np.float32(np.random.default_rng(0).normal(0, 1, [2, 3, 32, 32]))
+    images = np.float32(np.random.default_rng(0).normal(0, 1, [2, 3, 60, 60]))
     assert np.array_equal(scores_of(nodes, images), run_directly(bundle / "model.onnx", images))
+
+
+@pytest.mark.parametrize("processor", ["", processors.AVX2], ids=["here", "AVX2"])
+def test_a_parity_model_that_merges_tokens_runs_on_the_kernels_too(nodes, with_parity, processor):
+    assert "with merged tokens" in (with_parity / "manifest.json").read_text()
+    nodes.run("deploy", with_parity)
+    (server := server_on(nodes, processor)).ready()
+    # A server says so only after each size has given the runtime's bits.
+    assert "its parity model runs on tailcut's kernels" in server.log.read_text()
+
+
+@pytest.fixture(scope="module")
+def with_parity(tmp_path_factory):
+    return trained(tmp_path_factory.mktemp("parity"), weights="own", layers=4)[1]
 
 
 def test_train_says_why_a_transformer_gets_static_int8(tmp_path):

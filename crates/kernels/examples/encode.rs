@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use tailcut_kernels::crew::Threads;
-use tailcut_kernels::{Encoder, InstructionSet};
+use tailcut_kernels::{Encoder, Images, InstructionSet};
 
 fn main() -> Result<()> {
     let arguments = Vec::from_iter(env::args());
@@ -16,12 +16,14 @@ fn main() -> Result<()> {
     let is_wanted =
         |set: &InstructionSet| arguments.get(4).is_none_or(|it| *it == format!("{set:?}"));
     let set = InstructionSet::available().find(is_wanted).context("no such instructions here")?;
-    let (encoder, head) = Encoder::split(fs::read(&arguments[1])?.into(), [3, side, side], set)?;
+    let (encoder, head) =
+        Encoder::split(fs::read(&arguments[1])?.into(), &[[1, 3, side, side]], set)?;
     let crew = Threads(arguments.get(5).map_or(Ok(1), |it| it.parse())?);
     fs::write(&arguments[3], head)?;
     let (mut space, mut image) = (encoder.working_space()?, vec![0.0_f32; 3 * side * side]);
     while stdin().read_exact(bytemuck::cast_slice_mut(&mut image)).is_ok() {
-        let tokens = encoder.run(&image, &mut space, (&crew, &false.into()))?.data;
+        let tokens =
+            encoder.run((0, Images::Floats(&image)), &mut space, (&crew, &false.into()))?.data;
         stdout().write_all(&[&(tokens.len() as u32).to_le_bytes(), &*tokens].concat())?;
         stdout().flush()?;
     }

@@ -32,9 +32,7 @@ def write(
     measured: dict,
     extras: dict[str, bytes],
 ) -> None:
-    parity = onnx.load_from_string(parity)
-    onnx.helper.set_model_props(parity, {"tailcut.trained_for": sha256(model.bytes)})
-    files = {"model.onnx": model.bytes, "parity.onnx": parity.SerializeToString()}
+    files = _files(model, parity)
     coding = {"code": code, "measured": measured}
     _write(out, model, name, version, labels, files, coding, extras)
 
@@ -53,11 +51,17 @@ def write_exact_only(
 
 
 def write_for_timing(out: Path, model: Model, parity: bytes = b"", **code: object) -> None:
-    files = {"model.onnx": model.bytes} | ({"parity.onnx": parity} if parity else {})
+    files = _files(model, parity) if parity else {"model.onnx": model.bytes}
     coding = {"code": code, "measured": {"agreement": 1}} if parity else {}
     manifest = _manifest(model, "timed", "1", None, files) | coding
     for name, content in (files | {MANIFEST_FILE: json.dumps(manifest).encode()}).items():
         (out / name).write_bytes(content)
+
+
+def _files(model: Model, parity: bytes) -> dict[str, bytes]:
+    proto = onnx.load_from_string(parity)
+    onnx.helper.set_model_props(proto, {"tailcut.trained_for": sha256(model.bytes)})
+    return {"model.onnx": model.bytes, "parity.onnx": proto.SerializeToString()}
 
 
 def _write(

@@ -74,8 +74,13 @@ class Stopwatch:
         self._nothing = _nothing()
         self.model_seconds = self._on_kernels[0]["seconds"] if self._on_kernels else 0.0
         """As of the last measurement."""
-        if not self._on_kernels:
-            self.ratios([], seconds=0.1)
+        self._own_seconds = 0.0
+        self.ratios([], seconds=0.1)
+
+    @property
+    def own_seconds(self) -> float:
+        """What the model takes in this process, which has no kernels."""
+        return self._own_seconds or self.model_seconds
 
     def of_sizes(
         self, parity: bytes, code: dict, sizes: list[tuple[dict, Run]], seconds: float
@@ -103,7 +108,8 @@ class Stopwatch:
         overhead = np.median(others[:, 0])
         model, others = (np.maximum(times - overhead, 1e-6) for times in (model, others))
         if self._on_kernels:
-            model *= self.model_seconds / np.median(model)
+            self._own_seconds = float(np.median(model))
+            model *= self.model_seconds / self._own_seconds
         self.model_seconds = float(np.median(model))
         return np.percentile(others / model, 25, axis=0)[1:].tolist()
 

@@ -17,6 +17,7 @@ from .codes import CODES, GRIDS, Stacked
 from .console import say
 from .cost import Stopwatch, multiply_adds
 from .derived import FAITHFUL, Cannot, Derived, Served, in_int8
+from .derived.transformer import Quantised
 from .errors import Unusable
 from .held_out import Sample, hold_out, split
 from .images import Images
@@ -217,7 +218,7 @@ def train(
     with folder.claimed(out):
         contest = _Contest(job)
         if weights != "new" and isinstance(job.code, Stacked):
-            contest.try_own_weights(model, quantise)
+            contest.try_own_weights(model, quantise, served and served.encoder)
         if weights != "own":
             contest.try_new_weights()
         return _conclude(contest, name, version, labels, doubts, served)
@@ -311,19 +312,20 @@ class _Contest:
         self.notes: list[str] = []
         self.quantised_it = False
         """Whether the parity model is an int8 copy of a model that is served in floats."""
-        self.reserve = 2.0 + 3 * len(job.held_out) * self.stopwatch.model_seconds / job.threads
+        self.reserve = 2.0 + 3 * len(job.held_out) * self.stopwatch.own_seconds / job.threads
         """Seconds that measuring one more will take."""
 
-    def try_own_weights(self, source: Model, quantise: bool) -> None:
+    def try_own_weights(self, source: Model, quantise: bool, encoder: Quantised | None) -> None:
         say("searching sizes and crops for the model's own weights")
         try:
-            derived = Derived(self.job, source, self.stopwatch, quantise, self.notes)
+            derived = Derived(self.job, source, self.stopwatch, quantise, self.notes, encoder)
         except Cannot as reason:
             self.notes.append(f"the model's own weights could not be used: {reason}")
             return
         self.quantised_it, is_small = derived.gains_by_int8, self.job.model.is_small
         # Int8 buys so many pixels that learning adds nothing, and tiny images suit a new network.
-        will_learn = not (derived.gains_by_int8 or is_small) and self._can_train("fine-tuned")
+        may_learn = not (derived.gains_by_int8 or derived.merges_tokens or is_small)
+        will_learn = may_learn and self._can_train("fine-tuned")
         if not (will_learn or is_small):
             self._hold_out_more(but=derived.sample.indices)
         self._enter(derived.unlearned())

@@ -48,7 +48,3 @@ pub fn after(model: &Bytes, given: &Port) -> Result<Vec<u8>> {
     put(&mut head, GRAPH, &graph);
     Ok(head)
 }
-
-pub fn of(model: &Bytes, _: &[Node], _: usize, given: &Port) -> Result<Vec<u8>> {
-    after(model, given)
-}

@@ -24,6 +24,8 @@ pub struct Attention {
     /// Its channels.
     pub head: usize,
     pub most_value: Float,
+    /// Whether its tokens may stand for several patches, and so have biases.
+    pub is_weighted: bool,
 }
 
 impl Attention {
@@ -88,11 +90,19 @@ impl Attention {
                             values: tables.values.add(channel),
                             scores: tables.scores,
                             factors: factors.add(channel),
+                            biases: self.is_weighted.then_some(tables.biases.cast_const()),
+                            heat: *factors.add(span + channel),
                         };
                         head.transpose::<V>(tables.keys.add(channel / 2));
                         for first in (0..product.wanted).step_by(ROWS) {
-                            let tops = head.score::<V>(first);
-                            let gains = head.share::<V>(tops, *factors.add(span + channel));
+                            let gains = head.share::<V>(head.score::<V>(first));
+                            if first == 0 && self.is_weighted {
+                                let number = (piece * span + channel) / self.head;
+                                for token in 0..tokens {
+                                    let share = f32::from(*tables.scores.cast::<u16>().add(token));
+                                    *tables.notice.add(number * tokens + token) = share * gains[0];
+                                }
+                            }
                             let to = tables.attended.add(first * width + piece * span + channel);
                             head.mix::<V>(gains, (to, width));
                         }
@@ -114,12 +124,16 @@ struct Head {
     span: usize,
     tokens: usize,
     queries: *const f32,
-    /// The keys, with a column for each token. They are in strips of two vectors.
+    /// The keys, with a column for each token. They are in strips of two vectors, and each strip
+    /// ends with a row for the biases.
     columns: *mut f32,
     values: *const f32,
     /// For one tile of queries.
     scores: *mut f32,
     factors: *const f32,
+    /// Scores are multiplied by the heat before these are added, or else after the top one is taken off.
+    biases: Option<*const f32>,
+    heat: f32,
 }
 
 impl Head {
@@ -135,8 +149,12 @@ impl Head {
         for token in 0..self.padded::<V>() {
             let column = token % 2 * V::LANES + token % strip / 2;
             unsafe {
-                let from = keys.add(if token < self.tokens { token * self.span / 2 } else { 0 });
-                let to = self.columns.add(token / strip * strip * words + column);
+                let source = if token < self.tokens { token } else { 0 };
+                let from = keys.add(source * self.span / 2);
+                let to = self.columns.add(token / strip * strip * (words + 1) + column);
+                if let Some(biases) = self.biases {
+                    *to.add(words * strip) = *biases.add(source);
+                }
                 for word in (0..words).step_by(4) {
                     each!(n < 4, to.add((word + n) * strip).write_volatile(*from.add(word + n)));
                 }
@@ -152,10 +170,17 @@ impl Head {
             let queries = (self.queries.add(first * self.span / 2), self.span / 2);
             let mut tops = [V::splat(f32::MIN); ROWS];
             for column in (0..padded).step_by(strip) {
-                let keys = (self.columns.add(column * words).cast_const(), strip);
-                let sums = tile::<V, 2, false>(queries, keys, words);
+                let keys = self.columns.add(column * (words + 1));
+                let mut scores = tile::<V, 2, false>(queries, (keys, strip), words);
+                each!(row < ROWS, n < 2, scores[row][n] = scores[row][n].to_floats());
+                if self.biases.is_some() {
+                    each!(row < ROWS, n < 2, {
+                        let bias = V::load(keys.add(words * strip + n * V::LANES));
+                        scores[row][n] = scores[row][n].mul(V::splat(self.heat)).add(bias);
+                    });
+                }
                 each!(row < ROWS, n < 2, {
-                    let x = sums[row][n].to_floats();
+                    let x = scores[row][n];
                     x.store(self.scores.add(row * padded + column + n * V::LANES));
                     tops[row] = tops[row].max(x);
                 });
@@ -169,9 +194,10 @@ impl Head {
     /// Puts each row's shares in place of its first scores, and returns what brings their sum to
     /// [`MOST_SHARE`].
     #[inline(always)]
-    unsafe fn share<V: Vector>(self, tops: [f32; ROWS], heat: f32) -> [f32; ROWS] {
+    unsafe fn share<V: Vector>(self, tops: [f32; ROWS]) -> [f32; ROWS] {
         const THERE: [[u16; 2 * WIDEST]; 2] = [[u16::MAX; 2 * WIDEST], [0; 2 * WIDEST]];
         let (strip, padded) = (2 * V::LANES, self.padded::<V>());
+        let heat = if self.biases.is_some() { 1.0 } else { self.heat };
         unsafe {
             let mut totals = [V::splat(0.0); ROWS];
             for column in (0..padded).step_by(strip) {

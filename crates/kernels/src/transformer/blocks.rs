@@ -116,8 +116,7 @@ unsafe fn checksum<V: Vector>(words: &[f32]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::simd::InstructionSet;
-    use crate::transformer::with_vector;
+    use crate::simd::{InstructionSet, with_vector};
 
     #[test]
     fn the_checksum_shows_one_flipped_bit_and_the_same_bit_of_two_words() {

@@ -10,13 +10,15 @@ use tailcut_bundle::sha256;
 pub const STEM: u128 = 0xb663a6812954223e379f94d520d521ce;
 pub const NORM: u128 = 0x876b5c21657a51303c23301a3998ab32;
 pub const LAYER: u128 = 0x22e7764b504fc683c5c81e9b1969b5e5;
+pub const TILES: u128 = 0x8a555036167ea81f8b885cfbc65d5aef;
+pub const MERGING: u128 = 0xbd76e34038d72178c59a0cb2892d98ee;
+pub const WEIGHTED: u128 = 0xebc30f500a2b4a4cfd63f44f5950982b;
 
-/// Of the last node's output, as a function of `input` and of the constants whose names have the
-/// `prefix`. Other constants count by their values, and no other name counts. `None` if the nodes
-/// read anything else.
+/// Of the `outputs`, as functions of the `inputs` and of the constants whose names have the `prefix`.
+/// Other constants count by their values, and no other name counts. `None` if they need anything else.
 pub fn of(
     nodes: &[Node],
-    input: &str,
+    (inputs, outputs): (&[String], &[String]),
     prefix: &str,
     constants: &HashMap<&str, &Tensor>,
 ) -> Option<u128> {
@@ -32,17 +34,21 @@ pub fn of(
         let shape = bytemuck::cast_slice(shape);
         (!raw.is_empty()).then(|| hash(&[b"constant", shape, &element.to_le_bytes(), raw]))
     };
-    let (mut known, mut last) = (HashMap::from([(input, hash(&[b"input"]))]), None);
-    for Node { inputs, outputs, operator, attributes, domain } in nodes {
-        let [output] = &outputs[..] else { return None };
-        let inputs =
-            inputs.iter().map(|it| known.get(it.as_str()).copied().or_else(|| of_constant(it)));
-        let inputs: Vec<u128> = inputs.collect::<Option<_>>()?;
+    let roles = inputs.iter().zip(["input", "counts"]);
+    let mut known =
+        HashMap::<_, _>::from_iter(roles.map(|(it, role)| (it, hash(&[role.as_bytes()]))));
+    for Node { inputs, outputs: given, operator, attributes, domain } in nodes {
+        let inputs = inputs.iter().map(|it| known.get(it).copied().or_else(|| of_constant(it)));
+        let Some(inputs) = inputs.collect::<Option<Vec<u128>>>() else { continue };
         let attributes = attributes.iter().flat_map(Message::encode_length_delimited_to_vec);
         let (inputs, attributes) = (bytemuck::cast_slice(&inputs), &Vec::from_iter(attributes));
         let made = hash(&[domain.as_bytes(), operator.as_bytes(), attributes, inputs]);
-        known.insert(output.as_str(), made);
-        last = Some(made);
+        known.extend(given.iter().zip((0..).map(|place| made.wrapping_add(place))));
+        if let Some(found) =
+            outputs.iter().map(|it| known.get(it).copied()).collect::<Option<Vec<_>>>()
+        {
+            return found.into_iter().reduce(|a, b| hash(&[bytemuck::cast_slice(&[a, b])]));
+        }
     }
-    last
+    None
 }

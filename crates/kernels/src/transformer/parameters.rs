@@ -22,9 +22,11 @@ impl<'a> Parameters<'a> {
         tensor.copied().with_context(|| format!("it has no `{name}`"))
     }
 
-    /// Of a list of floats.
+    /// Of its first side.
     pub fn length(self, name: &str) -> Result<usize> {
-        Ok(self.tensor(name)?.raw.len() / 4)
+        let Tensor { shape, raw, .. } = self.tensor(name)?;
+        let length = shape.first().and_then(|&it| usize::try_from(it).ok());
+        length.filter(|&it| it <= raw.len()).with_context(|| format!("`{name}` has no length"))
     }
 
     pub fn values<T: Pod>(self, name: &str, element: i32, shape: &[usize]) -> Result<Vec<T>> {

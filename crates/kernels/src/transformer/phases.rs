@@ -2,10 +2,11 @@
 
 use super::attention::Attention;
 use super::blocks::Reader;
-use super::product::{Matrix, Outputs, PANEL, Product, ROWS, WIDEST, each, prefetch};
+use super::merging::{self, Merge};
+use super::product::{Matrix, Outputs, PANEL, Product, ROWS, WIDEST, each};
 use super::tables::{Sizes, Tables};
 use super::{stem, tokens};
-use crate::simd::Vector;
+use crate::simd::{Vector, entered, prefetch};
 
 /// In a piece that works on whole tokens.
 const TOKENS: usize = 4 * ROWS;
@@ -33,7 +34,8 @@ pub struct Activation {
 #[derive(Clone, Copy, Hash)]
 pub struct Phase {
     pub kind: Kind,
-    /// Those that it gives.
+    /// How many tokens it is given, and how many it gives.
+    pub given: usize,
     pub tokens: usize,
     /// Its first one of the weights.
     pub block: usize,
@@ -47,14 +49,20 @@ pub enum Kind {
     Embed { places: usize },
     /// The stream through a norm, into narrow bytes for a matrix or else in place.
     Norm { epsilon: Float, matrix: Option<Matrix> },
-    /// So many `keys` in narrow bytes, into what is attended.
-    Attend { matrix: Matrix, attention: Attention, keys: usize },
+    /// Narrow bytes into what is attended.
+    Attend { matrix: Matrix, attention: Attention },
     /// What was attended, into narrow bytes.
     Round { matrix: Matrix },
     /// Narrow bytes into wide ones. A piece is one of the next matrix's groups.
     Expand { matrix: Matrix, activation: Activation, next: Matrix },
     /// A product of narrow bytes or of wide ones, to the stream.
     Add { matrix: Matrix, is_wide: bool },
+    /// Each token's count into its bias, by a table.
+    Weigh,
+    /// Narrow bytes into likenesses, and those into the token that each will join.
+    Choose { matrix: Matrix, merge: Merge, percent: usize },
+    /// The stream into fewer tokens.
+    Join,
 }
 
 impl Phase {
@@ -64,7 +72,8 @@ impl Phase {
             Kind::Norm { .. } | Kind::Round { .. } => self.tokens.div_ceil(TOKENS),
             Kind::Attend { attention, .. } => sizes.width / attention.span(),
             Kind::Expand { next, .. } => next.groups,
-            Kind::Embed { .. } | Kind::Add { .. } => sizes.width / PANEL,
+            Kind::Embed { .. } | Kind::Add { .. } | Kind::Join => sizes.width / PANEL,
+            Kind::Weigh | Kind::Choose { .. } => 1,
         }
     }
 
@@ -75,7 +84,7 @@ impl Phase {
         tables: &Tables,
         weights: &Reader,
     ) {
-        let (Self { kind, tokens, block }, width) = (*self, sizes.width);
+        let (Self { kind, given, tokens, block }, width) = (*self, sizes.width);
         let product = |matrix, input: *mut f32| Product {
             matrix,
             input,
@@ -120,8 +129,8 @@ impl Phase {
                         }
                     },
                 ),
-                Kind::Attend { matrix, attention, keys } => {
-                    let product = Product { tokens: keys, ..product(matrix, tables.narrow) };
+                Kind::Attend { matrix, attention } => {
+                    let product = Product { tokens: given, ..product(matrix, tables.narrow) };
                     attention.attend::<V>(product, (block, piece), (tables, width));
                 }
                 Kind::Round { matrix } => V::enter(
@@ -170,6 +179,30 @@ impl Phase {
                         },
                     );
                 }
+                Kind::Weigh => weights.with::<V, _>(block, |table| {
+                    for token in 0..tokens {
+                        *tables.biases.add(token) =
+                            *table.add((*tables.counts.add(token) as usize).min(sizes.tokens));
+                    }
+                }),
+                Kind::Choose { matrix, merge, percent } => {
+                    let to = tables.floats;
+                    product(matrix, tables.narrow).by::<V>(
+                        block,
+                        |_| (),
+                        #[inline(always)]
+                        move |Outputs { token, column, values, .. }| {
+                            each!(
+                                row < 2,
+                                n < 2,
+                                values[row][n]
+                                    .store(to.add((token + row) * PANEL + column + n * V::LANES))
+                            )
+                        },
+                    );
+                    entered!(V, merge.choose((tokens, merging::kept(tokens, percent)), tables));
+                }
+                Kind::Join => entered!(V, merging::join((given, tokens), tables, (piece, width))),
                 Kind::Add { matrix, is_wide } => {
                     let stream = tables.stream.add(piece * PANEL);
                     product(matrix, if is_wide { tables.wide } else { tables.narrow }).by::<V>(

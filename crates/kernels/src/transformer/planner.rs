@@ -1,6 +1,6 @@
 //! From the graph to phases and packed weights. It checks every size that the kernels rely on.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -9,26 +9,26 @@ use tailcut_bundle::onnx::{self, Model, Port};
 
 use super::attention::{Attention, LARGEST_HEAD, MOST_HALF, MOST_SHARE};
 use super::blocks::{Blocks, Packed};
+use super::merging::{self, Merge};
 use super::parameters::{INT16, Parameters};
-use super::phases::{Activation, Kind, Phase};
-use super::product::{LARGEST_GROUP, Matrix, PANEL, WIDEST};
+use super::phases::{Activation, Float, Kind, Phase};
+use super::product::{LARGEST_GROUP, Matrix, PANEL, ROWS, WIDEST};
 use super::stem::MOST_PIXEL;
 use super::tables::Sizes;
-use super::{Encoder, Plan, fingerprint, with_vector};
-use crate::planner::head;
-use crate::simd::InstructionSet;
+use super::{Encoder, Plan, Plans, fingerprint};
+use crate::planner::{Shape, head};
+use crate::simd::{InstructionSet, PAIR, with_vector};
 
 /// The fingerprints' operators have had one meaning since.
 const OLDEST_OPSET: i64 = 18;
 const MOST_TOKENS: usize = 1 << 13;
-/// Of two neighbouring weights. Plain AVX2 adds their products with two bytes in 16 bits.
-const LARGEST_PAIR: i16 = 128;
 
 struct Planner {
-    plan: Plan,
+    plans: Plans,
     packed: Packed,
-    /// In the stream, after the phases so far.
-    tokens: usize,
+    width: usize,
+    /// Tokens that have no patch.
+    leading: usize,
 }
 
 /// A product's weights, as the graph has them.
@@ -44,70 +44,125 @@ struct Linear {
 impl Encoder {
     /// Splits a model into its encoder, and a model of all that follows that.
     ///
-    /// It is as `tailcut train` wrote it, and takes one image of floats with this shape. The error
-    /// says why it is no such model.
-    pub fn split(file: Bytes, image: [usize; 3], set: InstructionSet) -> Result<(Self, Vec<u8>)> {
-        ensure!(InstructionSet::available().any(|it| it == set));
+    /// It is as `tailcut train` wrote it, and takes batches of these shapes. The error says why it is no
+    /// such model.
+    pub fn split(file: Bytes, shapes: &[Shape], set: InstructionSet) -> Result<(Self, Vec<u8>)> {
+        ensure!(InstructionSet::available().any(|it| it == set) && !shapes.is_empty());
         let model = Model::decode(file.clone())?;
         let graph = model.graph.context("it has no graph")?;
         let [input] = &graph.inputs[..] else { bail!("it has several inputs") };
         let constants = &HashMap::from_iter(graph.initializers.iter().map(|it| (&*it.name, it)));
-        let plan = Plan { set, sizes: Sizes { image, ..Sizes::default() }, phases: Vec::new() };
-        let mut planner = Planner { plan, packed: Packed::default(), tokens: 0 };
+        let plan = |&[images, channels, height, width]: &Shape| Plan {
+            images,
+            sizes: Sizes { image: [channels, height, width], ..Sizes::default() },
+            phases: Vec::new(),
+        };
+        let plans =
+            Plans { set, scaling: Vec::new(), for_each_shape: shapes.iter().map(plan).collect() };
+        let mut planner = Planner { plans, packed: Packed::default(), width: 0, leading: 0 };
         planner.packed.words.reserve(file.len() / 4);
-        let (mut name, mut rest) = (input.name.clone(), &graph.nodes[..]);
+
+        // A parity model first makes a batch of its group's members.
+        let is_of_groups = input.shape().is_some_and(|it| it.len() == 5);
+        let batch = graph
+            .nodes
+            .iter()
+            .find(|it| it.operator == "Reshape" && it.inputs.first() == Some(&input.name));
+        let mut inputs = batch
+            .filter(|_| is_of_groups)
+            .map_or(vec![input.name.clone()], |it| it.outputs.clone());
+        let made: HashSet<_> = graph.nodes.iter().flat_map(|it| &it.outputs).collect();
         for number in 0.. {
             let prefix = &format!("tailcut/encoder/{number}/");
-            let (parameters, output) =
-                (Parameters { constants, prefix }, format!("{prefix}output"));
-            let Some(last) = rest.iter().position(|it| it.outputs == [&*output]) else { break };
-            match (number, fingerprint::of(&rest[..=last], &name, prefix, constants)) {
-                (0, Some(fingerprint::STEM)) => planner.stem(parameters),
-                (1.., Some(fingerprint::NORM)) => planner.norm(parameters, "norm", None),
-                (1.., Some(fingerprint::LAYER)) => planner.layer(parameters),
+            let mut outputs = Vec::from(["output", "counts"].map(|it| format!("{prefix}{it}")));
+            if !made.contains(&outputs[0]) {
+                break;
+            }
+            outputs.retain(|it| made.contains(it));
+            let given = Parameters { constants, prefix };
+            match (number, fingerprint::of(&graph.nodes, (&inputs, &outputs), prefix, constants)) {
+                (0, Some(fingerprint::STEM)) if !is_of_groups => planner.stem(given),
+                (0, Some(fingerprint::TILES)) if is_of_groups => planner.tiles(given),
+                (1.., Some(fingerprint::NORM)) => planner.norm(given, "norm", None),
+                (
+                    1..,
+                    Some(
+                        kind @ (fingerprint::LAYER | fingerprint::WEIGHTED | fingerprint::MERGING),
+                    ),
+                ) => planner.layer(given, kind),
                 (_, found) => bail!("block {number} has the unknown fingerprint {found:x?}"),
             }
             .with_context(|| format!("in block {number}"))?;
-            (name, rest) = (output, &rest[last + 1..]);
+            // Counts last until a block gives new ones.
+            inputs = outputs.iter().chain(inputs.iter().skip(outputs.len())).cloned().collect();
         }
-        ensure!(planner.tokens > 0, "it is no transformer that tailcut quantised");
+        let Planner { plans, packed, width, .. } = planner;
+        ensure!(width > 0, "it is no transformer that tailcut quantised");
         let is_recent = |it: &onnx::Opset| it.domain.is_empty() && it.version >= OLDEST_OPSET;
         ensure!(model.opsets.iter().any(is_recent) && model.functions.is_empty());
-        let Planner { plan, packed, .. } = planner;
+        let (output_name, tokens) = (inputs.swap_remove(0), plans.for_each_shape[0].tokens());
+        ensure!(plans.for_each_shape.iter().all(|it| it.tokens() == tokens));
         // The runtime fuses the head's operators by what it knows of their shapes.
-        let mut shape = plan.shape().map(|it| it as i64);
-        shape[0] = input.shape().and_then(|it| it.first().copied()).unwrap_or(0);
-        let port = Port::new(&name, onnx::FLOAT, &shape);
-        let head = head::of(&file, &graph.nodes, graph.nodes.len() - rest.len(), &port)?;
+        let rows = input.shape().and_then(|it| it.first().copied()).filter(|_| !is_of_groups);
+        let shape = [rows.unwrap_or(0), tokens as i64, width as i64];
+        let head = head::after(&file, &Port::new(&output_name, onnx::FLOAT, &shape))?;
         // SAFETY: the processor has that instruction set.
         let blocks = with_vector!(set, |V| unsafe { Blocks::new::<V>(packed) })?;
-        Ok((Self { checksum: plan.checksum(), plan, output_name: name, blocks }, head))
+        Ok((Self { checksum: plans.checksum(), plans, output_name, blocks }, head))
     }
 }
 
 impl Planner {
     fn stem(&mut self, given: Parameters) -> Result<()> {
-        let [channels, height, breadth] = self.plan.sizes.image;
-        let cuts = given.integers::<6>("cuts")?;
-        let side = usize::try_from(cuts[3]).ok().filter(|&it| it > 0).context("no patches")?;
-        let (down, across) = (height / side, breadth / side);
-        let expected = [channels, down, side, across, side].map(|it| it as i64);
-        ensure!(down * across > 0 && cuts[0] == -1 && cuts[1..] == expected);
-        ensure!(given.integers("covered")? == [down, across].map(|it| (it * side) as i64));
-        ensure!(given.integers("rows")? == [0, (down * across) as i64, -1]);
-        let [0, leading, 0, 0, 0, 0] = given.integers("padding")? else { bail!("it pads patches") };
-        let tokens = usize::try_from(leading)? + down * across;
-        let (width, inputs) = (given.length("scale")?, channels * side * side);
-        ensure!(tokens <= MOST_TOKENS && width.is_multiple_of(PANEL));
-        self.tokens = tokens;
-        self.plan.sizes = Sizes { side, tokens, width, ..self.plan.sizes };
+        let [_, channels, down, side, across, _] = given.integers("cuts")?;
+        ensure!(given.integers("cuts")? == [-1, channels, down, side, across, side] && side > 0);
+        for Plan { sizes: Sizes { image, .. }, .. } in &self.plans.for_each_shape {
+            let [planes, height, width] = image.map(|it| it as i64);
+            ensure!([planes, height / side, width / side] == [channels, down, across]);
+        }
+        ensure!(given.integers("covered")? == [down * side, across * side]);
+        ensure!(given.integers("rows")? == [0, down * across, -1]);
+        self.embed(given, side.try_into()?, |_| Ok(0))
+    }
 
+    /// Each height of tile has its own stretch of the places.
+    fn tiles(&mut self, given: Parameters) -> Result<()> {
+        let [side] = given.integers("side")?;
+        let channels = self.plans.for_each_shape[0].sizes.image[0];
+        let [means, gains] = ["means", "gains"].map(|it| given.floats(it, &[channels, 1, 1]));
+        self.plans.scaling =
+            means?.into_iter().zip(gains?).map(|it| <[_; 2]>::from(it).map(Float::new)).collect();
+        let starts = given.values::<i64>("starts", onnx::INT64, &[given.length("starts")?])?;
+        self.embed(given, side.try_into()?, |down| {
+            Ok((*starts.get(down).context("no places")?).try_into()?)
+        })
+    }
+
+    /// `start` gives the first row of the places, for so many rows of patches.
+    fn embed(
+        &mut self,
+        given: Parameters,
+        side: usize,
+        start: impl Fn(usize) -> Result<usize>,
+    ) -> Result<()> {
+        let [0, leading, 0, 0, 0, 0] = given.integers("padding")? else { bail!("it pads patches") };
+        let (width, channels) =
+            (given.length("scale")?, self.plans.for_each_shape[0].sizes.image[0]);
+        (self.width, self.leading) = (width, leading.try_into()?);
+        ensure!(side > 0 && width.is_multiple_of(PANEL));
+        for Plan { sizes, .. } in &mut self.plans.for_each_shape {
+            let [planes, down, across] =
+                [sizes.image[0], sizes.image[1] / side, sizes.image[2] / side];
+            *sizes = Sizes { side, width, tokens: self.leading + down * across, ..*sizes };
+            ensure!(planes == channels && down * across > 0 && sizes.tokens <= MOST_TOKENS);
+        }
+        let inputs = channels * side * side;
         let weights = given.values::<i16>("weights", INT16, &[inputs, width])?;
         let total = |output| weights[output..].iter().step_by(width).map(|&it| f64::from(it).abs());
         let fits = |output| total(output).sum::<f64>() * f64::from(MOST_PIXEL) <= i32::MAX.into();
         ensure!((0..width).all(fits), "a sum could overflow");
         self.begin(Kind::Cut { gain: given.float("gain")? });
-        self.begin(Kind::Embed { places: self.packed.count() + width / PANEL });
+        let block = self.packed.count();
         for (panel, scale) in given.floats("scale", &[width])?.chunks(PANEL).enumerate() {
             for input in (0..inputs).step_by(2) {
                 let weight = |input, output| *weights.get(input * width + output).unwrap_or(&0);
@@ -117,22 +172,57 @@ impl Planner {
             }
             self.end_block(scale);
         }
-        let places = given.floats("places", &[tokens, width])?;
-        for first in (0..width).step_by(PANEL) {
-            self.end_block(places.chunks(width).flat_map(|row| &row[first..][..PANEL]));
+        let places = given.floats("places", &[given.length("places")?, width])?;
+        let mut packed = HashMap::new();
+        for Plan { sizes: Sizes { image, tokens, .. }, phases, .. } in
+            &mut self.plans.for_each_shape
+        {
+            let (first, tokens) = (start(image[1] / side)?, *tokens);
+            let rows = places.chunks(width).skip(first).take(tokens);
+            ensure!(rows.len() == tokens, "it has too few places");
+            let places = *packed.entry((first, tokens)).or_insert_with(|| {
+                for column in (0..width).step_by(PANEL) {
+                    self.packed.words.extend(rows.clone().flat_map(|row| &row[column..][..PANEL]));
+                    self.packed.end_block();
+                }
+                self.packed.count() - width / PANEL
+            });
+            phases.push(Phase { kind: Kind::Embed { places }, given: tokens, tokens, block });
         }
         Ok(())
     }
 
-    fn layer(&mut self, given: Parameters) -> Result<()> {
-        let (width, hidden) = (self.plan.sizes.width, given.length("hidden")?);
+    /// Of the `kind` with that fingerprint.
+    fn layer(&mut self, given: Parameters, kind: u128) -> Result<()> {
+        let (width, hidden) = (self.width, given.length("hidden")?);
         ensure!(hidden.is_multiple_of(PANEL));
-        self.plan.sizes.hidden = self.plan.sizes.hidden.max(hidden);
+        self.plans
+            .for_each_shape
+            .iter_mut()
+            .for_each(|it| it.sizes.hidden = it.sizes.hidden.max(hidden));
 
-        self.attend(given)?;
+        let (heads, keys) = (width / given.group("heads")?, self.most_tokens());
+        self.attend(given, kind != fingerprint::LAYER)?;
+        let mut percent = None;
+        if kind == fingerprint::MERGING {
+            let likeness = Linear::read(given, ("first", "likeness"), width, PANEL)?;
+            let [kept @ 1..=100] = given.integers("percent")? else { bail!("it keeps no share") };
+            ensure!(
+                given.integers("leading")? == [self.leading as i64]
+                    && (1..ROWS).contains(&self.leading)
+            );
+            ensure!(self.most_tokens() == keys, "it merges tokens that it has dropped");
+            let (merge, kept) =
+                (Merge { leading: self.leading, heads }, *percent.insert(kept as usize));
+            self.begin(Kind::Choose { matrix: likeness.matrix, merge, percent: kept });
+            self.pack(&likeness, |it| it, &[]);
+        }
         let mix = Linear::read(given, ("mix", "mix"), width, width)?;
         self.begin(Kind::Round { matrix: mix.matrix });
         self.add(&mix, false);
+        if let Some(percent) = percent {
+            self.begin_with_fewer(Kind::Join, |tokens| merging::kept(tokens, percent));
+        }
 
         let expand = Linear::read(given, ("expand", "expand"), width, hidden)?;
         let project = Linear::read(given, ("project", "project"), hidden, width)?;
@@ -148,11 +238,11 @@ impl Planner {
         Ok(())
     }
 
-    fn attend(&mut self, given: Parameters) -> Result<()> {
-        let (width, keys, lanes) = (self.plan.sizes.width, self.tokens, self.plan.set.lanes());
+    fn attend(&mut self, given: Parameters, is_weighted: bool) -> Result<()> {
+        let (width, keys, lanes) = (self.width, self.most_tokens(), self.plans.set.lanes());
         let (head, most_value) = (given.group("heads")?, given.float("most_value")?);
         ensure!((WIDEST..=LARGEST_HEAD).contains(&head) && head % 8 == 0 && width % head == 0);
-        let attention = Attention { head, most_value };
+        let attention = Attention { head, most_value, is_weighted };
         let (most, heats) = (most_value.get(), given.floats("heat", &[width / head, 1, 1])?);
         ensure!((0.0..=MOST_HALF).contains(&most) && heats.iter().all(|it| it.is_sign_positive()));
         let largest_sum = f64::from(most.ceil() * MOST_SHARE) * keys as f64;
@@ -160,12 +250,20 @@ impl Planner {
         let read = |name| Linear::read(given, ("first", name), width, width);
         let (value, key, query) = (read("value")?, read("key")?, read("query")?);
 
+        if is_weighted {
+            let mut biases = given.floats("biases", &[given.length("biases")?])?;
+            ensure!(self.plans.for_each_shape.iter().all(|it| it.sizes.tokens < biases.len()));
+            biases.resize(biases.len().next_multiple_of(PANEL), 0.0);
+            self.begin(Kind::Weigh);
+            self.end_block(&biases);
+        }
         self.norm(given, "first", Some(value.matrix))?;
-        self.tokens = given.integers::<1>("kept")?[0].try_into()?;
-        ensure!((1..=keys).contains(&self.tokens));
-        self.begin(Kind::Attend { matrix: value.matrix, attention, keys });
+        let [kept @ (1..)] = given.integers("kept")? else { bail!("it keeps no token") };
+        self.begin_with_fewer(Kind::Attend { matrix: value.matrix, attention }, |it| {
+            it.min(kept as usize)
+        });
         let span = attention.span();
-        self.plan.sizes.span = self.plan.sizes.span.max(span);
+        self.plans.for_each_shape.iter_mut().for_each(|it| it.sizes.span = it.sizes.span.max(span));
         let evens_first = |it: usize| it - it % (2 * lanes) + it % lanes * 2 + it / lanes % 2;
         for (piece, factors) in given.floats("attended", &[width])?.chunks(span).enumerate() {
             let channels = piece * span..(piece + 1) * span;
@@ -184,7 +282,7 @@ impl Planner {
     }
 
     fn norm(&mut self, given: Parameters, name: &str, matrix: Option<Matrix>) -> Result<()> {
-        let width = self.plan.sizes.width;
+        let width = self.width;
         ensure!(given.float(&format!("{name}.width"))?.get() == width as f32);
         self.begin(Kind::Norm { epsilon: given.float(&format!("{name}.epsilon"))?, matrix });
         let part = |part| given.floats(&format!("{name}.{part}"), &[width]);
@@ -199,8 +297,19 @@ impl Planner {
         }
     }
 
+    fn most_tokens(&self) -> usize {
+        self.plans.for_each_shape.iter().map(Plan::tokens).max().unwrap_or(0)
+    }
+
     fn begin(&mut self, kind: Kind) {
-        self.plan.phases.push(Phase { kind, tokens: self.tokens, block: self.packed.count() });
+        self.begin_with_fewer(kind, |tokens| tokens);
+    }
+
+    fn begin_with_fewer(&mut self, kind: Kind, kept: impl Fn(usize) -> usize) {
+        for plan in &mut self.plans.for_each_shape {
+            let (given, block) = (plan.tokens(), self.packed.count());
+            plan.phases.push(Phase { kind, given, tokens: kept(given), block });
+        }
     }
 
     fn end_block<'a>(&mut self, last: impl IntoIterator<Item = &'a f32>) {
@@ -240,7 +349,7 @@ impl Linear {
         let largest_pair = weights.chunks(2 * outputs).flat_map(|two| {
             two.iter().zip(&two[outputs..]).map(|(&a, &b)| (i16::from(a) + i16::from(b)).abs())
         });
-        ensure!(largest_pair.max() <= Some(LARGEST_PAIR), "`{name}` could saturate");
+        ensure!(largest_pair.max() <= Some(PAIR), "`{name}` could saturate");
         Ok(Self {
             matrix: Matrix { group, groups },
             outputs,

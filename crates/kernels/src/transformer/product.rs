@@ -1,7 +1,7 @@
 //! Multiplying tokens in bytes by weights. All places count 32-bit words.
 
 use super::blocks::Reader;
-use crate::simd::Vector;
+use crate::simd::{Vector, prefetch};
 
 /// Outputs that are made together.
 pub const PANEL: usize = 64;
@@ -90,12 +90,6 @@ pub unsafe fn reduce<V: Vector>(vector: V, pick: impl Fn(f32, f32) -> f32) -> f3
 #[inline(always)]
 pub fn larger(a: f32, b: f32) -> f32 {
     if a > b { a } else { b }
-}
-
-#[inline(always)]
-pub fn prefetch(_line: *const f32) {
-    #[cfg(target_arch = "x86_64")]
-    crate::x86::prefetch(_line);
 }
 
 /// Two neighbouring vectors of the outputs of two neighbouring tokens.

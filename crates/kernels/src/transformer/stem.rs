@@ -18,6 +18,7 @@ pub unsafe fn cut(sizes: &Sizes, tables: &Tables, row: usize, gain: f32) {
         let patches = tables.wide.cast::<i16>();
         if row == 0 {
             patches.write_bytes(0, first * length);
+            std::slice::from_raw_parts_mut(tables.counts, tokens).fill(1.0);
         }
         let line = std::slice::from_raw_parts_mut(tables.floats.cast::<i16>(), breadth);
         for (channel, y) in (0..channels).flat_map(|channel| (0..side).map(move |y| (channel, y))) {

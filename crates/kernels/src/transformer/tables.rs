@@ -27,6 +27,14 @@ pub struct Tables {
     pub narrow: *mut f32,
     /// The hidden channels in bytes, or the patches.
     pub wide: *mut f32,
+    /// Where tokens merge: how many patches each stands for, and what that adds to its scores.
+    pub counts: *mut f32,
+    pub biases: *mut f32,
+    /// For each head, the share of the first token's attention that each token got.
+    pub notice: *mut f32,
+    /// The token that each joins, and its count before that.
+    pub targets: *mut f32,
+    pub weights: *mut f32,
 
     // These are the thread's own, and last for one piece.
     pub totals: *mut f32,
@@ -49,15 +57,23 @@ impl Sizes {
     }
 
     /// The lengths of the shared tables and of each thread's, in the order of [`Tables`].
-    fn lengths(&self) -> ([usize; 4], [usize; 7]) {
+    fn lengths(&self) -> ([usize; 9], [usize; 7]) {
         let Self { width, hidden, span, image: [.., breadth], .. } = *self;
         let (rows, columns) = (self.rows(), self.tokens.next_multiple_of(2 * WIDEST));
         let as_bytes = |channels: usize| channels / 4 + 2 * channels / PANEL;
-        let shared = [width, width, as_bytes(width), as_bytes(hidden).max(self.patch_words())];
-        let floats = (rows * hidden.min(LARGEST_GROUP)).max(ROWS * width).max(breadth);
+        let wide = as_bytes(hidden).max(self.patch_words());
+        let shared = [width, width, as_bytes(width), wide, 1, 1, width / WIDEST, 1, 1];
+        let floats = (rows * hidden.clamp(2 * PANEL, LARGEST_GROUP)).max(ROWS * width).max(breadth);
         let halves = rows * span / 2;
-        let own =
-            [rows * PANEL, floats, halves, halves, halves, columns * span / 2, columns * ROWS];
+        let own = [
+            rows * PANEL,
+            floats,
+            halves,
+            halves,
+            halves,
+            columns * (span / 2 + 1),
+            columns * ROWS,
+        ];
         let whole = |words: usize| words.next_multiple_of(WIDEST);
         (shared.map(|it| whole(rows * it)), own.map(whole))
     }
@@ -74,7 +90,8 @@ impl Sizes {
             next = next.wrapping_add(words);
             start
         };
-        let [stream, attended, narrow, wide] = shared.map(&mut take);
+        let [stream, attended, narrow, wide, counts, biases, notice, targets, weights] =
+            shared.map(&mut take);
         take(slot * own.iter().sum::<usize>());
         let [totals, floats, queries, keys, values, columns, scores] = own.map(take);
         Tables {
@@ -83,6 +100,11 @@ impl Sizes {
             attended,
             narrow,
             wide,
+            counts,
+            biases,
+            notice,
+            targets,
+            weights,
             totals,
             floats,
             queries,

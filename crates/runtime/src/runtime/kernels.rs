@@ -12,13 +12,13 @@ use rustix::time::{ClockId, clock_gettime};
 use tailcut_bundle::answers::stripes;
 use tailcut_bundle::onnx::with_outputs;
 use tailcut_bundle::others::Element;
-use tailcut_bundle::{Bundle, Datatype, InputTensor, MODEL_FILE, Output, floats};
+use tailcut_bundle::{Bundle, Datatype, InputTensor, Output, floats};
 use tailcut_core::Role;
 use tailcut_kernels::crew::Threads;
 use tailcut_kernels::{Encoder, Failure, Images, InstructionSet, Network, Shape};
 
 use self::body::Body;
-use super::{Alignment, Device, Split, outputs, processor, run_session, value};
+use super::{Alignment, Device, FILES, Split, outputs, processor, run_session, value};
 use crate::library;
 
 /// Of the probes that the two are compared on: noise, and stripes as wide as an image.
@@ -55,12 +55,9 @@ impl Kernels {
     pub fn open(bundle: &Bundle, role: Role, threads: usize) -> Result<Split> {
         ensure!(!is_chosen("never"), "{CHOICE} says so");
         let roles = Vec::from_iter(bundle.roles().filter(|it| it.is_parity() == role.is_parity()));
-        let (mut kernels, head, expected) = match role {
-            _ if bundle.graph(Role::Model).is_convolutional => {
-                Self::of_convolutions(bundle, &roles, threads)?
-            }
-            Role::Model => Self::of_transformer(bundle, threads)?,
-            Role::Parity(_) => bail!("it is no convolutional network"),
+        let (mut kernels, head, expected) = match bundle.graph(Role::Model).is_convolutional {
+            true => Self::of_convolutions(bundle, &roles, threads)?,
+            false => Self::of_transformer(bundle, &roles, threads)?,
         };
         kernels.give_all = kernels.body.output_name() == bundle.output_name(role)
             && bundle.other_outputs(role).is_empty();
@@ -73,18 +70,18 @@ impl Kernels {
     }
 
     /// No race is needed, since the runtime takes several times as long for this form.
-    fn of_transformer(bundle: &Bundle, threads: usize) -> Result<Compared> {
-        let (graph, device) = (bundle.graph(Role::Model), Device::ONE_CORE);
-        ensure!(bundle.manifest().input.datatype == Datatype::Fp32, "its input is not in floats");
+    fn of_transformer(bundle: &Bundle, roles: &[Role], threads: usize) -> Result<Compared> {
+        let (role, graph, device) = (roles[0], bundle.graph(roles[0]), Device::ONE_CORE);
         ensure!(graph.rounds_coarsely && !graph.is_opaque, "it is no plain network in int8");
         let set = InstructionSet::available().find(is_shown).context(NO_KERNELS)?;
-        let shape = bundle.manifest().input.shape[..].try_into()?;
-        let (encoder, head) = Encoder::split(bundle.read_verified(MODEL_FILE)?.into(), shape, set)?;
-        let whole = with_outputs(device.read(bundle, Role::Model)?, &[encoder.output_name()]);
+        let shapes = roles.iter().map(|&it| shape(bundle, it)).collect::<Result<Vec<_>>>()?;
+        let file = bundle.read_verified(FILES[usize::from(role.is_parity())])?;
+        let (encoder, head) = Encoder::split(file.into(), &shapes, set)?;
+        let whole = with_outputs(device.read(bundle, role)?, &[encoder.output_name()]);
         let mut whole = device.open(library::environment()?, &Bytes::from(whole))?;
         let mut kernels = Self::new(Body::Transformer(encoder, None), threads);
-        kernels.compare_with(&mut whole, bundle, Role::Model)?;
-        Ok((kernels, head, probe(bundle, &[Role::Model], None, &mut whole)?))
+        let expected = kernels.compare_with(&mut whole, bundle, roles)?;
+        Ok((kernels, head, expected))
     }
 
     fn of_convolutions(bundle: &Bundle, roles: &[Role], threads: usize) -> Result<Compared> {
@@ -114,7 +111,7 @@ impl Kernels {
         let mut body =
             device.open(environment, &with_outputs(optimised.into(), &[network.output_name()]))?;
         let mut kernels = Self::new(Body::Convolutions(network, None), 1);
-        roles.iter().try_for_each(|&it| kernels.compare_with(&mut body, bundle, it))?;
+        kernels.compare_with(&mut body, bundle, roles)?;
         ensure!(
             is_chosen("always") || kernels.outrun(&mut body, bundle, role)?,
             "the runtime is quicker"
@@ -122,10 +119,16 @@ impl Kernels {
         Ok((Self { threads, ..kernels }, head, expected))
     }
 
-    /// On the kernels' own output, since a head may give one answer for very different ones.
-    fn compare_with(&mut self, runtime: &mut Session, bundle: &Bundle, role: Role) -> Result<()> {
-        let mut last = Vec::new();
-        for row in STRIPES.map(|it| stripes(bundle, role, it)) {
+    /// On the kernels' own output, since a head may give one answer for very different ones. It returns the
+    /// runtime's outputs.
+    fn compare_with(
+        &mut self,
+        runtime: &mut Session,
+        bundle: &Bundle,
+        roles: &[Role],
+    ) -> Result<Vec<Output>> {
+        let (mut last, mut found) = (Vec::new(), Vec::new());
+        for (role, row) in jobs(bundle, roles) {
             let image = &bundle.tensors(role, &row)?[0];
             let given = runtime.run(vec![(image.name, value(image)?)])?;
             let ours = self.run(bundle, (role, &row), &false.into())?;
@@ -133,11 +136,14 @@ impl Kernels {
                 if ours.datatype == Datatype::Fp32 { Element::Fp32 } else { Element::Uint8 };
             let theirs = outputs::tensor(&given[ours.name], element)?;
             let is_same = theirs.shape.iter().eq(&ours.shape) && theirs.data == *ours.data;
-            ensure!(is_same, "its convolutions give other bits");
-            ensure!(theirs.data != last, "its convolutions give one output for all probes");
+            ensure!(is_same, "they give other bits");
+            ensure!(theirs.data != last, "they give one output for all probes");
             last = theirs.data;
+            found.push(outputs::read(bundle, role, |it| {
+                given.get(it).context("an output is missing")
+            })?);
         }
-        Ok(())
+        Ok(found)
     }
 
     fn outrun(&mut self, runtime: &mut Session, bundle: &Bundle, role: Role) -> Result<bool> {
@@ -246,6 +252,10 @@ fn shape(bundle: &Bundle, role: Role) -> Result<Shape> {
     }
 }
 
+fn jobs(bundle: &Bundle, roles: &[Role]) -> impl Iterator<Item = (Role, Vec<u8>)> {
+    roles.iter().flat_map(|&role| STRIPES.map(|it| (role, stripes(bundle, role, it))))
+}
+
 fn probe(
     bundle: &Bundle,
     roles: &[Role],
@@ -253,18 +263,18 @@ fn probe(
     session: &mut Session,
 ) -> Result<Vec<Output>> {
     let stop = (RunOptions::new()?, AtomicBool::new(false));
-    let jobs = roles.iter().flat_map(|&role| STRIPES.map(|it| (role, stripes(bundle, role, it))));
-    jobs.map(|(role, row)| {
-        run_session(
-            bundle,
-            (role, &row),
-            Alignment::Aligned,
-            kernels.as_deref_mut(),
-            session,
-            &stop,
-        )
-    })
-    .collect()
+    jobs(bundle, roles)
+        .map(|(role, row)| {
+            run_session(
+                bundle,
+                (role, &row),
+                Alignment::Aligned,
+                kernels.as_deref_mut(),
+                session,
+                &stop,
+            )
+        })
+        .collect()
 }
 
 #[cfg(test)]

@@ -23,6 +23,7 @@ from .network import Cannot
 from .resizing import resizable
 from .search import Search, Trial
 from .stem import with_stem
+from .transformer import Quantised
 from .views import View, Views
 
 HURRIES = (0.55, 0.38)
@@ -59,16 +60,24 @@ class Derived:
     """
 
     def __init__(
-        self, job: Job, source: Model, stopwatch: Stopwatch, quantise: bool, notes: list[str]
+        self,
+        job: Job,
+        source: Model,
+        stopwatch: Stopwatch,
+        quantise: bool,
+        notes: list[str],
+        encoder: Quantised | None = None,
     ):
         self.job, self.source, self.stopwatch, self.notes = job, source, stopwatch, notes
         start = time.monotonic()
-        affordable = job.seconds_left() / 4 * job.threads / SEARCH_RUNS / stopwatch.model_seconds
+        affordable = job.seconds_left() / 4 * job.threads / SEARCH_RUNS / stopwatch.own_seconds
         count = int(np.clip(affordable, 16, SEARCH_PHOTOS))
         indices = np.random.default_rng(job.seed).permutation(job.training)[:count]
         self.sample = Sample(job.model, job.images, indices, job.threads, job.seconds_left() / 10)
-        self.network = self._open()
-        self.views = Views((job.model.height, job.model.width), networks.first_stride(self.network))
+        merging = encoder and encoder.network(source)
+        self.merges_tokens, self.network = bool(merging), merging or self._open()
+        patch = encoder.encoder.stem.side if merging else networks.first_stride(self.network)
+        self.views = Views((job.model.height, job.model.width), patch)
         self.takes_batches = networks.takes_batches(self.network, self.sample.pixels[:3])
 
         searches = {}
@@ -122,6 +131,8 @@ class Derived:
 
     def _precisions(self, quantise: bool) -> list[Precision]:
         network = self.network
+        if self.merges_tokens:
+            return [Precision("int8 with merged tokens", network)]
         if self.source is not self.job.model:
             return [Precision("int8", network, recipe) for recipe in quantising.recipes(network)]
         if not quantising.is_quantised(network):
@@ -246,7 +257,7 @@ class Derived:
             def encode(pixels: np.ndarray) -> Feed:
                 return {"parity": view(pixels)}
 
-            is_copy = not steps and view == self.views.whole
+            is_copy = not (steps or self.merges_tokens) and view == self.views.whole
             return Size(members, encode, view.spec(), members * work(view), is_last_resort, is_copy)
 
         sizes = [size(members, trial.view) for members, trial in plan]

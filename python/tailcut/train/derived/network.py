@@ -32,8 +32,8 @@ def finish(graph: Graph, logits: str = "logits") -> onnx.ModelProto:
     return graph.finish(("pixels", ["M", "C", "h", "w"]), (logits, "logits", ["M", "classes"]))
 
 
-def from_model(model: Model) -> onnx.ModelProto:
-    proto = onnx.load_from_string(model.bytes)
+def opened(proto: onnx.ModelProto, model: Model) -> tuple[Graph, str, str]:
+    """A graph with the model's ports, and the names of its image and its logits."""
     if opset(proto) < OPSET:
         proto = version_converter.convert_version(proto, OPSET)
     graph = Graph(proto)
@@ -43,7 +43,11 @@ def from_model(model: Model) -> onnx.ModelProto:
         f"theirs/{name}" if name in ("pixels", "logits", "parity") else name
         for name in (model.input_name, model.output_name)
     )
+    return graph, image, _logits(graph, model, scores)
 
+
+def from_model(model: Model) -> onnx.ModelProto:
+    graph, image, logits = opened(onnx.load_from_string(model.bytes), model)
     tensor = "pixels"
     if model.datatype == "FP32":
         mean, std = (np.float32(x).reshape(1, -1, 1, 1) for x in (model.mean, model.std))
@@ -53,7 +57,7 @@ def from_model(model: Model) -> onnx.ModelProto:
     if model.layout == "HWC":
         tensor = graph.add("Transpose", tensor, perm=[0, 2, 3, 1])
     graph.replace(image, tensor)
-    return finish(Graph(simplified(finish(graph, _logits(graph, model, scores)))))
+    return finish(Graph(simplified(finish(graph, logits))))
 
 
 def _logits(graph: Graph, model: Model, scores: str) -> str:

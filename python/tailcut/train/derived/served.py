@@ -8,7 +8,6 @@ from dataclasses import dataclass
 import numpy as np
 import onnx
 
-from .. import transformer
 from ..bundle import sha256
 from ..console import say
 from ..cost import Stopwatch, on_a_server
@@ -18,7 +17,7 @@ from ..held_out import MOST_BYTES, Sample
 from ..images import Images
 from ..model import Model
 from . import network as networks
-from . import quantising
+from . import quantising, transformer
 from .fidelity import Agreement, Similarity
 from .network import Cannot
 from .resizing import with_global_pools
@@ -27,6 +26,11 @@ WORTHWHILE = 0.8
 """Of the original's time."""
 
 MOST_COMPARED = 2000
+
+STATIC = (
+    "note: it has static int8, which is slower and less accurate than tailcut's form for "
+    "transformers. That could not be used"
+)
 
 
 @dataclass(frozen=True)
@@ -39,6 +43,8 @@ class Served:
     original: str
     """Its SHA-256."""
     notes: list[str]
+    encoder: transformer.Quantised | None
+    """If it has the form for transformers."""
 
     def spec(self) -> dict:
         """The manifest's `measured.original`."""
@@ -88,8 +94,14 @@ def in_int8(
     photos, _ = images.read(for_ranges)
     if not is_embedding:
         photos = quantising.with_rare_classes(photos, held_out, model.form)
-    encoder, notes = _encoder(model, photos) if may_need_kernels else (None, [])
-    times = encoder or _times(model, _candidates(model, photos, each))
+    encoder, notes = None, []
+    if may_need_kernels and transformer.is_one(proto := onnx.load_from_string(model.bytes)):
+        try:
+            encoder, times = _as_encoder(model, proto, photos)
+        except Exception as error:  # ONNX's tools raise every type.
+            notes.append(f"{STATIC}: {Cannot(error)}")
+    if not encoder:
+        times = _times(model, _candidates(model, photos, each))
     [best, *rivals] = times
     if rivals:
         best = max(times, key=lambda x: (times[x] < WORTHWHILE, compare(x, held_out).mean))
@@ -98,26 +110,18 @@ def in_int8(
     sample = Sample(model, images, unseen, threads, seconds=6 * minutes)
     if held_out.truth is None:
         sample.truth = None
-    return Served(best, compare(best, sample), times[best], sha256(model.bytes), notes)
+    return Served(best, compare(best, sample), times[best], sha256(model.bytes), notes, encoder)
 
 
-def _encoder(model: Model, photos: np.ndarray) -> tuple[dict[Model, float] | None, list[str]]:
-    """A transformer in its own form, with its time. If it cannot have that, a note says why."""
-    proto = onnx.load_from_string(model.bytes)
-    if not transformer.is_one(proto):
-        return None, []
-    try:
-        proto = transformer.in_int8(proto, model.tensor(photos[-transformer.PHOTOS :]))
-        encoder = model.replaced_by(proto.SerializeToString())
-        [_, why_not], times = on_a_server([model, encoder], seconds=2)
-        if why_not:
-            raise Cannot(f"tailcut's kernels do not run it here, since {why_not}")
-        return {encoder: times[1]["seconds"] / times[0]["seconds"]}, []
-    except Exception as error:  # ONNX's tools raise every type.
-        return None, [
-            "note: it has static int8, which is slower and less accurate than tailcut's form for "
-            f"transformers. That could not be used: {Cannot(error)}"
-        ]
+def _as_encoder(
+    model: Model, proto: onnx.ModelProto, photos: np.ndarray
+) -> tuple[transformer.Quantised, dict[Model, float]]:
+    encoder = transformer.in_int8(proto, model.tensor(photos[-transformer.PHOTOS :]))
+    served = model.replaced_by(encoder.model().SerializeToString())
+    [_, why_not], times = on_a_server([model, served], seconds=2)
+    if why_not:
+        raise Cannot(f"tailcut's kernels do not run it here, since {why_not}")
+    return encoder, {served: times[1]["seconds"] / times[0]["seconds"]}
 
 
 def _times(model: Model, others: list[Model]) -> dict[Model, float]:

@@ -39,7 +39,7 @@ class View:
         (top, left), (height, width) = self.corner, self.window
         if self.is_crop:
             return np.ascontiguousarray(pixels[..., top : top + height, left : left + width])
-        down, across = map(_weights, pixels.shape[-2:], self.corner, self.window, self.tile)
+        down, across = map(stretching, pixels.shape[-2:], self.corner, self.window, self.tile)
         # Most weights are 0, but a product lets other threads run, and picking out rows does not.
         return _whole(np.float32(_whole(down @ np.float32(pixels))) @ across.T)
 
@@ -49,7 +49,7 @@ def _whole(values: np.ndarray) -> np.ndarray:
 
 
 @cache
-def _weights(side: int, start: int, length: int, count: int) -> np.ndarray:
+def stretching(side: int, start: int, length: int, count: int) -> np.ndarray:
     """For each new row, Catmull and Rom's weight for each old one."""
     centres = start + (np.arange(count) + 0.5) * length / count - 0.5
     x = np.abs(np.arange(side) - centres[:, None]).clip(max=2)

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::AtomicBool;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use tailcut_bundle::InputTensor;
 use tailcut_kernels::crew::Crew;
 use tailcut_kernels::{Encoder, EncoderSpace, Failure, Images, Network, WorkingSpace};
@@ -34,8 +34,7 @@ impl Body {
                 network.run(input, made(space, || network.working_space())?, crew, stop)
             }
             Self::Transformer(encoder, space) => {
-                let (_, Images::Floats(image)) = input else { bail!("it takes only floats") };
-                encoder.run(image, made(space, || encoder.working_space())?, (crew, stop))
+                encoder.run(input, made(space, || encoder.working_space())?, (crew, stop))
             }
         })
     }

@@ -6,9 +6,9 @@ import numpy as np
 import onnx
 from onnx import helper
 
-from ..derived.network import Cannot
-from ..graphs import Graph
-from ..model import open_session
+from ...graphs import Graph
+from ...model import open_session
+from ..network import Cannot
 from .encoder import Linear
 
 Way = Callable[[str], Iterator[onnx.NodeProto]]

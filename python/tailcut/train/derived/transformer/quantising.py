@@ -4,10 +4,11 @@ import math
 
 import numpy as np
 
-from ..derived.rounding import covariance, rounded
+from ..rounding import covariance, rounded
 from .encoder import Encoder, Layer, Linear, Norm, Stem
+from .exact import Parameters
 from .reading import PANEL
-from .writing import MOST_HALF, MOST_PIXEL, MOST_SHARE, SHARPNESS, Parameters
+from .writing import LAYER, MOST_HALF, MOST_PIXEL, MOST_SHARE, NORM, SHARPNESS, STEM
 
 LARGEST_GROUP, LARGEST_HIDDEN_GROUP = 1024, 384
 """Of the channels that share a scale within a token. Hidden ones have a few very large values."""
@@ -23,17 +24,17 @@ def quantise(
     encoder: Encoder, images: np.ndarray
 ) -> tuple[list[tuple[str, Parameters]], np.ndarray]:
     """Each block's kind and parameters, and the tokens that the last one gives."""
-    blocks, x = [("tailcut/stem", _stem(encoder.stem, images))], encoder.stem(images)
+    blocks, x = [(STEM, _stem(encoder.stem, images))], encoder.stem(images)
     last = [part for part in encoder.parts if isinstance(part, Layer)][-1]
     for part in encoder.parts:
         if isinstance(part, Norm):
-            blocks.append(("tailcut/norm", norm("norm", part)))
+            blocks.append((NORM, norm("norm", part)))
             x = part(x)
             continue
         runs = [part.run(image[None]) for image in x]
         seen = {name: np.concatenate([run.pop(name) for run in runs]) for name in list(runs[0])}
         x, kept = seen["output"], encoder.kept if part is last else x.shape[1]
-        blocks.append(("tailcut/layer", _layer(part, seen) | {"kept": np.array([kept])}))
+        blocks.append((LAYER, _layer(part, seen) | {"kept": np.array([kept])}))
     return blocks, x
 
 
@@ -69,6 +70,7 @@ def _layer(layer: Layer, seen: dict[str, np.ndarray]) -> Parameters:
         "query": layer.query.times(query_gain.repeat(layer.head)),
         "key": layer.key.times(key_gain.repeat(layer.head)),
         "value": layer.value.times(value_gain),
+        "likeness": _likeness(layer),
     }
     unscaled = np.hstack([layer.query.weights, layer.key.weights, layer.value.weights])
     even_attended = _evening(seen["attended"], layer.mix.weights)
@@ -101,6 +103,14 @@ def _layer(layer: Layer, seen: dict[str, np.ndarray]) -> Parameters:
         )
         | _products("project", {"project": project}, hidden, even_hidden, group)
     )
+
+
+def _likeness(layer: Layer) -> Linear:
+    """The mean of the heads' keys, as one panel. Only a parity model reads it."""
+    mean = np.tile(
+        np.eye(layer.head, PANEL, dtype=np.float32), (len(layer.key.bias) // layer.head, 1)
+    )
+    return Linear(layer.key.weights @ mean, layer.key.bias @ mean)
 
 
 def _hidden_group(channels: int) -> int:

@@ -5,11 +5,11 @@ from collections.abc import Iterator
 import numpy as np
 import onnx
 
-from ..graphs import attributes
+from ...graphs import attributes
 from . import quantising, reading
 from .encoder import Encoder
+from .exact import Parameters
 from .probe import Probe
-from .writing import Parameters
 
 EXACT = {"Add", "Concat", "Div", "Flatten", "Gather", "Identity", "Mul", "ReduceMax", "Relu"}
 EXACT |= {"Reshape", "Slice", "Split", "Squeeze", "Sub", "Transpose", "Unsqueeze"}

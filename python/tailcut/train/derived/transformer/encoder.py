@@ -96,6 +96,10 @@ class Stem:
     places: np.ndarray
     """What is added to each token. Those of the patches come last."""
 
+    @property
+    def side(self) -> int:
+        return int(self.patches.shape[-1])
+
     def __call__(self, images: np.ndarray) -> np.ndarray:
         width, channels, side, _ = self.patches.shape
         down, across = (length // side for length in images.shape[2:])

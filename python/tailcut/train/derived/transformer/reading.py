@@ -11,8 +11,8 @@ import numpy as np
 import onnx
 from onnx import version_converter
 
-from ..derived.network import Cannot, simplified
-from ..graphs import attributes, opset
+from ...graphs import attributes, opset
+from ..network import Cannot, simplified
 from .encoder import Activation, Encoder, Layer, Norm, Stem, merged
 from .probe import Probe
 
