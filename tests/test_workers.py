@@ -29,7 +29,7 @@ from test_known_answers import scores, server_on
 from test_seals import BLACK, LIGHT
 from test_self_checks import deploy
 from test_shared_weights import BIAS, model  # noqa: F401
-from variants import constant, ending_in, node, run
+from variants import SLOW, constant, ending_in, node, run
 
 # A library with bugs, which an image's brightest pixel brings out. No probe's is that dark.
 CRASHES, HANGS, WAITS, READS_A_TABLE, IS_SLOW = 7, 9, 11, 13, 15
@@ -128,6 +128,20 @@ def test_a_quick_job_is_kept_to_one_core_only_until_it_proves_slow(nodes, images
         cores = os.sched_getaffinity(busy[0])
         server.process.kill()
     assert cores == os.sched_getaffinity(0)
+
+
+def test_threads_that_spin_during_a_run_rest_after_it(nodes, images):
+    deploy(nodes, SLOW)
+    (server := nodes.server("--inference-threads=2", lanes=1)).ready()
+    fleet = nodes.frontend(deadline_ms=5000)
+
+    def is_idle_after_a_query() -> bool:
+        assert scores(fleet, images[:1])
+        before = cpu_s(server.process.pid)
+        time.sleep(0.3)
+        return cpu_s(server.process.pid) - before < 0.01
+
+    wait_until(is_idle_after_a_query, "a pause with no check in it")
 
 
 def test_no_worker_splits_the_runtimes_mapping(nodes, images):

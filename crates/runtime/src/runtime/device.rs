@@ -169,8 +169,11 @@ impl Device {
             .with_optimization_level(GraphOptimizationLevel::All)?
             .with_intra_threads(threads)?
             .with_inter_threads(1)?
-            // Or an idle server would keep its cores busy.
-            .with_intra_op_spinning(false)?
+            // Threads spin between operators, but not for long: on a shared core that would hold up the
+            // thread that they wait for (journal 3723).
+            .with_config_entry("session.intra_op.spin_duration_us", "50")?
+            .with_config_entry("session.force_spinning_stop", "1")?
+            .with_intra_op_spinning(true)?
             // Left to itself it would fall back on the CPU without a word.
             .with_execution_providers(provider.map(|it| it.error_on_failure()).as_slice())?)
     }
