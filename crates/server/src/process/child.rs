@@ -1,5 +1,7 @@
 //! `tailcut load-model`: a loader, and the workers that it forks.
 
+mod rehearsal;
+
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::{AsFd, OwnedFd};
@@ -17,12 +19,9 @@ use tailcut_bundle::Bundle;
 use tailcut_core::{Code, Role, SizeId};
 use tailcut_photo::{PhotoError, decode_job};
 use tailcut_runtime::recorder::record_here;
-use tailcut_runtime::{
-    Alignment, CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance,
-};
+use tailcut_runtime::{CodeReader, CodeSeal, Device, Interrupter, Provider, Runtime, allowance};
 
 use super::channel::{Buffer, Channel};
-use super::failure::Damaged;
 use super::messages::{Ending, Load, Progress, Reply, Run, Started, describe};
 use super::system::{enter_idle_class, exit, fork, on_signal};
 use crate::priority::thread_cpu_time;
@@ -171,15 +170,7 @@ fn load(order: &Load, files: Vec<OwnedFd>, server: &Channel) -> Result<(Loaded, 
         at_priority(order.in_idle_time, || runtime.run(role, input))?
     })?;
     let mut loaded = Loaded { bundle, runtime, is_on_one_core: order.device == Device::ONE_CORE };
-    // The first brings pages in with their neighbours, and the second brings them back alone.
-    for _ in 0..2 {
-        server.send(
-            &Progress::Running { may_hang: loaded.bundle.graph(Role::Model).may_hang },
-            &[],
-        )?;
-        code.part_new_pages();
-        loaded.rehearse(&mut code, order.in_idle_time)?;
-    }
+    rehearsal::run(&mut loaded, &mut code, order.in_idle_time, server)?;
     let code = code.into_seal();
     loaded.runtime.return_freed_memory();
     allowance::limit_memory();
@@ -196,7 +187,7 @@ fn part_from(loader: Pid, server: Channel) -> Result<()> {
 }
 
 impl Loaded {
-    /// Runs jobs until the server hangs up.
+    /// All of a worker's life.
     fn work(&mut self, descriptors: Vec<OwnedFd>, code: CodeSeal) -> Result<()> {
         let mut code = code.into_reader();
         let [socket, file] = descriptors.try_into().or(Err(anyhow!("it got no socket")))?;
@@ -205,32 +196,21 @@ impl Loaded {
         let is_whole =
             self.bundle.roles().take(2).all(|it| self.runtime.take_changes(it).is_empty());
         server.send(&Started { pid: getpid().as_raw_pid(), is_whole }, &[])?;
-        while self.serve(&server, &mut buffer, &mut code)?.is_some() {}
-        Ok(())
+        self.serve(&server, &mut buffer, &mut code)
     }
 
-    /// Runs the server's next job, unless it has hung up. A loader and its workers must share this very code.
+    /// Runs jobs until the server hangs up. A [`rehearsal`] must run this very code.
     #[inline(never)]
     fn serve(
         &mut self,
         server: &Channel,
         buffer: &mut Buffer,
         code: &mut CodeReader,
-    ) -> Result<Option<Reply>> {
-        let Ok((job @ Run { in_idle_time, .. }, _)) = server.receive() else { return Ok(None) };
-        let reply = at_priority(in_idle_time, || self.run(job, buffer, code))?;
-        server.send(&postcard::to_slice(&reply, buffer.bytes())?.len(), &[])?;
-        Ok(Some(reply))
-    }
-
-    /// Sends itself a job, to learn which pages of code a worker uses.
-    fn rehearse(&mut self, code: &mut CodeReader, in_idle_time: bool) -> Result<()> {
-        let ((ours, theirs), (mut buffer, _)) = (Channel::pair()?, Buffer::create()?);
-        let (input_bytes, alignment) = (self.bundle.input_bytes(Role::Model), Alignment::Aligned);
-        buffer.bytes()[..input_bytes].fill(1);
-        ours.send(&Run { parity_size: None, input_bytes, alignment, seed: 0, in_idle_time }, &[])?;
-        let reply = self.serve(&Channel(theirs), &mut buffer, code)?.context("its job was lost")?;
-        ensure!(reply.changes.is_empty() || self.runtime.may_change_itself(), Damaged::Weights);
+    ) -> Result<()> {
+        while let Ok((job @ Run { in_idle_time, .. }, _)) = server.receive() {
+            let reply = at_priority(in_idle_time, || self.run(job, buffer, code))?;
+            server.send(&postcard::to_slice(&reply, buffer.bytes())?.len(), &[])?;
+        }
         Ok(())
     }
 
@@ -274,7 +254,7 @@ impl Loaded {
             ending,
             // After the run, since only that shows that they were whole all through it.
             changes: if needs_reading { self.runtime.take_changes(role) } else { Vec::new() },
-            code_is_whole: !needs_reading || code.is_whole(),
+            code_is_whole: !needs_reading || code.is_whole(self.runtime.enters_the_runtime(role)),
             took: if self.is_on_one_core {
                 thread_cpu_time() - cpu_before
             } else {

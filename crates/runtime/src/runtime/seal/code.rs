@@ -22,11 +22,13 @@ const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const OF_FILE: u64 = 1 << 61;
 /// A page that is seldom used comes in with up to 511 others, which are let go after so many readings.
-const READINGS_PER_TRIM: u64 = 128;
+/// A new worker has many such pages, and lets go sooner.
+const READINGS_PER_TRIM: u64 = 1024;
 
 pub struct CodeSeal {
-    /// The pages of each mapping.
+    /// The pages of each mapping. Our own program's come first.
     mappings: Vec<Vec<Piece>>,
+    own_mappings: usize,
     /// Those that inferences were seen to use, in order. Only a reading's length depends on them.
     used: Vec<usize>,
 }
@@ -35,24 +37,24 @@ impl CodeSeal {
     /// A process may take only one.
     pub fn take() -> io::Result<Self> {
         let maps = fs::read_to_string("/proc/self/maps")?;
-        let mut spans = Vec::new();
-        for address in [Self::take as *const () as usize, ort::api().GetErrorMessage as usize] {
-            let of_file = read_only_spans(&maps, address);
-            // What the dynamic linker has relocated comes last.
-            of_file.last().filter(|it| !it.1).map_or(Ok(()), |it| move_to_a_file(&it.0))?;
-            spans.extend(of_file.into_iter().map(|it| it.0));
+        let addresses = [Self::take as *const () as usize, ort::api().GetErrorMessage as usize];
+        let files = addresses.map(|it| read_only_spans(&maps, it));
+        // What the dynamic linker has relocated comes last.
+        for (span, _) in files.iter().filter_map(|it| it.last()).filter(|(_, has_code)| !has_code) {
+            move_to_a_file(span)?;
         }
-        spans.sort_by_key(|it| it.start);
         // SAFETY: the library is never unloaded.
-        let mapping =
-            |span| pages(&span).map(|page| unsafe { Piece::of(contents(page)) }).collect();
+        let mapping = |(span, _): &(_, _)| {
+            pages(span).map(|page| unsafe { Piece::of(contents(page)) }).collect()
+        };
         if let Err(error) = File::open(PAGEMAP) {
             tracing::warn!(
                 "each answer will wait a millisecond or two for a reading of all of ONNX Runtime's \
                  code, as `{PAGEMAP}` cannot be read: {error}"
             );
         }
-        Ok(Self { mappings: spans.into_iter().map(mapping).collect(), used: Vec::new() })
+        let mappings = files.iter().flatten().map(mapping).collect();
+        Ok(Self { mappings, own_mappings: files[0].len(), used: Vec::new() })
     }
 
     /// For the process that runs the inferences, since a forked one has a map of its own. It starts with
@@ -60,7 +62,7 @@ impl CodeSeal {
     pub fn into_reader(self) -> CodeReader {
         let (pagemap, sizes) = (File::open(PAGEMAP), File::open("/proc/self/statm"));
         self.used.iter().for_each(|&page| _ = std::hint::black_box(contents(page)[0]));
-        self.unmap_unused(&self.mapped_pages(&pagemap));
+        self.unmap_unused(&self.mapped_pages(&pagemap).of_file);
         CodeReader {
             seal: self,
             pagemap,
@@ -72,15 +74,16 @@ impl CodeSeal {
         }
     }
 
-    fn unmap_unused(&self, mapped: &Mapped) {
+    #[inline(never)]
+    fn unmap_unused(&self, pages: &[usize]) {
         let is_unused = |page: &usize| self.used.binary_search(page).is_err();
-        unmap(&Vec::from_iter(mapped.of_file.iter().copied().filter(is_unused)));
+        unmap(&Vec::from_iter(pages.iter().copied().filter(is_unused)));
     }
 
     /// If the kernel does not say, every page counts as mapped in.
     fn mapped_pages(&self, pagemap: &io::Result<File>) -> Mapped {
         let mut mapped = Mapped::default();
-        for pages in &self.mappings {
+        for (number, pages) in self.mappings.iter().enumerate() {
             let mut flags = vec![PRESENT; pages.len()];
             if let Ok(pagemap) = pagemap {
                 let offset = pages[0].start / page_size() * size_of::<u64>();
@@ -90,6 +93,7 @@ impl CodeSeal {
                 pages.iter().zip(flags).filter(|it| it.1 & (PRESENT | SWAPPED) != 0)
             {
                 mapped.pages.push(page);
+                mapped.own += usize::from(number < self.own_mappings);
                 mapped.of_file.extend(
                     (flags & (PRESENT | OF_FILE) == PRESENT | OF_FILE).then_some(page.start),
                 );
@@ -102,6 +106,8 @@ impl CodeSeal {
 #[derive(Default)]
 struct Mapped {
     pages: Vec<Piece>,
+    /// So many of those are our own program's.
+    own: usize,
     /// Only these may be unmapped. The others are private copies, such as a debugger makes.
     of_file: Vec<usize>,
 }
@@ -126,16 +132,19 @@ struct Counts {
 }
 
 impl CodeReader {
-    /// A reading, which vouches for every inference that ended before it began.
-    pub fn is_whole(&mut self) -> bool {
+    /// A reading, which vouches for the job that has just ended.
+    pub fn is_whole(&mut self, has_entered_the_runtime: bool) -> bool {
         let counts = self.counts();
         if counts.is_none() || counts != self.listed_at {
             (self.mapped, self.listed_at) = (self.seal.mapped_pages(&self.pagemap), counts);
         }
-        let is_whole = all_match(&self.mapped.pages);
-        let is_learning = self.seal.used.is_empty();
-        if is_whole && !is_learning && self.readings.is_multiple_of(READINGS_PER_TRIM) {
-            self.seal.unmap_unused(&self.mapped);
+        let Mapped { pages, own, of_file } = &self.mapped;
+        let is_whole = all_match(if has_entered_the_runtime { pages } else { &pages[..*own] });
+        let is_due =
+            self.readings.is_multiple_of(READINGS_PER_TRIM) || self.readings.is_power_of_two();
+        if is_whole && is_due {
+            // A loader has yet to learn which are used, and one of them holds this call.
+            self.seal.unmap_unused(if self.seal.used.is_empty() { &[] } else { of_file });
             self.listed_at = None;
         }
         self.readings += 1;
@@ -153,12 +162,13 @@ impl CodeReader {
         let odd = new.iter().filter(|&page| page / page_size() % 2 == 1);
         odd.for_each(|&page| advise(page..page + page_size(), libc::MADV_RANDOM));
         unmap(&new);
-        self.listed_at = None;
+        (self.listed_at, self.readings) = (None, 0);
     }
 
     /// Takes the pages that are mapped in for those in use, and joins the mappings again.
     pub fn into_seal(self) -> CodeSeal {
-        let used = self.seal.mapped_pages(&self.pagemap).of_file;
+        let mut used = self.seal.mapped_pages(&self.pagemap).of_file;
+        used.sort_unstable();
         for pages in &self.seal.mappings {
             advise(pages[0].start..pages[0].start + pages.len() * page_size(), libc::MADV_NORMAL);
         }
