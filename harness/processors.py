@@ -20,7 +20,8 @@ HIDING = """
         syscall(SYS_arch_prctl, ARCH_SET_CPUID, 1);
         __cpuid_count(leaf, part, a, b, c, d);
         syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0);
-        if (leaf == 7) b &= part || !HAS_AVX ? 0 : bit_AVX2 | bit_BMI | bit_BMI2, a = c = d = 0;
+        if (leaf == 7) b &= part || !HAS_AVX ? 0 : bit_AVX2 | bit_BMI | bit_BMI2;
+        if (leaf == 7) a = !HAS_VNNI || part > 1 ? 0 : part ? a & bit_AVXVNNI : a > 0, c = d = 0;
         if (leaf == 1 && !HAS_AVX) c &= ~(bit_AVX | bit_FMA | bit_F16C);
         r[REG_RAX] = a, r[REG_RBX] = b, r[REG_RCX] = c, r[REG_RDX] = d, r[REG_RIP] += 2;
     }
@@ -30,7 +31,10 @@ HIDING = """
         if (syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0)) _exit(1);
     }
 """
-AVX2, SSE = (f"#define HAS_AVX {has_avx}\n{HIDING}" for has_avx in (1, 0))
+AVX_VNNI, AVX2, SSE = (
+    f"#define HAS_AVX {has_avx}\n#define HAS_VNNI {has_vnni}\n{HIDING}"
+    for has_avx, has_vnni in [(1, 1), (1, 0), (0, 0)]
+)
 OWN = ""
 
 # A faulty one: it says what a sound one says, and every float that it computes may be a step off.

@@ -9,6 +9,8 @@ import onnx
 import onnxruntime
 import pytest
 from onnx import helper, numpy_helper
+from onnxruntime import quantization
+from PIL import Image
 
 import processors
 from bit_flips import flip
@@ -231,6 +233,11 @@ def serve(nodes, build, size=(67, 53)):
     return path, server, nodes.frontend(), images
 
 
+def has_amx() -> bool:
+    """The runtime keeps every model in int8 there."""
+    return "amx_tile" in Path("/proc/cpuinfo").read_text()
+
+
 def run_directly(path, images) -> np.ndarray:
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1
@@ -242,8 +249,7 @@ def run_directly(path, images) -> np.ndarray:
 @pytest.mark.parametrize("build", [mobile, unexpanded, residual, *IN_INT8])
 def test_the_kernels_give_the_runtimes_bits(nodes, build, size):
     path, server, fleet, images = serve(nodes, build, size)
-    flags = Path("/proc/cpuinfo").read_text()
-    is_left_to_the_runtime = build in IN_INT8 and "amx_tile" in flags
+    is_left_to_the_runtime = build in IN_INT8 and has_amx()
     assert (ON_KERNELS in server.log.read_text()) != is_left_to_the_runtime
     with Triton(fleet, "http") as client:
         scores = client.infer(images, model="net").scores
@@ -262,14 +268,20 @@ def served_on(nodes, monkeypatch, processor, images, choice) -> np.ndarray:
     return scores
 
 
-@pytest.mark.parametrize("largest_weight", [64, 127])
+@pytest.mark.parametrize(
+    ("processor", "largest_weight"),
+    [(processors.AVX2, 64), (processors.AVX2, 127), (processors.AVX_VNNI, 127)],
+    ids=["7 bits", "8 bits", "VNNI"],
+)
 @pytest.mark.parametrize("build", IN_INT8)
-def test_on_avx2_the_kernels_give_the_bits_of_exact_sums(nodes, monkeypatch, build, largest_weight):
+def test_on_avx2_the_kernels_give_the_bits_of_exact_sums(
+    nodes, monkeypatch, build, processor, largest_weight
+):
     net = Network(45, 70)
     path = net.save(nodes.folder / "net.onnx", build(net, largest_weight=largest_weight))
     nodes.run("deploy", path, "--no-known-answers")
     images = np.float32(net.random.choice([-2, 2], [5, *net.shape]))
-    on_avx2 = partial(served_on, nodes, monkeypatch, processors.AVX2, images)
+    on_avx2 = partial(served_on, nodes, monkeypatch, processor, images)
     assert np.array_equal(on_avx2("always"), on_avx2("never"))
 
 
@@ -280,6 +292,83 @@ def test_sums_that_saturate_on_avx2_for_no_probe_give_the_runtimes_bits(nodes, m
     images = np.float32(net.random.choice([-2, 2], [5, *net.shape]))
     on_avx2 = partial(served_on, nodes, monkeypatch, processors.AVX2, images)
     assert np.array_equal(on_avx2("always"), on_avx2("never"))
+
+
+def varied(net):
+    """A gate, SiLU, groups, a concatenation and pools, for the runtime's own quantiser."""
+
+    def silu(x):
+        return net.add("Mul", x, net.add("Sigmoid", x))
+
+    def relu(x):
+        return net.add("Relu", x)
+
+    square = {"kernel_shape": [3, 3], "strides": [2, 2]}
+    x = net.add("MaxPool", relu(net.conv("image", 80, 3)), ceil_mode=1, **square)
+    y = silu(net.conv(silu(net.conv(x, 96)), 96, 5, 1, 96))
+    gate = net.conv(relu(net.conv(net.add("GlobalAveragePool", y), 8)), 96)
+    y = silu(net.conv(net.add("Mul", y, net.add("Sigmoid", gate)), 80))
+    x = net.add("AveragePool", net.add("Add", x, y), pads=[1] * 4, **square)
+    x = net.add("Concat", relu(net.conv(x, 32, 3, group=4)), net.conv(x, 32), axis=1)
+    net.channels[x] = 64
+    x = net.add("AveragePool", relu(net.conv(x, 64, 3)), kernel_shape=[2, 2], strides=[2, 2])
+    return net.add("GlobalAveragePool", net.conv(x, 40))
+
+
+class Calibration(quantization.CalibrationDataReader):
+    def __init__(self, images):
+        self.feeds = ({"image": it[None]} for it in images)
+
+    def get_next(self):
+        return next(self.feeds, None)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"per_channel": True},
+        {"quant_format": quantization.QuantFormat.QOperator},
+    ],
+    ids=["scales by channel", "one scale"],
+)
+@pytest.mark.parametrize("threads", [1, 3])
+def test_a_graph_from_the_runtimes_own_quantiser_runs_on_the_kernels(nodes, options, threads):
+    net = Network(54, 67)
+    path = net.save(nodes.folder / "net.onnx", varied(net))
+    images = np.float32(net.random.normal(0, 1, [5, *net.shape]))
+    unsigned = quantization.QuantType.QUInt8
+    quantization.quantize_static(
+        path, path, Calibration(images[:2]), activation_type=unsigned, reduce_range=True, **options
+    )
+    nodes.run("deploy", path)
+    (server := nodes.server(f"--inference-threads={threads}", lanes=1)).ready()
+    assert (ON_KERNELS in server.log.read_text()) != has_amx()
+    with Triton(nodes.frontend(), "http") as client:
+        assert np.array_equal(client.infer(images, model="net").scores, run_directly(path, images))
+
+
+def test_a_derived_parity_model_runs_on_the_kernels_at_every_size(nodes):
+    """Its first maps are so large that it takes its members one by one there."""
+    net, photos, bundle = Network(128, 128), nodes.folder / "photos", nodes.folder / "bundle"
+    path = net.save(nodes.folder / "net.onnx", mobile(net))
+    photos.mkdir()
+    for number in range(120):
+        pixels = net.random.integers(0, 256, (4, 4, 3), np.uint8)
+        Image.fromarray(pixels).resize((128, 128)).save(photos / f"{number}.png")
+    flags = [
+        "--mean=128",
+        "--std=64",
+        "--resize=squeeze",
+        "--form=logits",
+        "--steps=0",
+        "--threads=2",
+    ]
+    nodes.run("train", "--model", path, "--data", photos, "--out", bundle, *flags)
+    assert "Scan" in {it.op_type for it in onnx.load(bundle / "parity.onnx").graph.node}
+    nodes.run("deploy", bundle)
+    (server := nodes.server(lanes=1)).ready()
+    # It is ready only if it has given the known answers, which the runtime recorded for each size.
+    assert ("its parity model runs on tailcut's kernels" in server.log.read_text()) != has_amx()
 
 
 def test_a_network_that_has_no_kernels_is_served_by_the_runtime(nodes):

@@ -50,10 +50,14 @@ impl Pieces for MaxPool {
         unsafe {
             entered!(V, {
                 let max = |a: V, b| if is_of_bytes { a.max_bytes(b) } else { a.max(b) };
+                // The last may overlap the one before it.
+                let vectors = |words: usize| {
+                    (0..words).step_by(V::LANES).map(move |it| it.min(words - V::LANES))
+                };
                 let least = V::splat(if is_of_bytes { 0.0 } else { f32::MIN });
                 for y in output.bands(BAND).get(piece) {
                     let rows = window.reach(0, y, input.height);
-                    for word in (0..length).step_by(V::LANES) {
+                    for word in vectors(length) {
                         let mut most = least;
                         for y in rows.clone() {
                             most = max(most, V::load(from.add(y * length + word)));
@@ -62,7 +66,7 @@ impl Pieces for MaxPool {
                     }
                     for x in 0..output.width {
                         let columns = window.reach(1, x, input.width);
-                        for word in (0..output.words).step_by(V::LANES) {
+                        for word in vectors(output.words) {
                             let mut most = least;
                             for x in columns.clone() {
                                 most = max(most, V::load(row.add(input.place(0, x) + word)));

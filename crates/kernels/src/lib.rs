@@ -20,6 +20,8 @@ mod separable;
 mod simd;
 mod stem;
 mod tensor;
+#[cfg(test)]
+mod tests;
 mod transformer;
 mod weights;
 #[cfg(target_arch = "x86_64")]

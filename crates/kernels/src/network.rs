@@ -14,7 +14,9 @@ use crate::convolution::Convolution;
 use crate::crew::{self, Crew, MOST_THREADS};
 use crate::input::{Images, Input, Unpack};
 use crate::layers::{Average, HardSwish, MaxPool, Output, Pad};
-use crate::quantised::{Combine, Dense, Depthwise, Excite, Lookup, Quantise, Squeeze, Winograd};
+use crate::quantised::{
+    AveragePool, Combine, Dense, Depthwise, Excite, Lookup, Quantise, Squeeze, Winograd,
+};
 use crate::run::{Lists, Pieces, Run};
 use crate::separable::Separable;
 use crate::simd::{InstructionSet, Vector, with_vector};
@@ -26,7 +28,7 @@ pub struct Network {
     /// One for each shape that it takes, with its checksum.
     plans: Vec<(Plan, u64)>,
     output_name: String,
-    weights: Weights,
+    pub(crate) weights: Weights,
 }
 
 /// All that it takes to run images of one shape, but the weights.
@@ -74,7 +76,7 @@ macro_rules! layers {
 
 layers! {
     Unpack Stem Pad Convolution Separable HardSwish MaxPool Average Quantise
-    Dense Winograd Depthwise Lookup Combine Squeeze Excite Output
+    Dense Winograd Depthwise Lookup Combine AveragePool Squeeze Excite Output
 }
 
 /// What one run at a time needs. It takes memory only as it is used.

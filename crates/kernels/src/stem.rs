@@ -172,30 +172,52 @@ impl Stem {
                     for first in (0..outputs).step_by(N * V::LANES) {
                         let mut weights = weights.add((SIZE * SIZE + 1) * C + first);
                         let mut sums = [[V::splat(0.0); N]; M];
-                        for channel in 0..C {
-                            let (from, row) =
-                                (opaque(filtered.add(channel)), load::<V, N>(weights));
-                            for (m, sums) in sums.iter_mut().enumerate() {
-                                let pixel = V::splat(*from.add(m * C));
-                                for n in 0..N {
-                                    sums[n] = sums[n].add_product(pixel, row[n]);
+                        for channel in (0..C).step_by(4) {
+                            for channel in channel..channel + 4 {
+                                let (from, row) =
+                                    (opaque(filtered.add(channel)), load::<V, N>(weights));
+                                for (m, sums) in sums.iter_mut().enumerate() {
+                                    let pixel = V::splat(*from.add(m * C));
+                                    for n in 0..N {
+                                        sums[n] = sums[n].add_product(pixel, row[n]);
+                                    }
                                 }
+                                weights = weights.add(outputs);
                             }
-                            weights = weights.add(outputs);
                         }
                         let bias = load::<V, N>(weights);
-                        for (m, sums) in sums.iter().enumerate() {
-                            let to = to.add((x + m) * output.step());
-                            for n in (0..N).filter(|_| x + m < output.width) {
-                                let (mut sum, channel) = (sums[n], first + n * V::LANES);
-                                if is_residual {
-                                    sum = sum.add(V::load(rows[1].add((x + m + 1) * C + channel)));
+                        if is_residual {
+                            for (m, sums) in sums.iter_mut().enumerate() {
+                                let addends = load::<V, N>(rows[1].add((x + m + 1) * C + first));
+                                for n in 0..N {
+                                    sums[n] = sums[n].add(addends[n]);
                                 }
-                                let value = limits[2].clip(sum.add(bias[n]));
-                                match quantiser {
-                                    Some(it) => it.store(value, to.add(channel / 4)),
-                                    None => value.store(to.add(channel)),
-                                }
+                            }
+                        }
+                        for (at, sum) in sums.as_flattened_mut().iter_mut().enumerate() {
+                            *sum = limits[2].clip(sum.add(bias[at % N]));
+                        }
+                        // Pixels of 16 bytes lie side by side, and the last tile may have fewer.
+                        let (to, pixels) = (to.add(x * output.step()), M.min(output.width - x));
+                        if let Some(quantiser) = quantiser
+                            && (outputs, pixels) == (16, M)
+                        {
+                            for (at, four) in
+                                sums.as_flattened().as_chunks::<4>().0.iter().enumerate()
+                            {
+                                quantiser.store_four(*four, to.add(at * V::LANES));
+                            }
+                            continue;
+                        }
+                        for (at, &value) in std::hint::black_box(sums).as_flattened()[..pixels * N]
+                            .iter()
+                            .enumerate()
+                        {
+                            let (to, channel) =
+                                (to.add(at / N * output.step()), first + at % N * V::LANES);
+                            match quantiser {
+                                Some(it) => it.store(value, to.add(channel / 4)),
+                                None => value.store(to.add(channel)),
                             }
                         }
                     }

@@ -57,6 +57,11 @@ impl Parts {
     }
 
     #[inline(always)]
+    pub fn length(self, part: usize) -> usize {
+        self.each + usize::from(part < self.longer)
+    }
+
+    #[inline(always)]
     pub fn iter(self) -> impl Iterator<Item = Range<usize>> + Clone {
         (0..self.count).map(move |part| self.get(part))
     }

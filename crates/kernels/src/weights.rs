@@ -71,6 +71,11 @@ impl Weights {
         &self.memory[..4 * self.length]
     }
 
+    #[cfg(test)]
+    pub fn flip(&mut self, byte: usize) {
+        self.memory[byte] ^= 1 << (byte % 8);
+    }
+
     pub fn checks(&self) -> Checks<'_> {
         Checks {
             weights: self,

@@ -15,6 +15,8 @@ use crate::tensor::{Tensor, Window};
 
 /// How many channels ONNX Runtime sums at a time.
 const POINTWISE_GROUP: usize = 128;
+/// It can be so on a server that has the runtime compute as an older processor.
+const NARROW: &str = "its channels do not fill our vectors";
 
 fn is_convolution(operator: &Operator, is_depthwise: bool) -> bool {
     (&*operator.node.domain, &*operator.node.operator) == (BLOCKED, "Conv")
@@ -123,6 +125,7 @@ impl<'a> Planner<'a> {
             return self.separable(input.tensor, None, operator);
         }
         let (filter, output) = filter(operator, input.tensor, input.has_zeros)?;
+        ensure!(output.words.is_multiple_of(self.lanes), NARROW);
         if let Some(depthwise) = self.take_convolution_after(operator, true) {
             return self.separable(input.tensor, Some((filter, output)), depthwise);
         }
@@ -152,6 +155,7 @@ impl<'a> Planner<'a> {
         let (depthwise, filtered) = filter(depthwise, expanded, false)?;
         let (projection, output) = filter(last, filtered, depthwise.limits.make_zeros())?;
         ensure!(projection.window == Window::POINT);
+        ensure!([expanded, output].iter().all(|it| it.words.is_multiple_of(self.lanes)), NARROW);
         let (before, limits) =
             first.as_ref().map_or((Window::POINT, Limits::NONE), |it| (it.window, it.limits));
         let (window, group) = (depthwise.window, POINTWISE_GROUP.min(expanded.words));

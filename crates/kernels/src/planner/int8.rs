@@ -113,7 +113,7 @@ impl<'a> Planner<'a> {
         let filter = Filter::of_convolution(operator, input)?;
         let (output, name) = (self.output_of(&filter, input.tensor), &*operator.node.outputs[0]);
         if is_depthwise(operator, input) && input.tensor.words >= output.tensor.words {
-            return Ok(self.depthwise(input, (None, None), &filter));
+            return Ok(self.depthwise(input, (None, None), filter));
         }
         if (filter.window, filter.groups) == (Window::POINT, 1)
             && let Some((activation, next)) =
@@ -121,8 +121,8 @@ impl<'a> Planner<'a> {
         {
             return Ok(self.depthwise(
                 input,
-                (Some(&filter), activation),
-                &Filter::of_convolution(next, output)?,
+                (Some(filter), activation),
+                Filter::of_convolution(next, output)?,
             ));
         }
         ensure!(filter.groups == 1 || filter.is_narrow(), "its weights are too large for groups");
@@ -209,10 +209,10 @@ impl<'a> Planner<'a> {
     fn depthwise(
         &mut self,
         input: Value,
-        expansion: (Option<&Filter>, Option<Box<[u8; 256]>>),
-        filter: &Filter,
+        expansion: (Option<Filter>, Option<Box<[u8; 256]>>),
+        filter: Filter,
     ) -> Value {
-        let output = self.output_of(filter, input.tensor);
+        let output = self.output_of(&filter, input.tensor);
         let (input, tensor) = (self.layout(input), self.allocate(output.tensor, 1));
         let layer =
             Depthwise::new((&mut self.packed, self.set), expansion, filter, (input, tensor));

@@ -6,7 +6,8 @@ pub(crate) mod head;
 mod input;
 mod int8;
 pub(crate) mod operator;
-mod oracle;
+pub(crate) mod oracle;
+mod pools;
 mod tables;
 
 use std::collections::HashMap;
@@ -51,7 +52,7 @@ struct Value {
 enum Axes {
     ChannelsFirst,
     ChannelsLast,
-    /// It has one pixel, and no axes for that.
+    /// It has one pixel, and no axes for that. Only a classifier reads it, which checks its width.
     Flat,
 }
 
@@ -61,15 +62,13 @@ impl Axes {
     }
 
     fn after(self, operator: &Operator, pixels: usize) -> Result<Self> {
-        let is_flat =
-            |shape: Vec<i64>| shape == [0, -1] && operator.node.int("allowzero") != Some(1);
         Ok(match (&*operator.node.operator, self, operator.ints("perm")) {
             ("Transpose", Self::ChannelsFirst, [0, 2, 3, 1]) => Self::ChannelsLast,
             ("Transpose", Self::ChannelsLast, [0, 3, 1, 2]) => Self::ChannelsFirst,
             ("Flatten", ..) if pixels == 1 && operator.node.int("axis").unwrap_or(1) == 1 => {
                 Self::Flat
             }
-            ("Reshape", ..) if pixels == 1 && is_flat(operator.shaped(1)?.1) => Self::Flat,
+            ("Reshape", ..) if pixels == 1 && operator.shaped::<i64>(1)?.1.len() == 2 => Self::Flat,
             _ => bail!("there is no kernel for it"),
         })
     }
@@ -252,6 +251,8 @@ impl<'a> Planner<'a> {
             }
             (QUANTISED, "QLinearMul") => return self.gated(operator),
             (QUANTISED, "QLinearGlobalAveragePool") => return self.average_of_bytes(operator),
+            (QUANTISED, "QLinearAveragePool") => return self.average_pool(operator),
+            (QUANTISED, "QLinearConcat") => return self.concatenation(operator),
             _ => {}
         }
         let input = self.value(operator, 0)?;
@@ -263,7 +264,7 @@ impl<'a> Planner<'a> {
             (BLOCKED, "Conv", false, Axes::ChannelsFirst) => self.convolution(operator, input)?,
             (BLOCKED, "MaxPool", false, Axes::ChannelsFirst)
             | (QUANTISED, "NhwcMaxPool", true, Axes::ChannelsLast) => {
-                ensure!(tensor.words.is_multiple_of(self.lanes));
+                ensure!(tensor.words >= self.lanes, "it has too few channels");
                 let (window, input) = (operator.window(tensor)?, self.by_pixel(input));
                 let output = self.allocate(window.output(tensor, tensor.words), 1);
                 self.push(

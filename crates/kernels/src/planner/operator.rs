@@ -117,13 +117,19 @@ impl Operator<'_> {
         let (size, stride) = (square("kernel_shape", weights)?, square("strides", &[1, 1])?);
         let pads =
             <[i64; 4]>::try_from(self.ints("pads")).unwrap_or_default().map(|it| it as usize);
-        ensure!(square("dilations", &[1, 1])? == 1 && self.node.int("ceil_mode") != Some(1));
+        ensure!(square("dilations", &[1, 1])? == 1);
         ensure!(
             matches!(self.text("auto_pad"), b"" | b"NOTSET") && pads.iter().all(|&it| it < size)
         );
-        let window = Window { size, stride, pads };
+        let mut window = Window { size, stride, pads };
         let Tensor { height, width, .. } = window.padded(input);
         ensure!(size <= height.min(width));
+        if self.node.int("ceil_mode") == Some(1) {
+            for (pad, side) in window.pads[2..].iter_mut().zip([height, width]) {
+                *pad += (side - size).next_multiple_of(stride) - (side - size);
+                ensure!(*pad < size, "its last window is all padding");
+            }
+        }
         Ok(window)
     }
 }

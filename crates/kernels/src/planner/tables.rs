@@ -4,11 +4,10 @@
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::int8::OUT_OF_RANGE;
 use super::operator::Operator;
 use super::oracle::constant;
 use super::{Axes, Planner, QUANTISED, Value, readers};
-use crate::quantised::{Excite, Lookup, Mapped, Quantiser, Rounding, Scale, Squeeze};
+use crate::quantised::{Lookup, Scale};
 use crate::tensor::Tensor;
 
 /// The runtime says what these give for each byte.
@@ -29,26 +28,26 @@ const ELEMENTWISE: [(&str, &str); 15] = [
     (QUANTISED, "QLinearSigmoid"),
     (QUANTISED, "QuickGelu"),
 ];
-const NO_KERNEL: &str = "there is no kernel for it";
+pub(super) const NO_KERNEL: &str = "there is no kernel for it";
 
 /// A tensor of the graph that is not stored.
 #[derive(Clone)]
 pub(super) struct Mapping {
-    image: Table,
+    pub image: Table,
     /// Whether the graph has it in bytes, or in floats.
     is_of_bytes: bool,
-    then: Then,
+    pub then: Then,
 }
 
 /// What each byte of a stored image stands for.
 #[derive(Clone)]
-struct Table {
-    of: Value,
-    values: Vec<f32>,
+pub(super) struct Table {
+    pub of: Value,
+    pub values: Vec<f32>,
 }
 
 #[derive(Clone)]
-enum Then {
+pub(super) enum Then {
     Nothing,
     Mean,
     Times(Table),
@@ -62,17 +61,17 @@ impl Mapping {
 }
 
 impl Table {
-    fn map(&self, function: impl Fn(f32) -> f32) -> Self {
+    pub(super) fn map(&self, function: impl Fn(f32) -> f32) -> Self {
         Self { of: self.of, values: self.values.iter().copied().map(function).collect() }
     }
 
-    fn bytes(&self) -> [u8; 256] {
+    pub(super) fn bytes(&self) -> [u8; 256] {
         std::array::from_fn(|it| self.values[it] as u8)
     }
 }
 
 /// The image and then the gate, of two that are multiplied.
-fn gate_last(a: Table, b: Table) -> Result<(Table, Table)> {
+pub(super) fn gate_last(a: Table, b: Table) -> Result<(Table, Table)> {
     let kind = |Table { of, .. }: &Table| (of.channels, of.tensor.words, of.axes);
     let (image, gate) = if b.of.tensor.pixels() == 1 { (a, b) } else { (b, a) };
     ensure!(kind(&image) == kind(&gate) && gate.of.tensor.pixels() == 1, "neither input is a gate");
@@ -86,7 +85,7 @@ fn is_elementwise(operator: &Operator) -> bool {
 
 impl<'a> Planner<'a> {
     /// With whether the graph has it in bytes. `None` unless each value depends on one stored byte.
-    fn table(&self, name: &str) -> Option<(Table, bool)> {
+    pub(super) fn table(&self, name: &str) -> Option<(Table, bool)> {
         if let Some(&of) = self.values.get(name) {
             let is_in_vectors = of.is_of_bytes && (4 * of.tensor.words).is_multiple_of(self.lanes);
             return is_in_vectors
@@ -97,7 +96,7 @@ impl<'a> Planner<'a> {
     }
 
     /// An input in bytes, less the zero point that follows it.
-    fn centred(&self, operator: &Operator, number: usize) -> Result<(Table, f32)> {
+    pub(super) fn centred(&self, operator: &Operator, number: usize) -> Result<(Table, f32)> {
         let table = operator.input(number).and_then(|it| self.table(it)).filter(|it| it.1);
         let Scale { scale, zero } = operator.scale(number + 1)?;
         Ok((table.context(NO_KERNEL)?.0.map(|it| it - f32::from(zero)), scale))
@@ -173,15 +172,20 @@ impl<'a> Planner<'a> {
     pub(super) fn stored_value(&mut self, name: &'a str) -> Option<Value> {
         if !self.values.contains_key(name) {
             let (image, _) = self.table(name).filter(|it| it.1)?;
-            let (mut value, table) = (image.of, image.bytes());
-            if table.into_iter().ne(0..=u8::MAX) {
-                value.tensor = self.allocate(value.tensor, 1);
-                self.push(Lookup { input: image.of.tensor, table, output: value.tensor }, 0);
-            }
+            let value = self.look_up(&image);
             self.mappings.remove(name);
             self.values.insert(name, value);
         }
         self.values.get(name).copied()
+    }
+
+    pub(super) fn look_up(&mut self, image: &Table) -> Value {
+        let (mut value, table) = (image.of, image.bytes());
+        if table.into_iter().ne(0..=u8::MAX) {
+            value.tensor = self.allocate(value.tensor, 1);
+            self.push(Lookup { input: image.of.tensor, table, output: value.tensor }, 0);
+        }
+        value
     }
 
     /// Takes the next operators, if they lead from this value to a wanted reader through nothing but a
@@ -218,90 +222,6 @@ impl<'a> Planner<'a> {
         let table = self.table(last).filter(|it| it.1).context(NO_KERNEL)?.0.bytes();
         self.operators = rest;
         Ok(Some((table.into_iter().ne(0..=u8::MAX).then(|| table.into()), reader)))
-    }
-
-    fn mapped(&self, Table { of, values }: &Table) -> Mapped {
-        let table = std::array::from_fn(|it| values[it].to_bits());
-        let line = values.iter().position(|&it| it == 0.0).and_then(|zero| {
-            let scale = values.get(zero + 1).copied().unwrap_or_else(|| -values[zero - 1]);
-            let is_line =
-                (0..256).all(|it| ((it as f32 - zero as f32) * scale).to_bits() == table[it]);
-            is_line.then_some((zero as u8, scale.to_bits()))
-        });
-        Mapped { layout: self.layout(*of), table, line }
-    }
-
-    /// `None` unless it rounds a mean or a gated image.
-    pub(super) fn round(&mut self, operator: &Operator) -> Result<Option<Value>> {
-        let Some(Mapping { image, then, .. }) =
-            operator.input(0).and_then(|it| self.mappings.get(it)).cloned()
-        else {
-            return Ok(None);
-        };
-        let to = operator.scale(1)?;
-        Ok(match then {
-            Then::Nothing => None,
-            Then::Mean => Some(self.squeeze(&image, [image.of.tensor.pixels() as f32, 1.0], to)),
-            Then::Times(gate) => {
-                Some(self.excite((&image, &gate), Rounding::Quantised(Quantiser::new(to))))
-            }
-        })
-    }
-
-    /// The product of an image and a gate, both in bytes.
-    pub(super) fn gated(&mut self, operator: &Operator) -> Result<Value> {
-        let ((a, of_a), (b, of_b), to) =
-            (self.centred(operator, 0)?, self.centred(operator, 3)?, operator.scale(6)?);
-        let (ratio, is_gate_last) = (of_a * of_b / to.scale, b.of.tensor.pixels() == 1);
-        ensure!(ratio < 1e4, OUT_OF_RANGE);
-        // The runtime multiplies every pair of bytes, and must round as the kernel does.
-        let mut sides = [(0, operator.scale(1)?.zero), (3, operator.scale(4)?.zero)];
-        sides.rotate_left(usize::from(!is_gate_last));
-        let [image, gate] = sides.map(|it| operator.input(it.0).unwrap_or_default());
-        let rows = Vec::from_iter((0..=u8::MAX).flat_map(|it| [it; 256]));
-        let given = vec![
-            constant(image, &[256, 256], &rows),
-            constant(gate, &[1, 256], &Vec::from_iter(0..=u8::MAX)),
-        ];
-        let ours = (0..1 << 16).map(|it: i32| {
-            let product = (it / 256 - i32::from(sides[0].1)) * (it % 256 - i32::from(sides[1].1));
-            (product as f32 * ratio + f32::from(to.zero)).round_ties_even().clamp(0.0, 255.0)
-        });
-        ensure!(
-            ours.eq(self.oracle.ask(std::slice::from_ref(operator), given)?),
-            "the runtime rounds it in another way"
-        );
-        let (image, gate) = gate_last(a, b)?;
-        Ok(self.excite((&image, &gate), Rounding::Scaled { ratio: ratio.to_bits(), zero: to.zero }))
-    }
-
-    fn excite(&mut self, (image, gate): (&Table, &Table), rounding: Rounding) -> Value {
-        let output = self.allocate(image.of.tensor, 1);
-        self.push(
-            Excite { input: self.mapped(image), gate: self.mapped(gate), rounding, output },
-            0,
-        );
-        Value { tensor: output, ..image.of }
-    }
-
-    /// The runtime sums bytes as integers, which floats can match while the sums are small.
-    pub(super) fn average_of_bytes(&mut self, operator: &Operator) -> Result<Value> {
-        let ((image, scale), to) = (self.centred(operator, 0)?, operator.scale(3)?);
-        let is_last = operator.node.int("channels_last") == Some(1);
-        let (axes, pixels) = (
-            if is_last { Axes::ChannelsLast } else { Axes::ChannelsFirst },
-            image.of.tensor.pixels(),
-        );
-        ensure!(image.of.axes == axes && pixels <= 1 << 16);
-        let factor = scale / (to.scale * pixels as f32);
-        Ok(self.squeeze(&image, [1.0, factor], Scale { scale: 1.0, ..to }))
-    }
-
-    fn squeeze(&mut self, image: &Table, by: [f32; 2], to: Scale) -> Value {
-        let ([divisor, factor], quantiser) = (by.map(f32::to_bits), Quantiser::new(to));
-        let output = self.allocate(Tensor { height: 1, width: 1, ..image.of.tensor }, 1);
-        self.push(Squeeze { input: self.mapped(image), divisor, factor, quantiser, output }, 0);
-        Value { tensor: output, is_in_planes: false, ..image.of }
     }
 
     /// It must be over the pixels, in their order. Another order would seldom change a byte, so the probes

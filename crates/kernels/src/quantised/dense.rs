@@ -8,6 +8,9 @@ use crate::run::{Pieces, Run};
 use crate::simd::{InstructionSet, Vector, entered};
 use crate::tensor::Parts;
 
+/// Larger bands are a little quicker, but so many threads should each find a piece.
+const PIECES: usize = 4;
+
 #[derive(Hash)]
 pub struct Dense {
     /// It is padded already.
@@ -34,9 +37,10 @@ impl Dense {
             _ => 3,
         };
         let panels = Parts::new(filter.outputs().div_ceil(set.lanes()), widest.min(vectors));
+        let band = (ending.output.pixels() * panels.count / PIECES).clamp(BAND, 4 * BAND);
         let packer = Packer::new(filter, set, panels.iter());
         let panels = panels.iter().map(|vectors| packer.pack(packed, vectors)).collect();
-        let (stride, bands) = (filter.window.stride, ending.output.bands(BAND));
+        let (stride, bands) = (filter.window.stride, ending.output.bands(band));
         Self { input, stride, matrix: packer.finish(input), panels, bands, ending }
     }
 
@@ -56,10 +60,23 @@ impl Dense {
         let (panel, at) = ((panel, weights), (input, writer));
         unsafe {
             entered!(V, {
-                for tile in tiles.iter() {
-                    match tile.len() == TALL {
-                        true => self.tile::<V, TALL, N>(&places[tile], panel, at, &mut ahead),
-                        false => self.tile::<V, SHORT, N>(&places[tile], panel, at, &mut ahead),
+                let mut rest = places;
+                for tile in 0..tiles.count {
+                    let (places, length) = (rest, tiles.length(tile));
+                    rest = rest.get_unchecked(length..);
+                    match length == TALL {
+                        true => self.tile::<V, TALL, N>(
+                            places.get_unchecked(..TALL),
+                            panel,
+                            at,
+                            &mut ahead,
+                        ),
+                        false => self.tile::<V, SHORT, N>(
+                            places.get_unchecked(..length),
+                            panel,
+                            at,
+                            &mut ahead,
+                        ),
                     }
                 }
             })
@@ -77,11 +94,14 @@ impl Dense {
     ) {
         unsafe {
             let (mut pixels, mut outputs) = ([input.cast_const(); M], [0; M]);
-            for m in 0..M {
-                let (from, to) = *places.get_unchecked(m.min(places.len() - 1));
-                (pixels[m], outputs[m]) = (input.add(from as usize), to as usize);
+            let place = |m: usize| places.get_unchecked(m.min(places.len() - 1));
+            for (m, pixel) in pixels.iter_mut().enumerate() {
+                *pixel = input.add(place(m).0 as usize);
             }
             let sums = self.matrix.multiply::<V, M, N>(pixels, panel, ahead);
+            for (m, output) in outputs.iter_mut().enumerate() {
+                *output = place(m).1 as usize;
+            }
             writer.write(sums, (outputs, places.len()));
         }
     }

@@ -6,13 +6,13 @@
 use std::ops::Range;
 
 use super::panels::{Packer, Panel, Panels, Prefetcher};
-use super::{Filter, Layout, requantise, store_narrow};
+use super::{Filter, Layout, rectify, requantise, store_narrow};
 use crate::run::{Pieces, Run};
 use crate::simd::{InstructionSet, PAIR, Vector, entered, load, specialise};
 use crate::tensor::{Parts, Tensor, Window};
 
 /// A band has about so many pixels of input.
-const BAND: usize = 2400;
+const BAND: usize = 4800;
 /// So many outputs in a row have their sums in registers. A row's last run may have one more.
 const RUN: usize = 8;
 /// No weight is spread over more.
@@ -33,6 +33,8 @@ pub struct Depthwise {
     parts: usize,
     /// Of the expansion's output, and of the depthwise convolution's input and output.
     zeros: [u8; 3],
+    /// The expansion's sums, and the depthwise convolution's.
+    are_rectified: [bool; 2],
     /// One vector's quads for a band, with a row of padding above and below, and columns at the sides.
     quads: Tensor,
     output: Layout,
@@ -55,11 +57,16 @@ impl Depthwise {
     /// The output is in planes.
     pub fn new(
         (packed, set): (&mut Vec<f32>, InstructionSet),
-        (expansion, activation): (Option<&Filter>, Option<Box<[u8; 256]>>),
-        filter: &Filter,
+        (mut expansion, activation): (Option<Filter>, Option<Box<[u8; 256]>>),
+        mut filter: Filter,
         (input, output): (Layout, Tensor),
     ) -> Self {
         let (window @ Window { size, stride, .. }, lanes) = (filter.window, set.lanes());
+        let are_rectified = [
+            expansion.as_mut().is_some_and(Filter::prepare_to_rectify),
+            filter.prepare_to_rectify(),
+        ];
+        let expansion = expansion.as_ref();
         let limits = if set.saturates() { [PAIR / 2; 2] } else { [128, 127] };
         let parts = |&it: &i16| it.unsigned_abs().div_ceil(limits[usize::from(it > 0)] as u16);
         let parts = usize::from(filter.weights.iter().map(parts).fold(1, u16::max));
@@ -94,6 +101,7 @@ impl Depthwise {
             groups,
             bands,
             parts,
+            are_rectified,
             zeros: [
                 expansion.map_or(0, |it| it.output_zero),
                 filter.input_zero,
@@ -138,6 +146,7 @@ impl Depthwise {
         prefetcher: &mut Prefetcher,
     ) {
         let (pitch, plane, zero) = (self.input.place(1, 0), self.quads.size(), self.zeros[0]);
+        let is_rectified = self.are_rectified[0];
         unsafe {
             entered!(V, {
                 let mut ahead = *prefetcher;
@@ -149,16 +158,21 @@ impl Depthwise {
                     }
                     let sums = matrix.multiply::<V, M, N>(pixels, panel, &mut ahead);
                     let ratios = load::<V, N>(panel.1.add(N * V::LANES));
-                    for quad in 0..M / R {
-                        let to = to.add(place(quad).1 as usize);
-                        for n in 0..N {
-                            let mut four = [ratios[n]; 4];
-                            for (row, it) in four.iter_mut().enumerate() {
-                                *it = requantise(sums[quad * R + row % R][n], ratios[n]);
+                    macro_rules! store {
+                        ($round:ident, $zero:expr) => {
+                            for quad in 0..M / R {
+                                let to = to.add(place(quad).1 as usize);
+                                for n in 0..N {
+                                    let mut four = [ratios[n]; 4];
+                                    for (row, it) in four.iter_mut().enumerate() {
+                                        *it = $round(sums[quad * R + row % R][n], ratios[n]);
+                                    }
+                                    V::narrow(four, $zero).interleaved().store(to.add(n * plane));
+                                }
                             }
-                            V::narrow(four, zero).interleaved().store(to.add(n * plane));
-                        }
+                        };
                     }
+                    if is_rectified { store!(rectify, 0) } else { store!(requantise, zero) }
                 }
                 *prefetcher = ahead;
             })
@@ -240,7 +254,7 @@ impl Depthwise {
         (first, runs): (usize, usize),
     ) {
         let (parts, pitch, zero) = (self.parts, self.quads.place(1, 0), self.zeros[2]);
-        let width = self.output.tensor.width;
+        let (width, is_rectified) = (self.output.tensor.width, self.are_rectified[1]);
         unsafe {
             entered!(V, {
                 let [bias, ratio] = load::<V, 2>(at.header);
@@ -263,15 +277,24 @@ impl Depthwise {
                                 }
                             }
                         }
-                        for sum in &mut sums {
-                            *sum = requantise(*sum, ratio);
+                        macro_rules! store {
+                            ($round:ident, $zero:expr) => {{
+                                for sum in &mut sums {
+                                    *sum = $round(*sum, ratio);
+                                }
+                                for four in 0..N.div_ceil(4) {
+                                    store_narrow(
+                                        &sums[4 * four..N.min(4 * four + 4)],
+                                        $zero,
+                                        to.add(four * V::LANES),
+                                    );
+                                }
+                            }};
                         }
-                        for four in 0..N.div_ceil(4) {
-                            store_narrow(
-                                &sums[4 * four..N.min(4 * four + 4)],
-                                zero,
-                                to.add(four * V::LANES),
-                            );
+                        if is_rectified {
+                            store!(rectify, 0)
+                        } else {
+                            store!(requantise, zero)
                         }
                         (from, to) = (from.add(N * STRIDE * V::LANES), to.add(N * V::LANES / 4));
                     }

@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
-use super::{Addition, Layout, Scale};
+use super::{Addition, Layout, Scale, store_narrow};
 use crate::run::{Pieces, Run};
 use crate::simd::{Vector, entered};
-use crate::tensor::{Parts, Tensor};
+use crate::tensor::{Parts, Tensor, Window};
 
 /// A piece has about so many bytes.
 const PIECE: usize = 64 << 10;
@@ -26,8 +26,9 @@ impl Quantiser {
         Self { scale: scale.to_bits(), zero }
     }
 
+    /// It has yet to get its zero point.
     #[inline(always)]
-    pub unsafe fn store<V: Vector>(self, floats: V, to: *mut f32) {
+    unsafe fn round<V: Vector>(self, floats: V) -> V {
         let least = -f32::from(self.zero);
         unsafe {
             floats
@@ -35,8 +36,24 @@ impl Quantiser {
                 .max(V::splat(least))
                 .min(V::splat(least + 255.0))
                 .to_integers()
-                .add_integers(V::splat_bits(self.zero.into()))
-                .store_bytes(to.cast());
+        }
+    }
+
+    #[inline(always)]
+    pub unsafe fn store<V: Vector>(self, floats: V, to: *mut f32) {
+        unsafe {
+            self.round(floats).add_integers(V::splat_bits(self.zero.into())).store_bytes(to.cast())
+        }
+    }
+
+    #[inline(always)]
+    pub unsafe fn store_four<V: Vector>(self, [a, b, c, d]: [V; 4], to: *mut f32) {
+        unsafe {
+            store_narrow(
+                &[self.round(a), self.round(b), self.round(c), self.round(d)],
+                self.zero,
+                to,
+            )
         }
     }
 }
@@ -148,7 +165,7 @@ impl Pieces for Lookup {
     }
 }
 
-/// Copies an image into another layout, and adds a second one if there is one.
+/// Copies an image into another layout, which may have more channels, and adds a second one if there is one.
 #[derive(Hash)]
 pub struct Combine {
     pub input: Layout,
@@ -158,13 +175,13 @@ pub struct Combine {
 
 impl Pieces for Combine {
     fn count(&self) -> usize {
-        self.output.tensor.bands(PIECE / 4 / self.output.tensor.words).count
+        self.input.tensor.bands(PIECE / 4 / self.input.tensor.words).count
     }
 
     unsafe fn run<V: Vector>(&self, piece: usize, run: &mut Run) {
         let Self { input, addend, output } = *self;
-        let Tensor { width, words, .. } = output.tensor;
-        let rows = output.tensor.bands(PIECE / 4 / words).get(piece);
+        let Tensor { width, words, .. } = input.tensor;
+        let rows = input.tensor.bands(PIECE / 4 / words).get(piece);
         let (from, to) = (run.at(input.tensor), run.at(output.tensor));
         let addend = addend.map(|(layout, addition)| (layout, run.at(layout.tensor), addition));
         unsafe {
@@ -214,6 +231,66 @@ impl Pieces for Squeeze {
                         }
                         let mean = sum.div(V::splat_bits(divisor)).mul(V::splat_bits(factor));
                         quantiser.store(mean, to.add(vector * V::LANES / 4));
+                    }
+                })
+            )
+        }
+    }
+}
+
+/// Adds up each window's pixels in their order, divides and rounds. The output is in planes.
+#[derive(Hash)]
+pub struct AveragePool {
+    pub input: Mapped,
+    pub window: Window,
+    pub counts_padding: bool,
+    /// It adds its zero point while it has floats.
+    pub quantiser: Quantiser,
+    pub output: Layout,
+}
+
+impl Pieces for AveragePool {
+    fn count(&self) -> usize {
+        self.input.layout.pieces().count
+    }
+
+    unsafe fn run<V: Vector>(&self, piece: usize, run: &mut Run) {
+        let Self {
+            ref input,
+            window,
+            counts_padding,
+            quantiser: Quantiser { scale, zero },
+            output,
+        } = *self;
+        let (Tensor { height, width, .. }, to) = (input.layout.tensor, run.at(output.tensor));
+        unsafe {
+            entered!(
+                V,
+                with_floats!(input, run.at(input.layout.tensor), |float| {
+                    for (y, x) in (0..output.tensor.height)
+                        .flat_map(|y| (0..output.tensor.width).map(move |x| (y, x)))
+                    {
+                        let (rows, columns) =
+                            (window.reach(0, y, height), window.reach(1, x, width));
+                        let count = if counts_padding {
+                            window.size.pow(2)
+                        } else {
+                            rows.len() * columns.len()
+                        };
+                        for vector in input.layout.vectors::<V>(piece) {
+                            let mut sum = V::splat(0.0);
+                            for y in rows.clone() {
+                                for x in columns.clone() {
+                                    sum = sum.add(float!(vector, y * width + x));
+                                }
+                            }
+                            let mean = sum.div(V::splat(count as f32)).div(V::splat_bits(scale));
+                            let bytes =
+                                mean.add(V::splat(zero.into())).min(V::splat(255.0)).to_integers();
+                            bytes.store_bytes(
+                                output.at(to, vector, y * output.tensor.width + x).cast(),
+                            );
+                        }
                     }
                 })
             )

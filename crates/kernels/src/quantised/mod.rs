@@ -14,7 +14,7 @@ use std::ops::Range;
 pub use self::dense::Dense;
 pub use self::depthwise::Depthwise;
 pub use self::elementwise::{
-    Combine, Excite, Lookup, Mapped, Quantise, Quantiser, Rounding, Squeeze,
+    AveragePool, Combine, Excite, Lookup, Mapped, Quantise, Quantiser, Rounding, Squeeze,
 };
 pub use self::ending::{Addition, Ending, Finish};
 pub use self::winograd::Winograd;
@@ -65,9 +65,40 @@ impl Filter {
         self.weights.iter().fold(true, |all, &it| all & i8::try_from(it).is_ok())
     }
 
+    /// The least and the most that an output's products can add up to.
+    fn reach(&self, output: usize) -> (i64, i64) {
+        let add = |(down, up): (i32, i32), &it: &i16| {
+            (down + i32::from(it.min(0)), up + i32::from(it.max(0)))
+        };
+        let (down, up) = self.weights_of(output).iter().fold((0, 0), add);
+        (255 * i64::from(down), 255 * i64::from(up))
+    }
+
+    /// Has its sums begin as those do that are [rectified](rectify), if they can be, as most can that a ReLU
+    /// follows. Returns whether they can.
+    fn prepare_to_rectify(&mut self) -> bool {
+        let (mut are_within, each) = (self.output_zero == 0, self.weights.len() / self.outputs());
+        for output in 0..self.outputs() {
+            let (ratio, (least, most)) = (self.ratios[output], self.reach(output));
+            let [least, most] = [least, most].map(|it| it + i64::from(self.bias[output]));
+            let whole = |sum| {
+                i32::try_from(sum).ok().map(|it| (it as f32 * ratio).round_ties_even() as i32)
+            };
+            // A channel that training has left unused may have a huge bias and a tiny scale.
+            if let Some(constant) = whole(least).filter(|&it| Some(it) == whole(most)) {
+                self.weights[output * each..][..each].fill(0);
+                (self.bias[output], self.ratios[output]) = (constant.clamp(-256, 256), 1.0);
+            } else {
+                are_within &= least > -(1 << 29) && most < 1 << 23 && (1e-30..1e3).contains(&ratio);
+            }
+        }
+        self.bias.iter_mut().filter(|_| are_within).for_each(|it| *it += WHOLE.cast_signed());
+        are_within
+    }
+
     /// Appends the biases of these outputs, and then their ratios.
     fn pack_header(&self, packed: &mut Vec<f32>, outputs: Range<usize>) {
-        let bias = |it| f32::from_bits(self.bias.get(it).map_or(0, |&it: &i32| it as u32));
+        let bias = |it| f32::from_bits(self.bias.get(it).map_or(WHOLE, |&it: &i32| it as u32));
         packed.extend(outputs.clone().map(bias));
         packed.extend(outputs.map(|it| self.ratios.get(it).copied().unwrap_or_default()));
     }
@@ -102,6 +133,15 @@ impl Layout {
 #[inline(always)]
 unsafe fn requantise<V: Vector>(sum: V, ratio: V) -> V {
     unsafe { sum.to_floats().mul(ratio).to_integers() }
+}
+
+/// The bits of 2^23. A sum that began with them is that float plus itself, or less if it is negative.
+const WHOLE: u32 = 0x4b00_0000;
+
+/// The same for such a sum, in one instruction less. A negative one gives some result that is not positive.
+#[inline(always)]
+unsafe fn rectify<V: Vector>(sum: V, ratio: V) -> V {
+    unsafe { ratio.mul(V::splat_bits(WHOLE | 1 << 31)).add_product(sum, ratio).to_integers() }
 }
 
 /// Stores up to four vectors of integers, one after another, as bytes with that zero point.

@@ -18,10 +18,11 @@ use crate::tensor::{Parts, Tensor, Window};
 
 /// The vectors of outputs in a panel.
 const N: usize = 2;
-/// The transformed tiles of a band take about so many words.
-const BAND: usize = 64 << 10;
-/// With fewer tiles in a band, transforming the weights would take too large a share.
+/// The transformed tiles of a band take so many words at most.
+const BAND: usize = 120 << 10;
+/// In a band. With fewer, transforming the weights would take too large a share.
 const FEWEST_TILES: usize = 16;
+const MOST_TILES: usize = 56;
 /// Modulo 2^32. The rest of 576 is a shift by six bits.
 const ONE_NINTH: u32 = 0x38e3_8e39;
 
@@ -94,10 +95,8 @@ fn tiles(output: Tensor) -> (usize, usize) {
 impl Winograd {
     pub fn supports(filter: &Filter, lanes: usize) -> bool {
         let is_small = |output| {
-            let weights = filter.weights_of(output).iter().map(|&it| i64::from(it));
-            let (up, down) =
-                weights.fold((0, 0), |(up, down), it| (up + it.max(0), down - it.min(0)));
-            255 * up.max(down) < 1 << 25
+            let (least, most) = filter.reach(output);
+            most.max(-least) < 1 << 25
         };
         matches!(filter.window, Window { size: 3, stride: 1, .. })
             && (filter.groups == 1 && filter.inputs.is_multiple_of(2 * lanes))
@@ -142,7 +141,8 @@ impl Winograd {
             packed.extend(bytemuck::pod_collect_to_vec::<_, f32>(&bytes));
             start..packed.len()
         }));
-        let bands = Parts::new(down * across, (BAND / (36 * pairs)).max(FEWEST_TILES));
+        let bands =
+            Parts::new(down * across, (BAND / (36 * pairs)).clamp(FEWEST_TILES, MOST_TILES));
         Self { input, pairs, panels, bands, ending }
     }
 
@@ -313,7 +313,7 @@ impl Pieces for Winograd {
             (run.weights.read(words.clone()), self.pitches(V::LANES));
         let [tiles, weights, sums] =
             [0, 36 * pitch, 36 * pitch + 6 * weights_pitch].map(|it| run.scratch(it));
-        let groups = Parts::new(band.len(), if V::LANES == 8 { 5 } else { 9 });
+        let groups = Parts::new(band.len(), if V::LANES == 8 { 5 } else { 13 });
         let steps = 72 * groups.count * self.pairs / V::LANES;
         let mut ahead = Prefetcher::after(header, words.len(), steps);
         unsafe {
@@ -331,7 +331,7 @@ impl Pieces for Winograd {
                             band.len(),
                         );
                         let to = sums.add((36 * group.start * N + point) * V::LANES);
-                        specialise!(M = group.len(), [1 2 3 4 5 6 7 8 9], {
+                        specialise!(M = group.len(), [1 2 3 4 5 6 7 8 9 10 11 12 13], {
                             self.multiply::<V, M>(from, weights.add(x * weights_pitch), to, &mut ahead)
                         });
                     }
