@@ -8,7 +8,7 @@ import pytest
 from PIL import Image
 
 from clients import request
-from fleets import DEMO_BUNDLE, wait_until
+from fleets import DEMO_BUNDLE, frozen, wait_until
 from nodes import Nodes
 from proxies import Relay, counter, running_proxy
 from tailcut.client import AsyncClient, BadRequest, Client
@@ -56,6 +56,24 @@ def test_each_photo_gets_what_it_would_alone_and_a_bad_one_spoils_no_other(serve
         for door in (served[0], proxy):
             expected = {"photos": [body for _, body in alone]}
             assert request(door, path, album(files), FORM) == (200, expected)
+
+
+def test_the_audit_log_gives_each_photo_its_place_in_the_form(nodes, tmp_path):
+    nodes.run("deploy", DEMO_BUNDLE)
+    servers = [nodes.server(f"--rack={rack}", lanes=2) for rack in range(5)]
+    assert all(server.ready() for server in servers)
+    fleet = nodes.frontend(policy="parm", flags=[f"--audit-log={tmp_path}/audit"])
+
+    def rebuilt() -> dict[str, int]:
+        _, body = request(fleet, "/classify?timeout=1000000&id=a", album(PHOTOS[:4]), FORM)
+        photos = enumerate(body.get("photos", []))
+        return {it["group"]: place for place, it in photos if place and "group" in it}
+
+    with frozen(servers[0].process.pid):
+        group, place = wait_until(rebuilt, "a reconstruction of a later photo").popitem()
+    lines = map(json.loads, (tmp_path / "audit").read_text().splitlines())
+    [line] = [it for it in lines if it["group"] == group]
+    assert line["members"][line["slot"]] == {"id": "a", "row": place, "arrived": False}
 
 
 def test_an_album_with_no_answer_or_too_many_queries_fails_as_a_whole(served):

@@ -1,5 +1,6 @@
 //! Turns a request into queries, and their outcomes into a reply. All transports come through here.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -9,9 +10,11 @@ use tailcut_bundle::Input;
 use tailcut_core::frontend::{Cause, Miss};
 use tailcut_transport::TIMER_SLACK;
 use tailcut_transport::error::Error;
+use tailcut_transport::models::MOST_MODELS;
 use tokio::time::timeout_at;
 
 use super::footprint::Footprint;
+use super::receipt::ProxyCall;
 use super::reply::Reply;
 use super::request::{Request, Target};
 use super::selection::Sizes;
@@ -180,14 +183,17 @@ impl Edge {
     ) -> Result<Option<Vec<Result<Prediction, Miss>>>, Error> {
         let Request { target: Target { bundle, defaults, .. }, options, .. } = request;
         let delay = caller.delay(deadline);
-        let submit = |input: Input| {
+        let submit = |mut input: Input| {
+            let track =
+                |call: &Arc<ProxyCall>| call.track(bundle, caller.tenant, &input, caller.part);
+            let tracking = caller.proxy_call.as_ref().map(track);
+            let opens_batch = (input.row == 0).then_some(request.rows.len());
+            // A form's photos are requests of their own, and the audit log must tell them apart.
+            input.row += (caller.part / MOST_MODELS) as u32;
             self.dispatcher.submit(dispatch::Request {
                 bundle: bundle.clone(),
-                tracking: caller
-                    .proxy_call
-                    .as_ref()
-                    .map(|it| it.track(bundle, caller.tenant, &input, caller.part)),
-                opens_batch: (input.row == 0).then_some(request.rows.len()),
+                tracking,
+                opens_batch,
                 part_of: request.shared.is_some().then_some(caller.arrived),
                 input,
                 tenant: caller.tenant,
