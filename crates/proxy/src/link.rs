@@ -50,7 +50,7 @@ impl Dialing {
         host: Option<&str>,
     ) -> io::Result<Box<dyn Io>> {
         let socket = TcpStream::connect(address).await?;
-        socket.set_nodelay(true)?;
+        tailcut_wire::send_promptly(&socket)?;
         let Some(host) = self.tls.as_ref().and(host) else { return Ok(Box::new(socket)) };
         let (this, host) = (self.clone(), host.to_owned());
         let handshake = async move {
