@@ -10,6 +10,8 @@ use tailcut_transport::grpc::MAX_PARTS;
 const INPUTS: u32 = 5;
 const OUTPUTS: u32 = 6;
 const CONTENTS: u32 = 5;
+/// The field whose bytes are not parsed.
+const RAW_INPUT_CONTENTS: u32 = 7;
 
 pub fn check(request: &[u8], max_batch: usize) -> Result<(), Error> {
     let within = |(tag, part)| {
@@ -25,6 +27,13 @@ pub fn check(request: &[u8], max_batch: usize) -> Result<(), Error> {
         ));
     }
     Ok(())
+}
+
+/// How many of its bytes take parsing, at most.
+pub fn parsed_bytes(request: &[u8]) -> usize {
+    let raw = parts(if is_plain(request) { request } else { &[] });
+    let raw = raw.filter(|&(tag, _)| tag == RAW_INPUT_CONTENTS);
+    request.len() - raw.map(|(_, part)| part.len()).sum::<usize>()
 }
 
 /// Whether a [quick look](tailcut_transport::grpc::peek) gets through it, and so finds its `timeout`.

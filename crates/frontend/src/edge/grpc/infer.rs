@@ -14,6 +14,7 @@ use tailcut_transport::grpc::{Peeked, peek};
 use tailcut_transport::memory::Lease;
 
 use super::{LIGHT_BYTES, census, decode, given, several, usual_timeout};
+use crate::edge::http::LIGHT_BODY_BYTES;
 use crate::edge::options::{Options, check_misplaced};
 use crate::edge::reply::{Parameter, Reply};
 use crate::edge::request::{
@@ -42,7 +43,9 @@ pub(super) async fn answer(
     };
     edge.wait_for_reload(caller, named).await;
     let size = if message.len() <= SMALL_BYTES { Work::Tensor } else { Work::LargeTensor };
-    let work = (message.len() > LIGHT_BYTES).then_some(size);
+    let is_light =
+        message.len() <= LIGHT_BODY_BYTES && census::parsed_bytes(&message) <= LIGHT_BYTES;
+    let work = (!is_light).then_some(size);
     let (catalog, whole, entry) =
         (edge.catalog.clone(), message.clone(), Arc::downgrade(&caller.entry));
     let (earlier, max_batch) = (caller.earlier_bundle(0), edge.settings.max_batch);

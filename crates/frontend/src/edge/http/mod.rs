@@ -43,7 +43,7 @@ use super::{relay, unsupported};
 
 /// Up to these sizes, parsing takes tens of microseconds and stays on the runtime's thread.
 const LIGHT_JSON_BYTES: usize = 8 << 10;
-const LIGHT_BODY_BYTES: usize = 256 << 10;
+pub(super) const LIGHT_BODY_BYTES: usize = 256 << 10;
 /// Up to these, it takes a few milliseconds.
 const SMALL_JSON_BYTES: usize = 256 << 10;
 const SMALL_BODY_BYTES: usize = 4 << 20;
