@@ -58,7 +58,9 @@ def send(host):
     threads = [threading.Thread(target=play, args=link) for link in links]
     [thread.start() for thread in threads], [thread.join() for thread in threads]
     for (control, rate), all_ms in times.items():
-        ms = [f"{sorted(all_ms)[int(share * len(all_ms))]:.1f}" for share in (0.5, 0.9, 0.99, 0.999)]
+        ms = [
+            f"{sorted(all_ms)[int(share * len(all_ms))]:.1f}" for share in (0.5, 0.9, 0.99, 0.999)
+        ]
         late = sum(it > 30 for it in all_ms) / len(all_ms)
         print(f"| {rate} | {control} | {' | '.join(ms)} | {late:.2%} |", file=sys.stderr)
 
@@ -70,8 +72,13 @@ match sys.argv[1:]:
         send(host)
     case _:
         machines, this = json.loads(input())["machines"], [sys.executable, __file__]
-        host, prefixes = machines["server-0"]["address"], {it: machines[it]["prefix"] for it in machines}
-        server = subprocess.Popen([*prefixes["server-0"], *this, "serve", host], stdout=subprocess.PIPE)
+        host, prefixes = (
+            machines["server-0"]["address"],
+            {it: machines[it]["prefix"] for it in machines},
+        )
+        server = subprocess.Popen(
+            [*prefixes["server-0"], *this, "serve", host], stdout=subprocess.PIPE
+        )
         server.stdout.readline()
         subprocess.run([*prefixes["frontend-0"], *this, "send", host])
         server.kill()

@@ -1,4 +1,4 @@
-"""A JPEG that is smaller than its pixels travels as it is, and a lane decodes it."""
+"""A JPEG that is about as small as its pixels travels as it is, and a lane decodes it."""
 
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -31,10 +31,13 @@ TRAVELLING = {
     "4:2:2": saved("JPEG", SMALL, subsampling=1),
     "turned": saved("JPEG", SMALL, exif=exif(6)),
     "restarts": saved("JPEG", SMALL, restart_marker_rows=1),
+    "a little longer than its pixels": SOUND.ljust(VALUES + 1, b"\0"),
     "smaller than the model": saved("JPEG", picture((31, 17))),
 }
 STAYING = {
-    "longer than its pixels": saved("JPEG", picture((400, 300)), quality=95),
+    "as long as its pixels": SOUND.ljust(VALUES, b"\0"),
+    "as long as pixels and a palette": SOUND.ljust(VALUES + 3 * 256 * 4, b"\0"),
+    "far longer than its pixels": saved("JPEG", picture((400, 300)), quality=95),
     "CMYK": saved("JPEG", picture((40, 30)).convert("CMYK")),
     "PNG": saved("PNG", picture((20, 15))),
 }
@@ -176,7 +179,7 @@ def test_a_change_to_a_workers_decoder_is_found(deployed):
 def test_groups_of_files_are_rebuilt_as_their_rows_would_be(tmp_path):
     """The checker computes each reconstruction again from the photos."""
     (tmp_path / "photos").mkdir()
-    for number, file in enumerate([*TRAVELLING.values(), STAYING["longer than its pixels"]]):
+    for number, file in enumerate([*TRAVELLING.values(), STAYING["far longer than its pixels"]]):
         (tmp_path / f"photos/{number}.jpg").write_bytes(file)
     stalls = '{ kind = "stalls", share = 0.1, median_ms = 300, sigma = 0.1 }'
     file = workload(tmp_path, stalls, duration_s=4, deadline_ms=360, median_ms=200)

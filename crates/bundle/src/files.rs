@@ -1,8 +1,8 @@
 //! Jobs that carry photos' files, for a lane to decode.
 //!
-//! A file travels in place of its row only if it is shorter than the pixels, so its length tells it
-//! from every other [form](crate::tensor) of row. A parity query with a file among its members is not
-//! encoded before it leaves. It travels as those members, each after its length in four bytes.
+//! A file is one more [form](crate::tensor) of row, and like the others it is told by its length. A
+//! parity query with a file among its members is not encoded before it leaves. It travels as those
+//! members, each after its length in four bytes.
 
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::{Role, SizeId};
@@ -15,15 +15,20 @@ const JPEG_START: &[u8] = b"\xFF\xD8\xFF";
 impl InputSpec {
     /// Whether a row is still a photo's file.
     pub fn is_file(&self, row: &[u8]) -> bool {
-        row.len() < self.size().values() && row.starts_with(JPEG_START)
+        row.starts_with(JPEG_START) && self.split(row).is_none() && row.len() != self.row_bytes()
     }
 }
 
 impl Bundle {
-    /// Whether the file can stand for its row in every job, whichever rows join it in a group.
+    /// Whether the file is to stand for its row, and can whichever rows join it in a group. It may be
+    /// half as long again as its pixels: those few bytes spare frontends most of the decoding that
+    /// would be left (journal 3802).
     pub fn can_carry(&self, file: &[u8]) -> bool {
         let spec = &self.manifest().input;
-        spec.is_file(file) && self.manifest().code.k * (4 + spec.row_bytes()) < MAX_INPUT_BYTES
+        let longest = spec.size().values() * 3 / 2;
+        spec.is_file(file)
+            && file.len() <= longest
+            && self.manifest().code.k * (4 + spec.row_bytes().max(longest)) < MAX_INPUT_BYTES
     }
 
     /// The rows that a job's input is made of, if any of them is a file.

@@ -90,7 +90,7 @@ impl InputSpec {
     }
 
     /// A row's pixels and its palette, which may be empty, if it has that form.
-    fn split<'a>(&self, row: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    pub(crate) fn split<'a>(&self, row: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
         let (pixels, palette) = row.split_at_checked(self.size().values())?;
         let has_palette =
             self.datatype == Datatype::Fp32 && palette.len() == self.size().channels * LEVELS * 4;

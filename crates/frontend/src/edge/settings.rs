@@ -37,7 +37,7 @@ pub struct Settings {
     #[arg(long, env = "TAILCUT_DECODE_THREADS", value_parser = value_parser!(u16).range(1..=256))]
     decode_threads: Option<u16>,
 
-    /// Decode every photo here. By default a JPEG that is smaller than its pixels goes to a server as
+    /// Decode every photo here. By default a JPEG that is about as small as its pixels goes to a server as
     /// it is, and is decoded there
     // Spares servers about 1.5 ms of CPU a photo. Off, as it costs frontends that much and doubles the
     // bytes between nodes. Turn it on if frontends have idle cores and servers have none (journal 3800).
