@@ -1,13 +1,14 @@
 //! Decodes HEVC images with libde265, and checks that each stream ends where its last block does.
 //!
 //! libde265 paints over a stream that does not, with a warning if the picture is too short for it. It
-//! does not say how much it has read, so we have it read each stream again with another end, which must
-//! show (journal 3540).
+//! does not say how much it has read. A [lengthened] stream shows that in one reading. Any that does not
+//! is read again with another end, which must show (journal 3540).
 #![expect(unsafe_code, reason = "it calls a C library")]
 
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 
+use super::lengthening::lengthened;
 use super::planes::{Colours, Plane, Planes, Sampling};
 use crate::{PhotoError, damaged};
 
@@ -81,8 +82,16 @@ impl Decoder {
     }
 
     fn checked(&self, units: &[&[u8]], switches: &[c_int]) -> Result<Option<Planes>, PhotoError> {
+        // Only the added tile may run past the picture, and any other warning is a doubt.
+        if let Some(longer) = lengthened(units)
+            && let (warnings, planes @ Some(_)) =
+                self.run(&Vec::from_iter(longer.iter().map(Vec::as_slice)), switches)
+            && warnings == [CTB_OUTSIDE_IMAGE_AREA]
+        {
+            return Ok(planes);
+        }
         match self.run(units, switches) {
-            (false, planes) if !self.leaves_end_unread(units) => Ok(planes),
+            (warnings, planes) if !is_damage(&warnings) && !self.leaves_end_unread(units) => Ok(planes),
             _ => Err(damaged("its data does not end where its picture does")),
         }
     }
@@ -97,13 +106,13 @@ impl Decoder {
         slice[end - END_BYTES..end].iter_mut().for_each(|byte| *byte = !*byte | 4);
         altered[last] = &slice;
         // Nearly always it shows as a warning, and there is no need to compare pixels.
-        let (is_damaged, picture) = self.run(&altered, UNFILTERED);
-        !is_damaged && picture == self.run(units, UNFILTERED).1
+        let (warnings, picture) = self.run(&altered, UNFILTERED);
+        !is_damage(&warnings) && picture == self.run(units, UNFILTERED).1
     }
 
-    /// Whether it found damage, and its last picture before any error.
-    fn run(&self, units: &[&[u8]], switches: &[c_int]) -> (bool, Option<Planes>) {
-        let (mut has_more, mut is_damaged, mut last) = (1, false, None);
+    /// Its warnings, and its last picture before any error.
+    fn run(&self, units: &[&[u8]], switches: &[c_int]) -> (Vec<c_int>, Option<Planes>) {
+        let (mut has_more, mut warnings, mut last) = (1, Vec::new(), None);
         // SAFETY: the context is this thread's alone, and copies each unit. A picture lasts until it is
         // released.
         unsafe {
@@ -123,12 +132,12 @@ impl Decoder {
                     (self.release)(context);
                 }
                 while let warning @ 1.. = (self.warning)(context) {
-                    is_damaged |= matches!(warning, CTB_OUTSIDE_IMAGE_AREA | EOSS_BIT_NOT_SET);
+                    warnings.push(warning);
                 }
             }
             (self.free)(context);
         }
-        (is_damaged, last)
+        (warnings, last)
     }
 
     /// # Safety
@@ -159,6 +168,10 @@ impl Decoder {
             }
         }
     }
+}
+
+fn is_damage(warnings: &[c_int]) -> bool {
+    warnings.iter().any(|&it| matches!(it, CTB_OUTSIDE_IMAGE_AREA | EOSS_BIT_NOT_SET))
 }
 
 /// What follows a picture's early end is left as it was allocated, and must compare as equal.

@@ -8,6 +8,7 @@ mod boxes;
 mod dav1d;
 mod hevc;
 mod layer;
+mod lengthening;
 mod library;
 mod planes;
 mod threads;
