@@ -56,7 +56,7 @@ enum Command {
     /// Loads a model for a server, and starts its workers.
     #[command(hide = true)]
     LoadModel,
-    /// Decodes a HEIC or AVIF photo, in a process of its own.
+    /// Decodes photos that need C libraries or much memory, in a process of its own.
     #[command(hide = true)]
     DecodeHeif,
     #[command(flatten)]

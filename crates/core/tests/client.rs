@@ -311,6 +311,23 @@ fn it_follows_the_list_and_spreads_calls_over_those_that_are_ready() {
 }
 
 #[test]
+fn a_frontend_whose_photos_wait_gets_fewer_calls_for_a_while() {
+    let mut scene = Scene::new(2);
+    let (link, message) = (scene.links[0].0, FromFrontend::Decoding { waiting: 1000 });
+    scene.handle(Event::Message { link, message });
+    let share = |scene: &mut Scene| {
+        let first = scene.sent.len();
+        let count = (0..200).filter(|_| scene.call(None) == link).count();
+        (first..scene.sent.len()).for_each(|call| scene.respond(call, "answer", None));
+        count
+    };
+    // It is drawn twice for a quarter of them.
+    assert!((30..=70).contains(&share(&mut scene)));
+    scene.wait_ms(50);
+    assert!((90..=110).contains(&share(&mut scene)));
+}
+
+#[test]
 fn it_keeps_to_a_subset_of_a_large_fleet() {
     assert_eq!(Scene::new(2000).links.len(), 64);
 }

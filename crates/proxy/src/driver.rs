@@ -10,12 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use tailcut_core::Time;
 use tailcut_core::client::{
-    Action, CallId, Client, Config, Event, FromClient, Payload, Reply, Status,
+    Action, CallId, Client, Config, Event, FromClient, FromFrontend, Payload, Reply, Status,
 };
 use tailcut_core::frontend::{LinkId, Refusal};
 use tailcut_transport::error::{Error, Reason};
 use tailcut_transport::gate::Gate;
-use tailcut_transport::relay::{RequestHead, ToProxy, Zone};
+use tailcut_transport::relay::{DECODING, RequestHead, ToProxy, Zone};
 use tailcut_wire::{Timer, Vital, now, vital};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::AbortHandle;
@@ -259,7 +259,14 @@ impl Driver {
                 tracing::info!("frontend {address} is in reach");
             }
         }
-        self.tell(Event::Message { link, message: link::decode(head, body, is_remote)? });
+        let mut message = link::decode(head, body, is_remote)?;
+        if let FromFrontend::Response { response, .. } = &mut message
+            && let Some(waiting) = response.headers.remove(DECODING)
+            && let Some(waiting) = waiting.to_str().ok().and_then(|it| it.parse().ok())
+        {
+            self.tell(Event::Message { link, message: FromFrontend::Decoding { waiting } });
+        }
+        self.tell(Event::Message { link, message });
         Ok(())
     }
 }

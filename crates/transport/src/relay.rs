@@ -29,6 +29,8 @@ pub const PROTOCOL: &str = "tailcut-relay/2";
 pub const NEEDS_TOKENS: &str = "tailcut-needs-tokens";
 /// A header that the request and the response must both have.
 pub const CHECKSUMS: &str = "tailcut-checksums";
+/// A header of a relayed response: how many photos wait at its frontend for a core, if any do.
+pub const DECODING: &str = "tailcut-decoding";
 
 /// Room for a request's head and the receipt of a large batch.
 const MOST_HEAD_BYTES: usize = 256 << 10;
@@ -151,6 +153,10 @@ impl Headers {
             }
         }
         Self(Bytes::copy_from_slice(&lines))
+    }
+
+    pub fn add(&mut self, name: &str, value: usize) {
+        self.0 = [&self.0, format!("{name}:{value}\n").as_bytes()].concat().into();
     }
 
     pub fn parse(&self) -> io::Result<HeaderMap> {

@@ -118,6 +118,10 @@ pub enum FromFrontend<C: Payload> {
         response: C::Response,
         refusal: Option<Refusal>,
     },
+    /// So many photos wait there for a core to be decoded on, whoever sent them.
+    Decoding {
+        waiting: usize,
+    },
     /// A response which says that there is no such model or version.
     Unknown {
         id: CallId,

@@ -43,6 +43,9 @@ const LAG_BORNE: u32 = 3;
 /// theirs, and the others would only be overloaded too.
 const ONE_RESTING_IN: usize = 4;
 
+/// A frontend that is avoided tells us nothing, so what it said of its photos counts for only this long.
+const BACKLOG_LASTS: Duration = Duration::from_millis(50);
+
 /// Best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
@@ -70,6 +73,8 @@ pub struct Frontend {
     pub address: Arc<str>,
     /// Calls that it may yet answer.
     pub open_calls: usize,
+    /// How many photos waited there to be decoded, and when it said so.
+    pub decoding: (usize, Time),
     pub last_heard: Time,
     /// When the ping left that it has not answered.
     pub pinged_at: Option<Time>,
@@ -104,6 +109,7 @@ impl Frontend {
             link,
             address,
             open_calls: 0,
+            decoding: (0, now),
             last_heard: now,
             pinged_at: None,
             round_trip: RoundTrip::default(),
@@ -137,6 +143,12 @@ impl Frontend {
             State::Silent => Health::Silent,
             State::Down { .. } => Health::Down,
         }
+    }
+
+    /// Our own calls say nothing of other clients' photos, nor of how many an album has.
+    fn load(&self, now: Time) -> usize {
+        let (waiting, said_at) = self.decoding;
+        self.open_calls.saturating_add(if now - said_at < BACKLOG_LASTS { waiting } else { 0 })
     }
 
     /// Whether it has too little against it for a call to leave the zone.
@@ -267,7 +279,7 @@ impl Frontends {
             None => {
                 let count = choices.clone().count();
                 let two = [(); 2].map(|()| choices.clone().nth(self.rng.random_range(0..count)));
-                two.into_iter().flatten().min_by_key(|(_, it)| it.open_calls)?
+                two.into_iter().flatten().min_by_key(|(_, it)| it.load(now))?
             }
         };
         Some(&mut self.connected[index])

@@ -186,7 +186,7 @@ impl<C: Payload> Client<C> {
         frontend.last_heard = now;
         self.budget.heard();
         let word = match message {
-            FromFrontend::Alive { .. } => None,
+            FromFrontend::Alive { .. } | FromFrontend::Decoding { .. } => None,
             FromFrontend::Receipt { id, held, .. } => Some((id, held)),
             FromFrontend::Response { id, .. } | FromFrontend::Unknown { id, .. } => {
                 Some((id, Duration::ZERO))
@@ -207,6 +207,7 @@ impl<C: Payload> Client<C> {
                 (frontend.point, frontend.is_remote) = (point, is_remote);
                 self.usual_timeout = usual_timeout.unwrap_or(self.usual_timeout);
             }
+            FromFrontend::Decoding { waiting } => frontend.decoding = (waiting, now),
             FromFrontend::Receipt { id, receipt, timeout, held, server } => {
                 let call = self.calls.get_mut(id).filter(|call| call.open.last() == Some(&link));
                 let Some(call) = call else { return };

@@ -22,7 +22,7 @@ use tailcut_transport::error::Error;
 use tailcut_transport::grpc::stream;
 use tailcut_transport::http::{Response, describe};
 use tailcut_transport::relay::{
-    CHECKSUMS, Deadlines, FromProxy, Headers, Inventory, NEEDS_TOKENS, PROTOCOL, Reader,
+    CHECKSUMS, DECODING, Deadlines, FromProxy, Headers, Inventory, NEEDS_TOKENS, PROTOCOL, Reader,
     RequestHead, ResponseHead, ToProxy, malformed, write_all,
 };
 use tailcut_transport::{
@@ -165,12 +165,17 @@ impl Session<'_> {
         let call = tokio::spawn(charged(async move {
             let _work = held;
             let (proxy_call, refusal) = (Some(Arc::new(proxy_call)), open.as_ref().err());
-            let (response, body) = match head.protocol {
+            let (mut response, body) = match head.protocol {
                 Protocol::Http => by_http(&edge, request, origin, proxy_call, refusal).await,
                 Protocol::Grpc => {
                     Box::pin(by_grpc(&edge, request, origin, proxy_call, refusal)).await
                 }
             };
+            if let waiting @ 1.. =
+                edge.workers.photos().saturating_sub(edge.settings.threads_for_photos())
+            {
+                response.headers.add(DECODING, waiting);
+            }
             calls.lock().unwrap().remove(&id);
             _ = outbox.send(Outgoing::Frame(ToProxy::Response { id, response }, body, place));
         }));

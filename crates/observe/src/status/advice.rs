@@ -112,8 +112,8 @@ impl Traffic {
                  queries could not be decoded in time."
             ),
             Cause::Decoding => format!(
-                "Have clients send smaller photos, or allow a longer deadline: {share} of queries \
-                 could not be decoded in time."
+                "Have clients send smaller photos, or allow a longer deadline, or add frontends if \
+                 photos come in bursts: {share} of queries could not be decoded in time."
             ),
             Cause::Network => format!(
                 "Give the frontends' and servers' machines more bandwidth, or have clients send \

@@ -91,7 +91,9 @@ impl Decoder {
             return Ok(planes);
         }
         match self.run(units, switches) {
-            (warnings, planes) if !is_damage(&warnings) && !self.leaves_end_unread(units) => Ok(planes),
+            (warnings, planes) if !is_damage(&warnings) && !self.leaves_end_unread(units) => {
+                Ok(planes)
+            }
             _ => Err(damaged("its data does not end where its picture does")),
         }
     }

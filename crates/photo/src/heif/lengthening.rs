@@ -13,7 +13,8 @@ const INTRA: u32 = 2;
 /// Its units as they become. `None` unless it is one slice of whole blocks, as a phone's tile is.
 pub fn lengthened(units: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
     let only = |is_wanted: fn(u8) -> bool| {
-        let mut found = (0..units.len()).filter(|&at| units[at].first().is_some_and(|it| is_wanted(it >> 1)));
+        let mut found =
+            (0..units.len()).filter(|&at| units[at].first().is_some_and(|it| is_wanted(it >> 1)));
         found.next().filter(|_| found.next().is_none())
     };
     let places = [only(|it| it == SEQUENCE)?, only(|it| it == PICTURE)?, only(|it| it < 32)?];
@@ -64,7 +65,8 @@ fn sequence(unit: &mut Editor) -> Option<Sequence> {
     crop[3] += if colours == 1 { smallest / 2 } else { smallest };
     crop.into_iter().for_each(|side| unit.put_number(side));
     unit.written.extend(after);
-    (height > 0 && height % largest == 0).then_some(Sequence { rows: height / largest, offset_flags })
+    (height > 0 && height % largest == 0)
+        .then_some(Sequence { rows: height / largest, offset_flags })
 }
 
 /// What a slice's header holds.
@@ -186,8 +188,9 @@ impl Editor {
     /// The last 32 of so many bits.
     fn take(&mut self, bits: usize) -> Option<u32> {
         self.at += bits;
-        (self.at - bits..self.at)
-            .try_fold(0, |all, at| Some(all << 1 | u32::from(self.bytes.get(at / 8)? >> (7 - at % 8) & 1)))
+        (self.at - bits..self.at).try_fold(0, |all, at| {
+            Some(all << 1 | u32::from(self.bytes.get(at / 8)? >> (7 - at % 8) & 1))
+        })
     }
 
     fn put(&mut self, value: u32, bits: u32) {
@@ -229,7 +232,8 @@ impl Editor {
 
     /// With the flag that says whether there are any.
     fn keep_scaling_lists(&mut self) -> Option<()> {
-        let sizes = if self.keep(1)? == 1 { &[(6, 16), (6, 64), (6, 65), (2, 65)][..] } else { &[] };
+        let sizes =
+            if self.keep(1)? == 1 { &[(6, 16), (6, 64), (6, 65), (2, 65)][..] } else { &[] };
         for &(lists, numbers) in sizes {
             for _ in 0..lists {
                 let is_listed = self.keep(1)? == 1;
@@ -247,7 +251,9 @@ impl Editor {
     }
 
     fn output(&self) -> Vec<u8> {
-        let byte = |bits: &[bool]| bits.iter().zip((0..8).rev()).map(|(&bit, at)| u8::from(bit) << at).sum();
+        let byte = |bits: &[bool]| {
+            bits.iter().zip((0..8).rev()).map(|(&bit, at)| u8::from(bit) << at).sum()
+        };
         escaped(&Vec::from_iter(self.written.chunks(8).map(byte)))
     }
 }

@@ -1,4 +1,4 @@
-//! The few calls of libheif that we need. The process decodes one photo and ends, so little is freed.
+//! The few calls of libheif that we need. The process ends within seconds, so little is freed.
 #![expect(unsafe_code, reason = "it calls a C library")]
 
 use std::ffi::{CStr, c_char, c_int, c_void};

@@ -190,3 +190,17 @@ fn no_mangled_file_causes_a_panic() {
         }
     }
 }
+
+#[test]
+fn bands_give_the_row_and_the_refusal_that_one_thread_does() {
+    let pixel = |x: u32, y: u32| Rgb([x * y / 97, x ^ y, x / 3 + y].map(|value| value as u8));
+    let sound = file(RgbImage::from_fn(2500, 1700, pixel), ImageFormat::Jpeg);
+    let holed = |at: usize| [&sound[..at], &sound[at + 500..]].concat();
+    let bundle = taking([3, 70, 90]);
+    let row = |file: &[u8], cores| Photo::of(&bundle, file).unwrap().on_cores(cores).decode().ok();
+    let whole = row(&sound, 1);
+    assert!(whole.is_some() && (2..=4).all(|cores| row(&sound, cores) == whole));
+    for part in [1, 10, 19] {
+        assert_eq!(row(&holed(sound.len() * part / 20), 4), None);
+    }
+}

@@ -1,0 +1,74 @@
+"""The quick ways to decode a photo give the pixels and the refusals of the plain ones."""
+
+import io
+from pathlib import Path
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from clients import request
+from fleets import wait_until
+from nodes import Nodes
+from test_heif import children, heic, heif_enc, prepared  # noqa: F401
+from test_pixels import picture, saved
+from test_recipes import saved_model, timm
+
+PATIENT = "/classify?timeout=60000000&top=1000"
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("decoders")
+    with Nodes(folder) as nodes:
+        nodes.run("deploy", saved_model(folder / "crop", timm()), "--name=crop")
+        nodes.server().ready()
+        yield nodes.frontend(flags=["--decode-threads=1"])
+
+
+def webp(size: tuple[int, int]) -> bytes:
+    noise = np.random.default_rng(size).integers(0, 256, (size[1] // 3, size[0] // 3, 3), np.uint8)
+    return saved("WEBP", Image.fromarray(noise).resize(size), method=0)
+
+
+@pytest.mark.parametrize("size", [(640, 480), (701, 533), (90, 70)])
+def test_a_webp_of_any_size_has_pillows_pixels(fleet, size):
+    pixels = saved("PNG", Image.open(io.BytesIO(file := webp(size))).convert("RGB"))
+    assert request(fleet, PATIENT, file) == (200, request(fleet, PATIENT, pixels)[1])
+
+
+def test_a_decoders_process_serves_the_next_photo_but_not_after_a_damaged_one(fleet):
+    [pid], file = fleet.pids("frontends"), webp((640, 480))
+
+    def decoders() -> list[int]:
+        assert request(fleet, PATIENT, file)[0] == 200
+        return list(children(pid))
+
+    wait_until(lambda: decoders() == decoders() != [], "one process for two photos")
+    before, half = decoders(), len(file) // 2
+    status, refusal = request(fleet, PATIENT, file[:half] + bytes(900) + file[half + 900 :])
+    assert status == 400 and "damaged" in refusal["error"]
+    assert not {*before} & {*decoders()}
+    wait_until(lambda: not children(pid), "the idle process to end")
+
+
+def test_a_decoders_process_that_is_kept_can_open_no_file(fleet):
+    def limits() -> str | None:
+        request(fleet, PATIENT, webp((640, 480)))
+        for child in children(*fleet.pids("frontends")):
+            return Path(f"/proc/{child}/limits").read_text()
+
+    lines = {it[:25].strip(): it[25:].split() for it in wait_until(limits, "one").splitlines()}
+    assert lines["Max open files"][:2] == ["0", "0"]
+    assert "unlimited" not in lines["Max cpu time"] + lines["Max data size"]
+
+
+@pytest.mark.parametrize(
+    "setting", ["wpp=0", "wpp=1", "scaling-list=default", "deblock=-2", "sao=1"]
+)
+def test_a_heic_of_whole_blocks_has_libheifs_pixels_and_must_end_with_them(heic, tmp_path, setting):  # noqa: F811
+    file = heic(picture((256, 192)), "-p", f"x265:{setting}")
+    other_end = file[:-300] + np.random.default_rng(0).integers(4, 256, 300, np.uint8).tobytes()
+    ours, damaged = prepared(tmp_path, [file, other_end])
+    [libheifs] = prepared(tmp_path, [file], "libheif")
+    assert damaged is None and np.abs(ours.astype(int) - libheifs).max() <= 3
