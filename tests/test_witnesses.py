@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from fleets import wait_until
+from monitoring import is_ready
 from test_known_answers import on, scores
 from test_upgrade import OLDEST, PREVIOUS
 from variants import constant, ending_in, node, run
@@ -72,6 +73,14 @@ def test_the_first_machine_to_be_upgraded_waits_for_the_second(nodes, images, ri
         stop(leaving)
     assert_only_right_answers(frontend, new, images, right)
     assert runs(wrong) == 0
+
+
+def test_a_rolling_update_gets_past_a_machine_that_waits_but_not_one_that_differs(nodes, right):
+    start(nodes, "old", program=PREVIOUS)
+    first = start(nodes, "first").ready()["metrics"]
+    wait_until(lambda: is_ready(first, "/ready"), "the first to be ready")
+    (wrong := start_wrong(nodes)).wait_for_log(DIFFERS)
+    assert not is_ready(wrong.ready()["metrics"], "/ready")
 
 
 def test_a_store_that_lost_the_outputs_gets_them_back(nodes, images, right):

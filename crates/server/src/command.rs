@@ -102,8 +102,10 @@ async fn serve<Stopped: Future<Output = anyhow::Result<()>>>(
         tokio::join!(server.accept(listener, acceptor), manager.unload_unwanted(), announce)
     };
     let snapshot = async || {
+        let awaits_witness = server.findings.borrow().awaits_witness();
         Some(ServerSnapshot {
             joined: node.is_ready() && is_settled.get(),
+            awaits_witness,
             ..server.snapshot().await?
         })
     };

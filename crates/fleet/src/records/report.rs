@@ -142,6 +142,16 @@ pub struct Findings {
     pub cannot_reload: BTreeSet<String>,
 }
 
+impl Findings {
+    pub(crate) const NO_WITNESS: &str = "no other machine has confirmed its outputs yet";
+
+    /// Whether some version is kept from frontends only for that reason.
+    pub fn awaits_witness(&self) -> bool {
+        let mut reasons = self.confirmed.values().filter_map(|it| it.as_ref().err());
+        reasons.any(|it| it.starts_with(Self::NO_WITNESS))
+    }
+}
+
 /// The bundles that a server has loaded and does not serve, each with the reason.
 pub type Withdrawn = BTreeMap<String, String>;
 

@@ -18,6 +18,8 @@ pub struct ServerSnapshot {
     pub versions: Vec<(String, String)>,
     /// Likewise for those that are out of service.
     pub withdrawn: Vec<(String, String)>,
+    /// A version waits only for a second machine to confirm it, so a rolling update must go on to one.
+    pub awaits_witness: bool,
     /// How often a model has gone wrong on its probes.
     pub lapses: u64,
     /// How often a frontend has said that another server's output differed from ours.
@@ -48,7 +50,7 @@ pub struct JobCounts {
 
 impl Snapshot for ServerSnapshot {
     fn is_ready(&self) -> bool {
-        self.joined && !self.draining && !self.versions.is_empty()
+        self.joined && !self.draining && (!self.versions.is_empty() || self.awaits_witness)
     }
 
     fn write(&self, text: &mut Text) {

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::backoff::Backoff;
 use crate::node::context::Context;
-use crate::records::{Kind, Report};
+use crate::records::{Findings, Kind, Report};
 use crate::store::{Section, Store};
 
 /// A new one replaces the oldest whose machine has left.
@@ -60,7 +60,7 @@ pub async fn judge(context: &Context, bundle: &Bundle) -> Result<bool> {
     let has_served = findings.confirmed.get(digest).is_some_and(Result::is_ok);
     let why = match (&others[..], &peers[..]) {
         ([], []) => None,
-        ([], _) => (!has_served).then(|| "no other machine has confirmed its outputs yet".into()),
+        ([], _) => (!has_served).then(|| Findings::NO_WITNESS.into()),
         _ => Some(format!("its outputs differ from those on {}", others.join(" and "))),
     };
     let explained = |why: String| {
