@@ -10,13 +10,16 @@ import onnxruntime
 import pytest
 from onnx import helper, numpy_helper
 from onnxruntime import quantization
-from PIL import Image
 
 import processors
 from bit_flips import flip
 from clients import Triton, json_request, request
 from fleets import wait_until
-from handmade import export
+from handmade import export, write_bundle
+from tailcut.train.codes import Slots
+from tailcut.train.derived.network import finish, large_maps_one_by_one
+from tailcut.train.forms import Form
+from tailcut.train.graphs import Graph
 from test_known_answers import server_on
 
 ON_KERNELS = "it runs on tailcut's kernels"
@@ -347,24 +350,30 @@ def test_a_graph_from_the_runtimes_own_quantiser_runs_on_the_kernels(nodes, opti
         assert np.array_equal(client.infer(images, model="net").scores, run_directly(path, images))
 
 
-def test_a_derived_parity_model_runs_on_the_kernels_at_every_size(nodes):
-    """Its first maps are so large that it takes its members one by one there."""
-    net, photos, bundle = Network(128, 128), nodes.folder / "photos", nodes.folder / "bundle"
-    path = net.save(nodes.folder / "net.onnx", mobile(net))
-    photos.mkdir()
-    for number in range(120):
-        pixels = net.random.integers(0, 256, (4, 4, 3), np.uint8)
-        Image.fromarray(pixels).resize((128, 128)).save(photos / f"{number}.png")
-    flags = [
-        "--mean=128",
-        "--std=64",
-        "--resize=squeeze",
-        "--form=logits",
-        "--steps=0",
-        "--threads=2",
+def test_a_parity_model_runs_on_the_kernels_at_every_size(nodes):
+    """Its first maps are so large that it loops over its members there, as a derived one does."""
+    net, bundle = Network(128, 128), nodes.folder / "bundle"
+    model = onnx.load(net.save(nodes.folder / "net.onnx", mobile_in_int8(net)))
+    graph = Graph(model)
+    graph.replace(next(it for it in graph.nodes if it.op_type == "Cast").input[0], "pixels")
+    network = large_maps_one_by_one(finish(graph, "scores"), np.zeros(net.shape, np.uint8))
+    parity = onnx.load_from_string(Slots(4, 10, Form("logits")).parity_model(network, (3, "h", "w")))
+    assert "Scan" in {it.op_type for it in parity.graph.node}
+    sizes = [
+        {
+            "members": members,
+            "tile": tile,
+            "window": [0, 0, 128, 128],
+            "time": 1,
+            "work": 1,
+            "agreement": 1,
+        }
+        for members, tile in [(4, [64, 64]), (3, [75, 70]), (2, [30, 91]), (1, [128, 128])]
     ]
-    nodes.run("train", "--model", path, "--data", photos, "--out", bundle, *flags)
-    assert "Scan" in {it.op_type for it in onnx.load(bundle / "parity.onnx").graph.node}
+    tensor = {"datatype": "FP32", "shape": net.shape, "layout": "CHW", "mean": [116], "std": [58]}
+    write_bundle(
+        bundle, model.graph, parity.graph, tensor, {"name": "slots", "k": 4, "sizes": sizes}
+    )
     nodes.run("deploy", bundle)
     (server := nodes.server(lanes=1)).ready()
     # It is ready only if it has given the known answers, which the runtime recorded for each size.
