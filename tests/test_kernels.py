@@ -288,6 +288,16 @@ def test_on_avx2_the_kernels_give_the_bits_of_exact_sums(
     assert np.array_equal(on_avx2("always"), on_avx2("never"))
 
 
+@pytest.mark.parametrize("build", IN_INT8)
+def test_a_version_that_is_computed_as_avx2_stays_on_the_kernels(nodes, monkeypatch, build):
+    """They use this processor's own instructions, and the runtime only those of AVX2."""
+    net = Network(45, 70)
+    nodes.run("deploy", net.save(nodes.folder / "net.onnx", build(net)), "--compute-as=avx2")
+    images = np.float32(net.random.normal(0, 1, [5, *net.shape]))
+    served = partial(served_on, nodes, monkeypatch)
+    assert np.array_equal(served("", images, "always"), served(processors.AVX2, images, "never"))
+
+
 def test_sums_that_saturate_on_avx2_for_no_probe_give_the_runtimes_bits(nodes, monkeypatch):
     net = Network(33, 31)
     path = net.save(nodes.folder / "net.onnx", residual_in_int8(net, channels=3))
@@ -357,7 +367,9 @@ def test_a_parity_model_runs_on_the_kernels_at_every_size(nodes):
     graph = Graph(model)
     graph.replace(next(it for it in graph.nodes if it.op_type == "Cast").input[0], "pixels")
     network = large_maps_one_by_one(finish(graph, "scores"), np.zeros(net.shape, np.uint8))
-    parity = onnx.load_from_string(Slots(4, 10, Form("logits")).parity_model(network, (3, "h", "w")))
+    parity = onnx.load_from_string(
+        Slots(4, 10, Form("logits")).parity_model(network, (3, "h", "w"))
+    )
     assert "Scan" in {it.op_type for it in parity.graph.node}
     sizes = [
         {

@@ -104,8 +104,12 @@ impl Kernels {
             let given = session.run(Vec::<(&str, SessionInputValue)>::new())?;
             Ok(given[0].try_extract_tensor::<f32>()?.1.to_vec())
         };
+        let split = |set| Network::split(optimised.clone(), &shapes, set, &evaluate);
+        // Sums in int8 are the same on every set, so computing as an older processor need not slow them.
+        let own =
+            InstructionSet::available().next().filter(|&it| graph.rounds_coarsely && it != set);
         let tailcut_kernels::Split { network, head } =
-            Network::split(optimised.clone(), &shapes, set, &evaluate)?;
+            own.and_then(|it| split(it).ok()).map_or_else(|| split(set), Ok)?;
         let expected = probe(bundle, roles, None, &mut whole)?;
         drop(whole);
         let mut body =
