@@ -27,6 +27,8 @@ HUB = {
     "dinov2": "hf://facebook/dinov2-small",
 }
 MODELS = ["lite2", *HUB]
+TRANSFORMERS = ("vit", "dinov2")
+"""The runtime is slow on tailcut's form of these, so it gets a bundle in static int8."""
 
 
 def run(*command: object) -> None:
@@ -61,15 +63,17 @@ def make_ready(name: str, photos: list[Path], args: argparse.Namespace) -> None:
     folder = args.out / name
     folder.mkdir(parents=True, exist_ok=True)
     bundle, tuned = folder / "bundle", folder / "tuned"
-    is_new = not (bundle / "manifest.json").exists()
-    if not is_new and (tuned / "tuned.json").exists():
+    wanted = {bundle: ["--serve=int8", f"--weights={args.weights}"]}
+    if name in TRANSFORMERS:
+        wanted[folder / "static"] = ["--serve=static-int8", "--weights=none"]
+    missing = [out for out in wanted if not (out / "manifest.json").exists()]
+    if not missing and (tuned / "tuned.json").exists():
         return
     floats, flags = float_model(name, folder)
-    if is_new:
+    for out in missing:
         data = linked(photos[: args.train], folder / "train")
-        flags += ["--serve=int8", "--steps=0", f"--weights={args.weights}", f"--name={name}"]
         train = [ROOT / ".venv/bin/tailcut", "train", f"--model={floats}", f"--data={data}"]
-        run(*train, f"--out={bundle}", *flags)
+        run(*train, f"--out={out}", "--steps=0", f"--name={name}", *flags, *wanted[out])
     unseen = linked(photos[args.train :], folder / "unseen")
     counts = f"--calibrate={min(args.train, 300)}", f"--check={args.check}"
     run(PEER_PYTHON, PEERS / "tune.py", bundle, unseen, tuned, f"--floats={floats}", *counts)
@@ -77,7 +81,8 @@ def make_ready(name: str, photos: list[Path], args: argparse.Namespace) -> None:
 
 def row(name: str, photos: list[Path], args: argparse.Namespace) -> str:
     bundle, tuned = args.out / name / "bundle", args.out / name / "tuned"
-    command, pipe = [PEER_PYTHON, PEERS / "bare.py", bundle, tuned], subprocess.PIPE
+    for_runtime = bundle.with_name("static") if name in TRANSFORMERS else bundle
+    command, pipe = [PEER_PYTHON, PEERS / "bare.py", for_runtime, tuned], subprocess.PIPE
     turns = []
     with (
         serve(bundle) as ours,
