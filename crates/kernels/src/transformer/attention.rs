@@ -171,7 +171,7 @@ impl Head {
             let mut tops = [V::splat(f32::MIN); ROWS];
             for column in (0..padded).step_by(strip) {
                 let keys = self.columns.add(column * (words + 1));
-                let mut scores = tile::<V, 2, false>(queries, (keys, strip), words);
+                let mut scores = tile::<V, 2, false>(queries, (keys, strip), words, || ());
                 each!(row < ROWS, n < 2, scores[row][n] = scores[row][n].to_floats());
                 if self.biases.is_some() {
                     each!(row < ROWS, n < 2, {
@@ -250,7 +250,7 @@ impl Head {
         unsafe {
             let shares = (self.scores.cast_const(), self.padded::<V>());
             let values = (self.values.add(column), self.span);
-            let sums = tile::<V, N, false>(shares, values, self.tokens.div_ceil(2));
+            let sums = tile::<V, N, false>(shares, values, self.tokens.div_ceil(2), || ());
             each!(row < ROWS, n < N, {
                 let at = column + n * V::LANES;
                 let x = sums[row][n].to_floats().mul(V::splat(gains[row]));

@@ -50,7 +50,6 @@ struct Plans {
 
 #[derive(Hash)]
 struct Plan {
-    images: usize,
     sizes: Sizes,
     phases: Vec<Phase>,
 }
@@ -106,7 +105,7 @@ impl Encoder {
             return Err(Failure::Damaged);
         }
         let plan @ Plan { sizes, phases, .. } = &plans.for_each_shape[shape];
-        let (values, mut scaled) = (sizes.image.iter().product(), Vec::new());
+        let (values, mut scaled) = (sizes.image.iter().product::<usize>(), Vec::new());
         let floats = match images {
             Images::Floats(floats) if plans.scaling.is_empty() => floats,
             Images::Bytes(bytes) => {
@@ -119,25 +118,29 @@ impl Encoder {
             }
             _ => panic!("it takes another kind of image"),
         };
-        assert!(floats.len() == plan.images * values && space.len() >= 4 * sizes.words());
-        let (weights, mut data) = (self.blocks.reader(), Vec::new());
+        assert!(floats.len() == sizes.images * values && space.len() >= 4 * sizes.words());
+        let (weights, start) = (self.blocks.reader(), AtomicPtr::new(space.as_mut_ptr()));
+        let tables = |image, slot| sizes.tables((floats, image), start.load(Relaxed).cast(), slot);
         let pieces = Vec::from_iter(phases.iter().map(|it| it.pieces(sizes)));
-        for image in floats.chunks(values) {
-            let start = AtomicPtr::new(space.as_mut_ptr());
-            crew::run(crew, stop, &pieces, |phase, piece, slot| {
-                let tables = sizes.tables(image.as_ptr(), start.load(Relaxed).cast(), slot);
+        crew::run(crew, stop, &pieces, |phase, piece, slot| {
+            // Images take turns within a piece, so its weights cross the memory bus once.
+            for tables in (0..sizes.images).map(|image| tables(image, slot)) {
                 // SAFETY: it was planned for this processor, the planner has checked every size, and
                 // no piece touches what another of its phase writes.
                 with_vector!(plans.set, |V| unsafe {
                     phases[phase].run::<V>(piece, sizes, &tables, &weights)
                 })
-            })?;
-            data.extend_from_slice(&space[..4 * plan.tokens() * sizes.width]);
-        }
+            }
+        })?;
+        let stream = |image| {
+            let first = tables(image, 0).stream.addr() - space.as_ptr().addr();
+            &space[first..][..4 * plan.tokens() * sizes.width]
+        };
+        let data = Vec::from_iter((0..sizes.images).map(stream)).concat();
         if weights.is_damaged.into_inner() || plans.checksum() != *checksum {
             return Err(Failure::Damaged);
         }
-        let shape = [plan.images, plan.tokens(), sizes.width].into();
+        let shape = [sizes.images, plan.tokens(), sizes.width].into();
         Ok(InputTensor { name, datatype: Datatype::Fp32, shape, data: data.into() })
     }
 }

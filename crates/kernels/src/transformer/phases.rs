@@ -92,6 +92,7 @@ impl Phase {
             wanted: tokens,
             totals: tables.totals,
             weights,
+            turn: (tables.number, sizes.images),
         };
         let tiles = (piece * TOKENS..tokens.min((piece + 1) * TOKENS)).step_by(ROWS);
         unsafe {

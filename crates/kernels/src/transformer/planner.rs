@@ -53,8 +53,7 @@ impl Encoder {
         let [input] = &graph.inputs[..] else { bail!("it has several inputs") };
         let constants = &HashMap::from_iter(graph.initializers.iter().map(|it| (&*it.name, it)));
         let plan = |&[images, channels, height, width]: &Shape| Plan {
-            images,
-            sizes: Sizes { image: [channels, height, width], ..Sizes::default() },
+            sizes: Sizes { images, image: [channels, height, width], ..Sizes::default() },
             phases: Vec::new(),
         };
         let plans =

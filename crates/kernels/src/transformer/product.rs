@@ -10,8 +10,9 @@ pub const ROWS: usize = 6;
 pub const LARGEST_GROUP: usize = 1024;
 /// The most words in a vector, and those in a line of the cache.
 pub const WIDEST: usize = 16;
-/// How far the weights are fetched ahead of their use.
-const AHEAD: usize = 16 << 10;
+/// How far the weights are fetched ahead of their use. A piece that runs for several images has
+/// fetched all of the next one's by its end.
+const AHEAD: [usize; 2] = [16 << 10, 80 << 10];
 
 /// A panel has, for each group of inputs, its weights with four inputs to a word, and their sums. Then
 /// come its scales, its biases, and perhaps one row that is for whoever takes the outputs.
@@ -43,11 +44,13 @@ pub unsafe fn tile<V: Vector, const N: usize, const OF_BYTES: bool>(
     (rows, row_step): Rows,
     (columns, column_step): Rows,
     words: usize,
+    mut each_turn: impl FnMut(),
 ) -> [[V; N]; ROWS] {
     unsafe {
         std::hint::assert_unchecked(words > 0);
         let mut sums = [[V::splat(0.0); N]; ROWS];
         for word in 0..words {
+            each_turn();
             let mut weights = [V::splat(0.0); N];
             for (n, weight) in weights.iter_mut().enumerate() {
                 *weight = V::load(columns.add(word * column_step + n * V::LANES));
@@ -112,6 +115,8 @@ pub struct Product<'a> {
     /// Room for [`PANEL`] words of each token.
     pub totals: *mut f32,
     pub weights: &'a Reader<'a>,
+    /// The number of its image, and how many use these weights in turn.
+    pub turn: (usize, usize),
 }
 
 impl Product<'_> {
@@ -143,20 +148,21 @@ impl Product<'_> {
         prepare: impl Fn(usize),
         finish: impl Fn(Outputs<V>),
     ) {
-        let Self { matrix, input, tokens, wanted, totals, .. } = self;
+        let Self { matrix, input, tokens, wanted, totals, turn: (image, images), .. } = self;
         let (words, step) = (matrix.group / 4, matrix.row_words());
-        let lines = ((words + 4) * PANEL / WIDEST).div_ceil(wanted.div_ceil(ROWS));
+        // Each turn of the inner loop fetches a little, since a burst would stall it.
+        let part = (words + 4) * PANEL / images;
+        let turns = wanted.div_ceil(ROWS) * PANEL / (N * V::LANES) * words;
+        let bytes = (4 * part).div_ceil(turns).min(4 * WIDEST);
         unsafe {
             let scales = panel.add(matrix.groups * (words + 1) * PANEL);
             for group in 0..matrix.groups {
                 let weights = panel.add(group * (words + 1) * PANEL);
-                let (mut ahead, is_last) =
-                    (weights.wrapping_add(AHEAD), group + 1 == matrix.groups);
+                let (mut ahead, is_last) = (
+                    weights.wrapping_add(AHEAD[usize::from(images > 1)] + image * part),
+                    group + 1 == matrix.groups,
+                );
                 for first in (0..wanted).step_by(ROWS) {
-                    for _ in 0..lines {
-                        prefetch(ahead);
-                        ahead = ahead.wrapping_add(WIDEST);
-                    }
                     if is_last {
                         prepare(first);
                     }
@@ -164,7 +170,11 @@ impl Product<'_> {
                     for column in (0..PANEL).step_by(N * V::LANES) {
                         let (weights, totals) =
                             (weights.add(column), totals.add(first * PANEL + column));
-                        let mut x = tile::<V, N, true>((rows, step), (weights, PANEL), words);
+                        let mut x =
+                            tile::<V, N, true>((rows, step), (weights, PANEL), words, || {
+                                prefetch(ahead);
+                                ahead = ahead.wrapping_byte_add(bytes);
+                            });
                         each!(row < ROWS, n < N, {
                             let [offset, size] = *rows.add(row * step + words).cast::<[f32; 2]>();
                             let sums = V::load(weights.add(words * PANEL + n * V::LANES));

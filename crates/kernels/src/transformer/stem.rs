@@ -47,7 +47,7 @@ pub unsafe fn embed<V: Vector, const N: usize>(
         for first in (0..sizes.tokens).step_by(ROWS) {
             unsafe {
                 let (rows, weights) = (tables.wide.add(first * words), weights.add(column));
-                let sums = tile::<V, N, false>((rows, words), (weights, PANEL), words);
+                let sums = tile::<V, N, false>((rows, words), (weights, PANEL), words, || ());
                 let to = tables.stream.add(first * sizes.width + panel * PANEL + column);
                 each!(row < ROWS, n < N, {
                     let scale = V::load(weights.add(words * PANEL + n * V::LANES));

@@ -5,6 +5,8 @@ use crate::crew::MOST_THREADS;
 
 #[derive(Clone, Copy, Default, Hash)]
 pub struct Sizes {
+    /// In one run, each with tables of its own.
+    pub images: usize,
     pub image: [usize; 3],
     /// Of a patch.
     pub side: usize,
@@ -19,6 +21,7 @@ pub struct Sizes {
 /// One thread's view of a run's tables. Those of tokens have a row for each, in whole tiles.
 pub struct Tables {
     pub image: *const f32,
+    pub number: usize,
 
     // The pieces of a phase write to different parts of these.
     pub stream: *mut f32,
@@ -80,22 +83,34 @@ impl Sizes {
 
     pub fn words(&self) -> usize {
         let (shared, own) = self.lengths();
-        shared.iter().sum::<usize>() + MOST_THREADS * own.iter().sum::<usize>()
+        self.images * shared.iter().sum::<usize>() + MOST_THREADS * own.iter().sum::<usize>()
     }
 
-    pub fn tables(&self, image: *const f32, mut next: *mut f32, slot: usize) -> Tables {
-        let (shared, own) = self.lengths();
+    /// For the image with that `number`.
+    pub fn tables(
+        &self,
+        (images, number): (&[f32], usize),
+        mut next: *mut f32,
+        slot: usize,
+    ) -> Tables {
+        let ((shared, own), values) = (self.lengths(), self.image.iter().product::<usize>());
+        let image = images[number * values..][..values].as_ptr();
         let mut take = |words: usize| {
             let start = next;
             next = next.wrapping_add(words);
             start
         };
+        take(number * shared.iter().sum::<usize>());
         let [stream, attended, narrow, wide, counts, biases, notice, targets, weights] =
             shared.map(&mut take);
-        take(slot * own.iter().sum::<usize>());
+        take(
+            (self.images - 1 - number) * shared.iter().sum::<usize>()
+                + slot * own.iter().sum::<usize>(),
+        );
         let [totals, floats, queries, keys, values, columns, scores] = own.map(take);
         Tables {
             image,
+            number,
             stream,
             attended,
             narrow,
