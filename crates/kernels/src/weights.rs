@@ -37,7 +37,7 @@ pub fn allocate_aligned(words: usize, used: usize) -> io::Result<MmapMut> {
     Ok(memory)
 }
 
-/// The rounds of xxHash32, on as many streams as fill the vector units. That takes a quarter of the
+/// The rounds of xxHash32, on as many streams as fill the vector units. That takes under half of the
 /// time of XXH3 on AVX2 (journal 3860). No change to a single word goes unnoticed by its stream.
 pub fn checksum(set: InstructionSet, words: &[f32]) -> u64 {
     const PRIMES: [u32; 2] = [0x9e37_79b1, 0x85eb_ca77];
