@@ -47,8 +47,10 @@ One loop over a tile's pixels was too long for the compiler to unroll, so it kep
 
 | In int8 | Before | Now | Goal | The kernels alone, with checksums |
 |---|--:|--:|--:|--:|
-| Lite2 | 0.82, 0.80, 0.77 | 0.65, 0.59, 0.59 | 0.55 | 0.46 to 0.55 |
-| ResNet-50 | 0.96, 0.93, 0.94 | 0.82, 0.84, 0.81 | 0.75 | 0.72 to 0.77 |
+| Lite2 | 0.82, 0.80, 0.77 | 0.65, 0.59, 0.59 | 0.55 | 0.46 to 0.58 |
+| ResNet-50 | 0.96, 0.93, 0.94 | 0.82, 0.84, 0.81 | 0.75 | 0.72 to 0.82 |
+
+The kernels' share is highest when the host is busiest, and leaves the core only 250 billion products a second. Workers had no huge pages, for a reason that we did not find. Forbidding them outside a server changed that share by 0.02 at most.
 
 Both gave the runtime's bits on 300 photos, on AVX-512, AVX-VNNI and plain AVX2, with three threads.
 

@@ -19,7 +19,7 @@ The float stem inside a loop cannot be made an output of the model. So the runti
 | With a learned stem on patches, two of 130 | 0.68 |
 | An older parity model with 8-bit weights, on plain AVX2, beside the runtime's exact sums | 0.78 |
 
-The last takes about 0.8 of the time of its float model on those kernels. A server is ready in 1.5 s with Lite2 in int8, of which the parity model's comparisons take a few tenths. No fleet was measured.
+The last takes about 0.8 of the time of its float model on those kernels. On one busy core, deploying and loading Lite2 in int8 takes about a second longer than before. No fleet was measured.
 
 **Pieces.** Every layer in int8 is now pieces that threads claim from a counter ([the crew](../crates/kernels/src/crew.rs)), with scratch memory for each thread. A piece checksums the blocks of weights that only it uses, and the next layer's first piece does the rest. A use of a block that is already checked panics. Layers in floats are still one piece each, apart from the stem.
 
