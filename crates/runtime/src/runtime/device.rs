@@ -33,9 +33,9 @@ pub struct Device {
     #[arg(long, value_enum, default_value = "cpu")]
     pub execution_provider: Provider,
     /// Threads for each inference. More answer sooner, and leave cores for fewer at once.
-    // More shorten one inference, a gain that was not measured. One by default, as each lane would
-    // otherwise need its own copy of the model, and our kernels use one core. Raise it if the model
-    // cannot meet its deadline on one (journals 002 and 1620).
+    // Two free cores take 0.6 of the time of one on ONNX Runtime, for 1.2 times the CPU. One by default,
+    // as each lane would otherwise need its own copy of the model. Raise it if the model cannot meet
+    // its deadline on one (journals 1620 and 3723).
     #[arg(long, value_name = "N", default_value = "1")]
     pub inference_threads: NonZeroUsize,
 }

@@ -21,9 +21,9 @@ const PAGEMAP: &str = "/proc/self/pagemap";
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const OF_FILE: u64 = 1 << 61;
-/// A page that is seldom used comes in with up to 511 others, which are let go after so many readings.
-/// A new worker has many such pages, and lets go sooner.
-const READINGS_PER_TRIM: u64 = 1024;
+/// A page that is seldom used comes in with up to 511 others. They are let go once so many pages have
+/// been read, which takes about ten times as long as to find again those that are needed.
+const PAGES_PER_TRIM: usize = 1 << 16;
 
 pub struct CodeSeal {
     /// The pages of each mapping. Our own program's come first.
@@ -70,7 +70,7 @@ impl CodeSeal {
             mapped: Mapped::default(),
             listed_at: None,
             parted: [].into(),
-            readings: 0,
+            until_trim: 0,
         }
     }
 
@@ -121,7 +121,7 @@ pub struct CodeReader {
     listed_at: Option<Counts>,
     /// The pages that no longer come in with their neighbours.
     parted: BTreeSet<usize>,
-    readings: u64,
+    until_trim: usize,
 }
 
 /// A page is mapped in by a fault of this process. If a debugger does it, that shows in the sizes.
@@ -139,15 +139,14 @@ impl CodeReader {
             (self.mapped, self.listed_at) = (self.seal.mapped_pages(&self.pagemap), counts);
         }
         let Mapped { pages, own, of_file } = &self.mapped;
-        let is_whole = all_match(if has_entered_the_runtime { pages } else { &pages[..*own] });
-        let is_due =
-            self.readings.is_multiple_of(READINGS_PER_TRIM) || self.readings.is_power_of_two();
-        if is_whole && is_due {
+        let pages = if has_entered_the_runtime { pages } else { &pages[..*own] };
+        let is_whole = all_match(pages);
+        if is_whole && self.until_trim == 0 {
             // A loader has yet to learn which are used, and one of them holds this call.
             self.seal.unmap_unused(if self.seal.used.is_empty() { &[] } else { of_file });
-            self.listed_at = None;
+            (self.listed_at, self.until_trim) = (None, PAGES_PER_TRIM);
         }
-        self.readings += 1;
+        self.until_trim = self.until_trim.saturating_sub(pages.len());
         is_whole
     }
 
@@ -162,7 +161,7 @@ impl CodeReader {
         let odd = new.iter().filter(|&page| page / page_size() % 2 == 1);
         odd.for_each(|&page| advise(page..page + page_size(), libc::MADV_RANDOM));
         unmap(&new);
-        (self.listed_at, self.readings) = (None, 0);
+        (self.listed_at, self.until_trim) = (None, 0);
     }
 
     /// Takes the pages that are mapped in for those in use, and joins the mappings again.
