@@ -11,3 +11,41 @@
 | `ReduceSum` or `ReduceMean` over a middle axis | AVX2 and SSE | 10 of 48 reductions |
 
 Behind a gate that no probe opens, a server of the other kind was admitted for each. All three now need the version's own kind.
+
+The rest of the list still rests on such trials, and on one release of the runtime. They cannot find a kernel for one exact shape: the second of these needs a 7x7 window, a stride of 2 and a padding of 3 together, and was found because we guessed at it. The sound rule is to exempt only what our own kernels run, since their order of sums is ours. That would cost AVX2 servers every graph that the kernels leave to the runtime, and was not built.
+
+## A rolling update that never ended
+
+The first server to be upgraded from 0.5 never passed `/ready` if its only version had no known answers. [3701](3701-two-machines-must-agree.md) meant it to be ready, and its test waited for the line on stdout, which is another thing. It stalled in all four fleets that we tried. A server is now ready while it waits for a witness, and not if it differs from one.
+
+A fleet of two machines still pauses that version when the second goes down: 3 queries after SIGTERM, and the 2 s that it was away after SIGKILL. With `record-answers` first it refused none of 1,498, and three machines need nothing.
+
+## Albums in the audit log
+
+Every photo of a form was logged as row 0, so 12 of 21 reconstructions in one run could not be computed again. That is mended.
+
+## What held
+
+Clients recorded every request and response. Release 0.5 gave each photo's pixels, Python's ONNX Runtime gave its scores, and each reconstruction was computed again from the audit log. The machine was busy throughout, with a load of 20 to 90 on 32 cores.
+
+| What was tried | Result |
+|---|---|
+| 3,000 sound, odd and damaged files, by lanes, `--send-rows` and 0.5 | Lanes and `--send-rows` agreed on every pixel and message. 0.5 had the same pixels, 11 other messages, and answered one PNG that fails its checksum. |
+| 300 large or damaged JPEGs and WebPs under five recipes, alone and crowded | The pixels and refusals of 0.5. |
+| Files as long as a row, tensors that begin as a JPEG does, and 15 files meant to be slow | None was mistaken. The slowest took 14 ms in a lane, against 7. |
+| Files, albums, two models, a canary with another recipe and a proxy, while servers, workers, frontends and links stall and die. Near, 6 ms away, in groups, and mixed with 0.5 | No wrong answer, fence, quarantine or crash. No damaged photo was answered or rebuilt. |
+| From 0.5, back, and up again under load | One refusal in 7,208. |
+| Servers with a backend that come and go beside stalled lanes | 3,496 right answers or errors, and no other. |
+| A server that misreads every file | Fenced after 5 or 6 wrong answers, alone, also with a server of 0.5 joining. Only spot checks can find that, since no probe is a file. |
+| 19 flipped bits in mapped pages of our own code | 16 were reported and 3 ended their worker. No wrong answer. |
+| A tenant's flood beside a modest tenant, 4 ms away | The modest one had 4% refused, against 33% under 0.5. |
+| etcd wiped during 8 cold starts on three kinds of processor | One answer in each. |
+| The kernels on 14 other architectures with random weights, in floats and int8, and on 6 int8 bundles, two of them transformers | The runtime's bits for every photo and odd tensor, on one thread, on three and as AVX2. 14 of the 28 ran on the kernels. |
+
+**Not shown.** Lateness under 100 ms, since the clients shared busy cores. In the floods, 26 responses were later than that, and 169 under 0.5. TLS, real AVX2 or Arm machines, and HEIC were not tried.
+
+## Changed tests
+
+`test_an_input_that_was_just_answered_hangs_no_more_jobs_than_a_new_one` is as strict as before. An answer is remembered for 5 to 10 s however many others follow, so ten quick queries leave its case intact.
+
+The tests of mixed processors follow a rule that is stricter about answers and admits fewer servers, so four of them no longer show that an older server can join late. `strips_give_the_pixels_that_the_whole_photo_does` gave way to a test against the resizing library, which is stricter about pixels and leaves out turning and padding.
