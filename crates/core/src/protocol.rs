@@ -181,18 +181,6 @@ impl Priority {
     }
 }
 
-/// Asks for the next lane that comes free. It stands until it is [granted](Update::Granted) or replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Reservation {
-    pub priority: Priority,
-    /// About how much longer the frontend's most urgent query can wait. The least goes first.
-    pub slack: Duration,
-    /// How long to keep the lane for a frontend that does not reply.
-    pub hold: Duration,
-    /// Whether a job that yields is to be stopped for it. If not, it waits for one to end.
-    pub may_stop: bool,
-}
-
 /// One inference for a server to run. Its times are on the frontend's clock.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Job<I> {
@@ -246,9 +234,6 @@ pub enum ToServer<I> {
     Run(Job<I>),
     /// Drops the job if it is still queued. A redundant one that has not run for long is stopped too.
     Cancel(JobId),
-    Reserve(Reservation),
-    /// Gives back a lane that was granted.
-    Release,
     /// Asks for the output of another frontend's job. The answer is [`Update::Collected`], or a
     /// heartbeat now and that when the job ends.
     Collect(Tag),
@@ -327,8 +312,8 @@ pub struct ToFrontend<O> {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
-    /// Jobs running or queued for other frontends, and lanes granted to them. Each frontend knows its
-    /// own better. Jobs that would [yield](Priority::yields) to a query do not count.
+    /// Jobs running or queued for other frontends. Each frontend knows its own better.
+    /// Jobs that would [yield](Priority::yields) to a query do not count.
     pub others: u16,
     /// The recent share of lane time spent on any job, in percent.
     pub busy_percent: u8,
@@ -338,10 +323,14 @@ pub struct Load {
     /// make it negative.
     pub crowding_percent: i8,
     pub opening: Option<Opening>,
+    /// The openings for a [patient](Priority::PATIENT) job and a [background](Priority::BACKGROUND) one,
+    /// where they may differ from a query's. Version 6 has none.
+    pub yielding: Option<[Opening; 2]>,
     /// Set while jobs with time to spare are queued. Servers before version 6 let none be passed.
     pub passing: Option<Passing>,
     /// `None` if a device, a backend or an injected delay sets the time of its jobs.
     pub cores: Option<Cores>,
+    /// Only a server of release 0.5 does. Its frontends reserve lanes until they meet one that does not.
     pub takes_reservations: bool,
     /// Whether it has a job of this frontend's.
     pub holds_ours: bool,
@@ -353,7 +342,7 @@ pub struct Load {
 /// they share caches, memory and often halves of one core.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cores {
-    /// Whether it will report the next change in other frontends' jobs.
+    /// Whether it will report any job of another frontend's that takes or frees a lane.
     pub reports_changes: bool,
     /// If no lane is idle, the age of the job that a query would stop.
     pub would_stop: Option<Duration>,
@@ -369,7 +358,7 @@ pub struct Opening {
     pub is_batch: bool,
 }
 
-/// A job that cannot wait for the [`Opening`] goes ahead of those that have far more time left.
+/// A job goes ahead of those that have far more time left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Passing {
     /// It must have less time than this to start in.
@@ -426,8 +415,6 @@ pub enum Update<O> {
     Appeals(Digest, Arc<[u8]>),
     /// The newest [list](ToServer::Epochs) that the server has.
     Epochs(Arc<[u8]>),
-    /// A lane is kept for the frontend, which is to send one job or [`ToServer::Release`].
-    Granted,
     /// Nothing has finished, but the server is alive.
     Heartbeat,
 }

@@ -374,8 +374,6 @@ impl Driver {
     fn attach_model(&self, message: ToServer<Bytes>) -> ToServer<Work> {
         match message {
             ToServer::Cancel(job) => ToServer::Cancel(job),
-            ToServer::Reserve(reservation) => ToServer::Reserve(reservation),
-            ToServer::Release => ToServer::Release,
             ToServer::Recheck(recheck) => ToServer::Recheck(recheck),
             ToServer::Fence(bundle, id) => ToServer::Fence(bundle, id),
             ToServer::Lift(id) => ToServer::Lift(id),

@@ -35,7 +35,6 @@ pub fn count<I, O>(jobs: &mut JobCounts, action: &Action<I, O>) {
             | Update::Rechecking(_)
             | Update::FailedRecheck(..)
             | Update::Epochs(_)
-            | Update::Granted
             | Update::Heartbeat => {}
         },
     }

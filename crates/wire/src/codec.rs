@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use tailcut_core::protocol::{
     Class, Cores, Dispute, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, RanOn,
-    Recheck, RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
+    Recheck, RecheckId, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Fingerprint, Output, Role, SizeId, Time};
 
@@ -59,9 +59,7 @@ const FENCE: u8 = 54;
 const LIFT: u8 = 55;
 const CLASS_WITH_FILES: u8 = 56;
 const EPOCHS: u8 = 60;
-const RESERVE: u8 = 70;
-const RELEASE: u8 = 71;
-const GRANTED: u8 = 72;
+// Release 0.5 uses 70 to 72, but only where a server has offered to take reservations.
 const PING: u8 = 80;
 /// A reserved byte.
 const UNUSED: u8 = 0;
@@ -97,14 +95,6 @@ impl<I: AsRef<[u8]>> Encode for ToServer<I> {
                 }
                 out.put_slice(job.input.as_ref());
             }
-            Self::Reserve(Reservation { priority, slack, hold, may_stop }) => {
-                out.put_u8(RESERVE);
-                out.put_u8(priority.0);
-                put_duration(out, *slack);
-                put_duration(out, *hold);
-                out.put_u8((*may_stop).into());
-            }
-            Self::Release => out.put_u8(RELEASE),
             Self::Collect(tag) => {
                 out.put_u8(COLLECT);
                 out.put_slice(&tag.0);
@@ -194,13 +184,6 @@ impl Decode for ToServer<Bytes> {
                 input: Bytes::copy_from_slice(std::mem::take(rest)),
             }),
             PING => Self::Ping,
-            RESERVE => Self::Reserve(Reservation {
-                priority: Priority(rest.try_get_u8()?),
-                slack: get_duration(rest)?,
-                hold: get_duration(rest)?,
-                may_stop: get_flag(rest)?,
-            }),
-            RELEASE => Self::Release,
             COLLECT => Self::Collect(get_tag(rest)?),
             RECHECK => Self::Recheck(Recheck {
                 id: RecheckId(rest.try_get_u64_le()?),
@@ -228,7 +211,7 @@ impl Decode for ToServer<Bytes> {
 impl Encode for ToFrontend<Output> {
     fn encode(&self, version: Version, out: &mut Vec<u8>) {
         let on_cpu = matches!(self.update, Update::Done { ran_on: RanOn::Cpu, .. });
-        put_load(out, &self.load, on_cpu && version < Version::V7);
+        put_load(out, version, &self.load, on_cpu && version < Version::V7);
         match &self.update {
             // Only a lost job makes such a frontend keep an input from the other backends.
             Update::Done { job, ran_on: RanOn::CpuAfterFailure, .. } if version < Version::V7 => {
@@ -296,7 +279,6 @@ impl Encode for ToFrontend<Output> {
                 out.put_u8(EPOCHS);
                 out.put_slice(list);
             }
-            Update::Granted => out.put_u8(GRANTED),
             Update::Heartbeat => out.put_u8(HEARTBEAT),
         }
     }
@@ -308,7 +290,7 @@ impl Decode for ToFrontend<Output> {
 
     fn decode(version: Version, mut frame: &[u8]) -> Result<Self, LinkError> {
         let rest = &mut frame;
-        let (load, on_cpu) = get_load(rest)?;
+        let (load, on_cpu) = get_load(version, rest)?;
         if on_cpu && version >= Version::V7 {
             return Err(LinkError::Malformed);
         }
@@ -367,7 +349,6 @@ impl Decode for ToFrontend<Output> {
                 Update::FailedRecheck(get_digest(rest)?, RecheckId(rest.try_get_u64_le()?))
             }
             EPOCHS => Update::Epochs(std::mem::take(rest).into()),
-            GRANTED => Update::Granted,
             HEARTBEAT => Update::Heartbeat,
             _ => return Err(LinkError::Malformed),
         };
@@ -416,7 +397,7 @@ fn get_fingerprint(rest: &mut &[u8]) -> Result<Fingerprint, LinkError> {
 }
 
 /// In version 6, its last flag says that the output which follows ran `on_cpu`, in a backend's place.
-fn put_load(out: &mut Vec<u8>, load: &Load, on_cpu: bool) {
+fn put_load(out: &mut Vec<u8>, version: Version, load: &Load, on_cpu: bool) {
     out.put_u16_le(load.others);
     out.put_u8(load.busy_percent);
     out.put_u8(load.extra_percent);
@@ -435,15 +416,17 @@ fn put_load(out: &mut Vec<u8>, load: &Load, on_cpu: bool) {
     would_stop.into_iter().for_each(|age| put_duration(out, age));
     load.passing.iter().flat_map(|it| [it.below, it.wait]).for_each(|it| put_duration(out, it));
     out.put_i8(load.crowding_percent);
-    out.put_u8(load.opening.is_some().into());
-    if let Some(Opening { wait, room, is_batch }) = load.opening {
+    let yielding = load.opening.and(load.yielding).filter(|_| version >= Version::V7);
+    let openings = || load.opening.into_iter().chain(yielding.into_iter().flatten());
+    out.put_u8(openings().count() as u8);
+    for Opening { wait, room, is_batch } in openings() {
         put_duration(out, wait);
         out.put_u16_le(room);
         out.put_u8(is_batch.into());
     }
 }
 
-fn get_load(rest: &mut &[u8]) -> Result<(Load, bool), LinkError> {
+fn get_load(version: Version, rest: &mut &[u8]) -> Result<(Load, bool), LinkError> {
     let others = rest.try_get_u16_le()?;
     let (busy_percent, extra_percent) = (rest.try_get_u8()?, rest.try_get_u8()?);
     let bits = rest.try_get_u8()?;
@@ -459,17 +442,21 @@ fn get_load(rest: &mut &[u8]) -> Result<(Load, bool), LinkError> {
         passing = Some(Passing { below: get_duration(rest)?, wait: get_duration(rest)? });
     }
     let crowding_percent = rest.try_get_i8()?;
-    let mut opening = None;
-    if get_flag(rest)? {
-        let (wait, room) = (get_duration(rest)?, rest.try_get_u16_le()?);
-        opening = Some(Opening { wait, room, is_batch: get_flag(rest)? });
-    }
+    let (opening, yielding) = match rest.try_get_u8()? {
+        0 => (None, None),
+        1 => (Some(get_opening(rest)?), None),
+        3 if version >= Version::V7 => {
+            (Some(get_opening(rest)?), Some([get_opening(rest)?, get_opening(rest)?]))
+        }
+        _ => return Err(LinkError::Malformed),
+    };
     let load = Load {
         others,
         busy_percent,
         extra_percent,
         crowding_percent,
         opening,
+        yielding,
         passing,
         cores,
         takes_reservations,
@@ -477,6 +464,11 @@ fn get_load(rest: &mut &[u8]) -> Result<(Load, bool), LinkError> {
         has_backend,
     };
     Ok((load, bits >= 128))
+}
+
+fn get_opening(rest: &mut &[u8]) -> Result<Opening, LinkError> {
+    let (wait, room) = (get_duration(rest)?, rest.try_get_u16_le()?);
+    Ok(Opening { wait, room, is_batch: get_flag(rest)? })
 }
 
 fn put_duration(out: &mut Vec<u8>, duration: Duration) {

@@ -8,7 +8,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use tailcut_core::protocol::{
     Cores, DropReason, Job, JobId, Keep, Load, Opening, Passing, Priority, RanOn, Recheck,
-    RecheckId, Reservation, Tag, ToFrontend, ToServer, Update, Version,
+    RecheckId, Tag, ToFrontend, ToServer, Update, Version,
 };
 use tailcut_core::{Digest, Output, Role, Time};
 use tailcut_wire::{Decode, Encode, Link, LinkError};
@@ -104,15 +104,6 @@ fn request() -> impl Strategy<Value = Request> {
     });
     prop_oneof![
         run,
-        (any::<u8>(), duration(), duration(), any::<bool>()).prop_map(
-            |(priority, slack, hold, may_stop)| ToServer::Reserve(Reservation {
-                priority: Priority(priority),
-                slack,
-                hold,
-                may_stop
-            })
-        ),
-        Just(ToServer::Release),
         tag().prop_map(ToServer::Collect),
         any::<u64>().prop_map(|id| ToServer::Cancel(JobId(id)))
     ]
@@ -141,7 +132,6 @@ fn reply() -> impl Strategy<Value = Reply> {
         (tag(), prop::option::of((digest(), output())))
             .prop_map(|(tag, found)| Update::Collected { tag, found }),
         Just(Update::Heartbeat),
-        Just(Update::Granted),
     ];
     let opening = (duration(), any::<(u16, bool)>()).prop_map(|(wait, (room, is_batch))| Opening {
         wait,
@@ -161,6 +151,9 @@ fn reply() -> impl Strategy<Value = Reply> {
                 extra_percent,
                 crowding_percent,
                 opening,
+                yielding: opening
+                    .filter(|it| it.room % 2 == 0)
+                    .map(|it| [2, 3].map(|part| Opening { wait: it.wait / part, ..it })),
                 cores,
                 takes_reservations: others % 2 == 0,
                 holds_ours: others % 3 == 0,

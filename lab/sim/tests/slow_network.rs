@@ -108,3 +108,16 @@ fn jobs_that_are_sent_ahead_leave_their_zone_only_when_it_is_full() {
     assert!(even.cross_zone < 0.02, "{}", even.cross_zone);
     assert!(uneven.missed < 0.005, "{}", uneven.missed);
 }
+
+#[test]
+fn one_busy_frontend_learns_its_models_speed_though_every_message_is_late_by_chance() {
+    let text = "seed = 1\nduration_s = 2\nwarmup_s = 2\ndeadline_ms = 56
+        fleet = { servers = 8, spare = 0.0, frontends = 1, racks = 4 }
+        service = { lanes = 6, median_ms = 12, sigma = 0.1 }
+        network = { round_trip_ms = 4, jitter_ms = 3 }
+        traffic = { qps = [[0, 3200]] }";
+    let mut settings = Flags::parse_from(["sim"]).assumptions.settings(Policy::Auto).unwrap();
+    settings.on_cores = true;
+    let missed = simulate(&text.parse().unwrap(), &settings).summary.missed;
+    assert!(missed < 0.01, "{missed}");
+}

@@ -20,6 +20,8 @@ const MOST_TURNS_AHEAD: u32 = 8;
 /// There is overload once what was lately refused comes to this share of all claims. Short of
 /// that, the order of deadlines misses fewest.
 const OVERLOAD: f32 = 0.02;
+/// All claims must exceed the largest by more than rounding does.
+const SHARED: f32 = 1.001;
 /// Beyond this many tenants, all are forgotten.
 const REMEMBERED: usize = 4096;
 
@@ -54,12 +56,20 @@ impl Fairness {
         let (turn, now) = (schedule.timing.turn, schedule.began);
         let own = self.claim(tenant, turn.as_secs_f32(), now);
         let share = own / self.largest.1.at(now);
-        let is_overloaded = self.refused.at(now) >= OVERLOAD * self.all.at(now);
-        if is_overloaded && share < 1.0 {
+        if self.is_overloaded(now) && share < 1.0 {
             (MOST_TURNS_AHEAD * turn).mul_f32(1.0 - share)
         } else {
             Duration::ZERO
         }
+    }
+
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.refused.at(now) > OVERLOAD * self.all.at(now)
+    }
+
+    /// Whether some tenant but the largest has lately had queries.
+    pub fn is_shared(&self, now: Time) -> bool {
+        self.all.at(now) > SHARED * self.largest.1.at(now)
     }
 
     /// A query has been refused for want of room.

@@ -9,9 +9,6 @@ use crate::{Digest, Role, Time};
 
 /// About how far back the usage figures look.
 const USAGE_WINDOW: Duration = Duration::from_millis(100);
-/// A lane may stand idle for this share of a job while the next is fetched. Beyond that it is granted
-/// before it is free, at the risk that its job runs long.
-const IDLE_BORNE: f32 = 0.04;
 /// Jobs are taken to slow each other until that has been measured, or redundancy could begin by doing harm.
 const GUESSED_CROWDING: f32 = 0.5;
 
@@ -155,34 +152,40 @@ impl Lanes {
         yielding.max_by_key(|(_, it)| (it.job.priority, it.started))
     }
 
-    /// Chooses a job to stop, if there is no other lane for one of so many queries.
-    pub fn preempt(&mut self, queries: usize, claim: Priority) -> Option<usize> {
-        let opening = self.slots.iter().filter(|it| it.as_ref().is_none_or(|it| it.is_preempted));
+    /// Chooses a job to stop, if there is no other lane for one of so many queries, now or `by` then.
+    pub fn preempt(
+        &mut self,
+        queries: usize,
+        claim: Priority,
+        by: Time,
+        now: Time,
+    ) -> Option<usize> {
+        let is_ending = |it: &Running| {
+            let is_late =
+                it.has_overrun || now - it.expected_end > (it.expected_end - it.started) / 2;
+            it.is_preempted || now < by && it.expected_end <= by && !is_late
+        };
+        let opening = self.slots.iter().filter(|it| it.as_ref().is_none_or(is_ending));
         let (lane, _) = self.youngest_yielding(claim).filter(|_| queries > opening.count())?;
         self.slots[lane].as_mut()?.is_preempted = true;
         Some(lane)
     }
 
-    /// See [`Cores::would_stop`](crate::protocol::Cores::would_stop). Jobs that are `queued` take any lane
-    /// that has just come free.
+    /// The age and the usual time of the job that a query would stop, if no lane is idle. Jobs that are
+    /// `starting` take those that have just come free.
     pub fn would_stop<'a>(
         &self,
-        queued: impl ExactSizeIterator<Item = &'a Held>,
+        starting: impl Iterator<Item = (&'a Held, Kind)> + Clone,
         now: Time,
-    ) -> Option<Duration> {
-        let is_full = self.in_use + queued.len() >= self.count();
-        let running = self.youngest_yielding(Priority::LIVE).map(|(_, it)| now - it.started);
-        let starting = queued.filter(|it| it.yields()).map(|_| Duration::ZERO).take(1);
-        is_full.then(|| starting.chain(running).min())?
-    }
-
-    /// For each query that runs, when to grant its lane so that a row that takes `lead` to fetch is
-    /// there as it ends.
-    pub fn ends(&self, lead: Duration) -> impl Iterator<Item = Time> {
-        let is_worth_it = move |it: &&Running| {
-            !it.job.yields() && lead > (it.expected_end - it.started).mul_f32(IDLE_BORNE)
-        };
-        self.slots.iter().flatten().filter(is_worth_it).map(move |it| it.expected_end - lead)
+    ) -> Option<(Duration, Duration)> {
+        let mut starting = starting.take(self.count() - self.in_use);
+        if self.in_use + starting.clone().count() < self.count() {
+            return None;
+        }
+        let running =
+            self.youngest_yielding(Priority::LIVE).map(|(_, it)| (now - it.started, it.kind));
+        let starting = starting.find(|it| it.0.yields()).map(|it| (Duration::ZERO, it.1));
+        starting.or(running).map(|(age, kind)| (age, self.usual(kind)))
     }
 
     /// How many jobs may start together now.
@@ -251,22 +254,25 @@ impl Lanes {
 
     /// When a job can expect a lane, behind those that are queued. With no `kind` it is taken to be
     /// a query like the last. The lanes of jobs that yield to its `claim` are as good as free.
+    /// It must leave `kept` lanes alone, which are fewer than all.
     pub fn opening(
         &self,
         kind: Option<Kind>,
         queue: impl Iterator<Item = Kind> + Clone,
         claim: Priority,
+        kept: usize,
         now: Time,
     ) -> Opening {
         if self.batches {
             return self.next_batch(kind, queue, now);
         }
         let in_use = self.jobs().filter(|job| !job.priority.yields_to(claim)).count();
-        let room = self.count().saturating_sub(in_use + queue.clone().count()) as u16;
+        let room = self.count().saturating_sub(in_use + kept + queue.clone().count()) as u16;
         if room > 0 {
             return Opening { wait: Duration::ZERO, room, is_batch: false };
         }
         let mut lanes: BinaryHeap<_> = self.free_times(claim, now).map(Reverse).collect();
+        (0..kept).for_each(|_| _ = lanes.pop());
         for ahead in queue {
             let mut first = lanes.peek_mut().expect("there is a lane");
             first.0 = first.0 + self.times.usual(ahead);
@@ -302,38 +308,24 @@ impl Lanes {
     }
 
     fn free_times(&self, claim: Priority, now: Time) -> impl Iterator<Item = Time> {
-        // One that has taken twice its time is not about to end, and must not look as if it were.
-        let free_at = move |running: &Running| {
-            let expected = running.expected_end - running.started;
-            if running.job.priority.yields_to(claim) {
-                now
-            } else if now > running.expected_end + expected {
-                now + expected
-            } else {
-                running.expected_end
-            }
+        // The longer a job has run past its time, the less it is about to end.
+        let free_at = move |it: &Running| match it.job.priority.yields_to(claim) {
+            true => now,
+            false if now <= it.expected_end => it.expected_end,
+            false => now + (now - it.expected_end).min(it.expected_end - it.started),
         };
         self.slots.iter().map(move |slot| slot.as_ref().map_or(now, free_at).max(now))
     }
 
-    /// The report for a frontend, given how many of the jobs are not its own.
-    pub fn load(
-        &self,
-        others: usize,
-        queue: impl Iterator<Item = Kind> + Clone,
-        claim: Priority,
-        now: Time,
-    ) -> Load {
+    /// A report that says only how busy they have been.
+    pub fn usage(&self, now: Time) -> Load {
         let guess = if self.count() > 1 { GUESSED_CROWDING } else { 0.0 };
         let percent =
             |usage: &Usage| (100.0 * usage.average_at(now) / self.count() as f32).round() as u8;
         Load {
-            others: others.try_into().unwrap_or(u16::MAX),
             busy_percent: percent(&self.busy),
             extra_percent: percent(&self.extra),
             crowding_percent: (100.0 * self.times.crowding(guess)).round() as i8,
-            opening: Some(self.opening(None, queue, claim, now)),
-            takes_reservations: true,
             ..Load::default()
         }
     }

@@ -3,12 +3,13 @@
 mod api;
 mod lanes;
 mod queue;
-mod reservations;
+mod reports;
 mod retained;
 mod tenants;
 #[cfg(test)]
 mod tests;
 mod times;
+mod yielding;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,27 +17,20 @@ use std::time::Duration;
 pub use api::{Action, Event, PeerId, Rechecks, StopId};
 use lanes::{Held, Lanes, is_same_model};
 use queue::Queued;
-use reservations::Reservations;
+use reports::{Changes, Heartbeat, Peer};
 use retained::Retained;
 use tenants::{Standing, Tenants, time_to_pay};
+use yielding::Kept;
 
 use crate::protocol::{
-    Class, Cores, DropReason, Job, JobId, Keep, Load, Priority, RanOn, Reservation, Tag,
-    ToFrontend, ToServer, Update,
+    Class, DropReason, Job, JobId, Keep, Priority, RanOn, Tag, ToServer, Update,
 };
-use crate::{Digest, PeerClock, Role, Time, WASTEFUL_TURNS};
+use crate::{Digest, Time};
 
 /// Even with a lane free, the driver needs a moment to start a job.
 const LEAST_PATIENCE: Duration = Duration::from_millis(1);
 /// No peer can ask for heartbeats faster than this.
 const SHORTEST_HEARTBEAT: Duration = Duration::from_micros(500);
-/// A report costs about a hundredth of this. So if an inference takes this long for each frontend,
-/// all of them can hear of it, and need not send a row only to have it turned away.
-const INFERENCE_PER_REPORT: Duration = Duration::from_millis(1);
-
-/// Where one job would hold up every query, none that yields starts until there has been no query for
-/// this long, and for so many inferences more.
-const LULL: (Duration, u32) = (Duration::from_secs(2), 10);
 
 /// One model server. Call [`handle`](Self::handle) for every waiting event and then for
 /// [`Event::Tick`], drain [`poll_action`](Self::poll_action), and sleep until an event or
@@ -56,50 +50,14 @@ pub struct Server<I, O> {
     lanes: Lanes,
     /// See [`Event::Stopping`]. They have only idle time, so each keeps a lane from other work that yields.
     stopping: Vec<(StopId, Held)>,
-    reservations: Reservations,
     retained: Retained<O>,
     tenants: Tenants,
     /// A job has hung, and until then every job that overruns must yield.
     wary_until: Time,
-    /// The end of the [`LULL`] after its last query.
-    lull_at: Time,
-    /// A quick query has stopped a long job of that priority. Until then no such job that can wait
-    /// gets the last lane, only to be stopped too. So quick queries gather here, and spare other jobs.
-    last_lane_kept: (Priority, Time),
+    kept: Kept,
+    reports: Changes,
     last_tick: Time,
     outbox: VecDeque<Action<I, O>>,
-}
-
-struct Peer {
-    id: PeerId,
-    clock: PeerClock,
-    /// When it should hear from us again, if we hold a job that asked for heartbeats.
-    heartbeat: Option<Heartbeat>,
-    /// That of its last job.
-    bundle: Option<Digest>,
-    news: News,
-}
-
-/// What a peer is owed, by [`Cores::reports_changes`].
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum News {
-    None,
-    Promised,
-    Due,
-}
-
-/// Waking up costs about as much as the message does, so a heartbeat leaves a little early if we are
-/// awake anyway.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Heartbeat {
-    latest: Time,
-    earliest: Time,
-}
-
-impl Heartbeat {
-    fn within(silence: Duration, now: Time) -> Self {
-        Self { latest: now + silence, earliest: now + silence * 7 / 8 }
-    }
 }
 
 impl<I, O: Clone> Server<I, O> {
@@ -128,12 +86,11 @@ impl<I, O: Clone> Server<I, O> {
             has_backend: false,
             lanes,
             stopping: Vec::new(),
-            reservations: Reservations::default(),
             retained: Retained::new(),
             tenants: Tenants::default(),
             wary_until: Time::ZERO,
-            lull_at: Time::ZERO,
-            last_lane_kept: (Priority::BACKGROUND, Time::ZERO),
+            kept: Kept::default(),
+            reports: Changes::None,
             last_tick: Time::ZERO,
             outbox: VecDeque::new(),
         }
@@ -169,12 +126,12 @@ impl<I, O: Clone> Server<I, O> {
         }
     }
 
-    /// Says whether its jobs are computed on its machine's own [`Cores`].
+    /// Says whether its jobs are computed on its machine's own [cores](crate::protocol::Cores).
     pub fn on_cores(self, is_on_cores: bool) -> Self {
         Self { is_on_cores: is_on_cores && !self.lanes.batches, ..self }
     }
 
-    /// See [`Load::has_backend`].
+    /// See [`Load::has_backend`](crate::protocol::Load::has_backend).
     pub fn behind_backend(self, has_backend: bool) -> Self {
         Self { has_backend, ..self }
     }
@@ -183,14 +140,7 @@ impl<I, O: Clone> Server<I, O> {
     pub fn handle(&mut self, event: Event<I, O>, now: Time) {
         match event {
             Event::Connected(id) => {
-                let clock = PeerClock::default();
-                self.peers.push(Peer {
-                    id,
-                    clock,
-                    heartbeat: None,
-                    bundle: None,
-                    news: News::None,
-                });
+                self.peers.push(Peer::new(id));
                 if let Some(class) = self.class {
                     self.tell(id, Update::Class(class), now);
                 }
@@ -203,10 +153,9 @@ impl<I, O: Clone> Server<I, O> {
             Event::Disconnected(id) => {
                 self.peers.retain(|peer| peer.id != id);
                 self.retained.forget(id);
-                self.reservations.forget(id);
                 // If it has died, another frontend is about to ask for what can be collected.
                 self.queue.retain(|queued| queued.job.peer != id || queued.job.keep.is_some());
-                self.note_change(id);
+                self.reports.note_change(None);
             }
             Event::Message { peer, message: ToServer::Run(job) } => self.accept(peer, job, now),
             Event::Message { peer, message: ToServer::Cancel(id) } => {
@@ -215,16 +164,6 @@ impl<I, O: Clone> Server<I, O> {
                 let lane = self.lane_of(peer, id).filter(|_| self.is_on_cores);
                 let lane = lane.filter(|&it| self.lanes.is_worth_stopping(it, now));
                 self.outbox.extend(lane.map(|lane| Action::Stop { lane }));
-            }
-            Event::Message { peer, message: ToServer::Reserve(reservation) } => {
-                if self.peers.iter().any(|it| it.id == peer) {
-                    self.reservations.add(peer, reservation);
-                }
-            }
-            Event::Message { peer, message: ToServer::Release } => {
-                if self.reservations.end_grant(peer, now) {
-                    self.note_change(peer);
-                }
             }
             Event::Message { peer, message: ToServer::Collect(tag) } => {
                 self.collect(peer, tag, now)
@@ -269,13 +208,7 @@ impl<I, O: Clone> Server<I, O> {
             self.start_oldest(now);
         }
         if self.outbox.is_empty() {
-            self.grant_lanes(now);
-        }
-        if self.is_on_cores
-            && self.outbox.is_empty()
-            && let Some(peer) = self.peers.iter().find(|peer| peer.news == News::Due)
-        {
-            self.tell(peer.id, Update::Heartbeat, now);
+            self.report_changes(now);
         }
         self.outbox.pop_front()
     }
@@ -283,9 +216,8 @@ impl<I, O: Clone> Server<I, O> {
     pub fn next_tick(&self) -> Option<Time> {
         let heartbeats = self.peers.iter().filter_map(|peer| Some(peer.heartbeat?.latest));
         let expiries = self.queue.iter().map(|queued| queued.start_by + Duration::from_nanos(1));
-        let lanes =
-            [self.reservations.next_expiry(), self.next_early_grant()].into_iter().flatten();
-        heartbeats.chain(expiries).chain(lanes).chain(self.retained.next_sweep()).min()
+        let others = self.yielding_ticks().chain(self.retained.next_sweep());
+        heartbeats.chain(expiries).chain(others).min()
     }
 
     /// Whether it holds no job and has nothing left to say.
@@ -323,11 +255,12 @@ impl<I, O: Clone> Server<I, O> {
         if self.tenants.admit(&job, now) {
             self.demote_debtors(now);
         }
+        // A frontend's checks are few, and must run however busy we are.
+        let yields_as = Some(job.priority).filter(|it| it.yields() && !job.extra);
         let standing = self.tenants.standing(job.tenant, &self.lanes, now);
         if standing != Standing::Good {
             job.priority = job.priority.max(Priority::PATIENT);
         }
-        let claim = self.claim_of(job.priority);
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return };
         peer.bundle = Some(job.bundle);
         let arrival = peer.clock.prompt_arrival(job.sent_at, now);
@@ -336,12 +269,9 @@ impl<I, O: Clone> Server<I, O> {
         let last_start = on_our_clock(job.start_by);
         let usual = self.lanes.usual((job.bundle, job.role));
         if !job.priority.yields() && !job.extra {
-            self.lull_at = now + LULL.0 + usual * LULL.1;
+            self.kept.note_query(usual, now);
         }
-        // Its lane may have been granted a little before it comes free.
-        let is_granted = self.reservations.end_grant(from, now);
-        let least = if is_granted { usual / 4 } else { Duration::ZERO };
-        let start_by = last_start.min(now + job.patience.max(least).max(LEAST_PATIENCE));
+        let start_by = last_start.min(now + job.patience.max(LEAST_PATIENCE));
         if !self.bundles.contains(&job.bundle) {
             return self.tell(
                 from,
@@ -349,7 +279,7 @@ impl<I, O: Clone> Server<I, O> {
                 now,
             );
         }
-        let place = self.place_for(&job, (start_by, last_start), now);
+        let place = self.place_for((&job, yields_as), (start_by, last_start), now);
         // Saying no at once leaves the frontend time to ask elsewhere.
         let Some(place) = place.filter(|_| standing != Standing::Refused) else {
             return self.tell(from, Update::Dropped { job: job.id, why: DropReason::Busy }, now);
@@ -375,22 +305,22 @@ impl<I, O: Clone> Server<I, O> {
         let overrun = if job.extra { Duration::ZERO } else { usual / 2 };
         let start_by = last_start.min(start_by + overrun);
         let Job { bundle, role, input, .. } = job;
-        self.queue.insert(place, Queued { job: held, bundle, role, input, start_by, last_start });
-        self.promise_news_of(bundle);
+        // A query waits a little for a lane, sooner than throw work away.
+        let stops_others_at = now + ((last_start - now) / 4).min(usual / 3);
+        let queued = Queued {
+            job: held,
+            bundle,
+            role,
+            input,
+            yields_as,
+            stops_others_at,
+            start_by,
+            last_start,
+        };
+        self.queue.insert(place, queued);
         // Its own frontend too must learn that a query would now stop a job.
-        self.note_change((!priority.yields()).then_some(from));
-        if claim < Priority::BACKGROUND {
-            self.stop_for_queries();
-        }
-    }
-
-    fn stop_for_queries(&mut self) {
-        for claim in [Priority::LIVE, Priority::PATIENT] {
-            let waiting = self.queue.iter().filter(|it| !it.job.priority.yields_to(claim)).count();
-            while let Some(lane) = self.lanes.preempt(waiting, claim) {
-                self.outbox.push_back(Action::Stop { lane });
-            }
-        }
+        self.reports.note_change((!priority.yields()).then_some(from));
+        self.stop_for_queries(now);
     }
 
     /// It may be the first of a flood, so all of its tenant's jobs yield until it ends.
@@ -398,8 +328,8 @@ impl<I, O: Clone> Server<I, O> {
         self.lanes.note_overrun(lane, now >= self.wary_until || !self.is_on_cores, now);
         self.demote_debtors(now);
         if self.is_on_cores && self.yields(lane) {
-            self.stop_for_queries();
-            self.note_change(None);
+            self.stop_for_queries(now);
+            self.reports.note_change(None);
         }
     }
 
@@ -407,6 +337,7 @@ impl<I, O: Clone> Server<I, O> {
         self.lanes.running().for_each(|(_, it)| _ = it.stop.take_if(|it| *it == stop));
         let Some(at) = self.stopping.iter().position(|it| it.0 == stop) else { return };
         let Held { peer, id, .. } = self.stopping.remove(at).1;
+        self.reports.note_change(None);
         let why = if has_hung { DropReason::Overran } else { DropReason::Cancelled };
         self.tell(peer, Update::Dropped { job: id, why }, now);
     }
@@ -423,82 +354,27 @@ impl<I, O: Clone> Server<I, O> {
                 .filter(|it| it.job.tenant == tenant)
                 .for_each(|it| it.job.demote());
             self.queue.make_contiguous().sort_by_key(|it| it.job.priority);
-            self.stop_for_queries();
-            self.note_change(None);
+            self.stop_for_queries(now);
+            self.reports.note_change(None);
         }
-    }
-
-    /// What a job's priority is worth against those that run, which only cores can stop.
-    fn claim_of(&self, priority: Priority) -> Priority {
-        if self.is_on_cores { priority } else { Priority::BACKGROUND }
-    }
-
-    /// The jobs that one of this priority cannot displace.
-    fn rivals(&self, priority: Priority) -> impl Iterator<Item = &Held> {
-        let held = self.lanes.jobs().chain(self.queue.iter().map(|queued| &queued.job));
-        let claim = self.claim_of(priority);
-        held.filter(move |job| !job.priority.yields_to(claim))
-    }
-
-    /// Gives each lane that nobody has a claim on to the most urgent reservation.
-    fn grant_lanes(&mut self, now: Time) {
-        while let Some(Reservation { priority, may_stop, slack, .. }) = self.reservations.first() {
-            let kept_for = self.last_lane_kept.1 - now;
-            let is_kept = priority >= self.last_lane_kept.0 && !kept_for.is_zero();
-            // A patient query becomes a live one in time.
-            let can_wait = priority < Priority::BACKGROUND || slack > kept_for;
-            let claim = if may_stop { priority } else { Priority::BACKGROUND };
-            let taken = self.rivals(claim).count()
-                + self.reservations.grants(claim).count()
-                + if priority.yields() {
-                    self.stopping.iter().filter(|it| !it.1.priority.yields_to(claim)).count()
-                } else {
-                    0
-                };
-            let lanes = match self.lanes.count() {
-                // Some are left for queries, if such a job could not be stopped for them.
-                _ if priority.yields() && self.needs_a_lull() && now < self.lull_at => 0,
-                all if priority.yields() && !self.is_on_cores => (all - (all / 4).max(1)).max(1),
-                all if is_kept && can_wait => all - 1,
-                all if priority.yields() => all,
-                all => {
-                    all + self.lanes.ends(self.reservations.lead()).filter(|&at| at <= now).count()
-                }
-            };
-            if taken >= lanes {
-                return;
-            }
-            let peer = self.reservations.grant(now);
-            self.note_change(peer);
-            self.tell(peer, Update::Granted, now);
-        }
-    }
-
-    /// Whether any job, once it has started, keeps every query waiting until it ends.
-    fn needs_a_lull(&self) -> bool {
-        !self.is_on_cores && (self.lanes.batches || self.lanes.count() == 1)
-    }
-
-    /// When a lull comes, or a job is next so near its end that its lane's next row should set out.
-    fn next_early_grant(&self) -> Option<Time> {
-        if self.reservations.first()?.priority.yields() && self.needs_a_lull() {
-            return Some(self.lull_at).filter(|&at| at > self.last_tick);
-        }
-        let ends = self.lanes.ends(self.reservations.lead());
-        ends.chain([self.last_lane_kept.1]).filter(|&at| at > self.last_tick).min()
     }
 
     /// Starts the oldest job, and in a batch those behind it that are for the same model.
     fn start_oldest(&mut self, now: Time) {
-        let Some(oldest) = self.queue.front().map(Queued::kind) else { return };
+        let oldest = self.queue.iter().find(|it| self.may_start(it, now));
+        let Some(oldest) = oldest.map(Queued::kind) else { return };
         for place in 0..self.lanes.room() {
-            let next = self.queue.iter().position(|it| is_same_model(it.kind(), oldest));
+            let next = (self.queue.iter())
+                .position(|it| is_same_model(it.kind(), oldest) && self.may_start(it, now));
             let Some(Queued { job, bundle, role, input, .. }) =
                 next.and_then(|at| self.queue.remove(at))
             else {
                 return;
             };
             let lane = self.lanes.free_lane().expect("there is room");
+            if job.yields() {
+                self.reports.note_change(None);
+            }
             self.lanes.start(lane, job, (bundle, role), now);
             self.outbox.insert(place, Action::Start { lane, bundle, role, input });
         }
@@ -512,7 +388,7 @@ impl<I, O: Clone> Server<I, O> {
         now: Time,
     ) {
         let Some(running) = self.lanes.finish(lane, now) else { return };
-        self.note_change(running.job.peer);
+        self.reports.note_change(Some(running.job.peer));
         // Or it would stop the lane's next job.
         self.outbox.retain(|it| !matches!(it, Action::Stop { lane: of } if *of == lane));
         if result.is_ok() {
@@ -528,13 +404,9 @@ impl<I, O: Clone> Server<I, O> {
             self.tenants.charge(running.job.tenant, lost, lanes, now);
             self.demote_debtors(now);
         }
-        let long = self.lanes.usual(running.kind);
-        let is_quick = |it: &Queued<I>| self.lanes.usual(it.kind()) * WASTEFUL_TURNS < long;
-        if running.is_preempted && self.queue.iter().next().is_some_and(is_quick) {
-            self.last_lane_kept = (running.job.priority, now + long);
+        if running.is_preempted {
+            self.note_preempted(&running, now);
         }
-        // First, or the report on its output would show its frontend a free lane.
-        self.grant_lanes(now);
         self.pass_on(&running.job, result.as_ref().ok(), now);
         let job = running.job.id;
         let update = match result {
@@ -580,10 +452,8 @@ impl<I, O: Clone> Server<I, O> {
     fn tick(&mut self, now: Time) {
         self.last_tick = now;
         self.retained.sweep(now);
-        while let Some(peer) = self.reservations.expire(now) {
-            self.note_change(peer);
-        }
         self.drop_expired(now);
+        self.stop_for_queries(now);
         for index in 0..self.peers.len() {
             if self.peers[index].heartbeat.is_some_and(|heartbeat| heartbeat.earliest <= now) {
                 self.tell(self.peers[index].id, Update::Heartbeat, now);
@@ -599,18 +469,10 @@ impl<I, O: Clone> Server<I, O> {
         while let Some(Queued { job, .. }) =
             self.queue.iter().position(&unwanted).and_then(|index| self.queue.remove(index))
         {
-            self.note_change(job.peer);
+            self.reports.note_change(Some(job.peer));
             self.pass_on(&job, None, now);
             self.tell(job.peer, Update::Dropped { job: job.id, why }, now);
         }
-    }
-
-    /// The `owner` of the job knows of it anyway.
-    fn note_change(&mut self, owner: impl Into<Option<PeerId>>) {
-        let owner = owner.into();
-        let others = self.peers.iter_mut().filter(|peer| Some(peer.id) != owner);
-        let promised = others.filter(|peer| peer.news == News::Promised);
-        promised.for_each(|peer| peer.news = News::Due);
     }
 
     fn announce_to_all(&mut self, now: Time) {
@@ -628,52 +490,5 @@ impl<I, O: Clone> Server<I, O> {
         }
         let lanes = self.lanes.count() as u16;
         self.tell(peer, Update::Serving { lanes, bundles: self.bundles.clone() }, now);
-    }
-
-    /// Any message shows that we are alive, so each one puts off the peer's next heartbeat.
-    fn tell(&mut self, to: PeerId, update: Update<O>, now: Time) {
-        let reports_changes = self.is_on_cores && self.can_report_changes(to);
-        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == to) else { return };
-        peer.news = if reports_changes { News::Promised } else { News::None };
-        let held = || {
-            let queued = self.queue.iter().map(|it| &it.job);
-            self.lanes.jobs().chain(queued).chain(self.stopping.iter().map(|it| &it.1))
-        };
-        let silence = held().filter(|job| job.peer == to).filter_map(|job| job.silence(now)).min();
-        peer.heartbeat = silence.map(|silence| Heartbeat::within(silence, now));
-
-        let rivals = self.rivals(Priority::LIVE).map(|job| job.peer);
-        let others = rivals.chain(self.reservations.grants(Priority::LIVE)).filter(|&it| it != to);
-        let claim = self.claim_of(Priority::LIVE);
-        let ahead = self.queue.iter().filter(|it| !it.job.priority.yields_to(claim));
-        let load = self.lanes.load(others.count(), ahead.map(Queued::kind), claim, now);
-        let would_stop = self.lanes.would_stop(self.queue.iter().map(|queued| &queued.job), now);
-        let cores = Cores { reports_changes, would_stop };
-        let holds_ours = held().any(|job| job.peer == to);
-        let (cores, has_backend) = (self.is_on_cores.then_some(cores), self.has_backend);
-        let load = Load { cores, passing: self.passing(now), holds_ours, has_backend, ..load };
-        self.outbox.push_back(Action::Send { peer: to, message: ToFrontend { load, update } });
-    }
-
-    fn can_report_changes(&self, to: PeerId) -> bool {
-        let bundle = self.peers.iter().find(|peer| peer.id == to).and_then(|peer| peer.bundle);
-        let held = self.lanes.bundles().chain(self.queue.front().map(|queued| queued.bundle));
-        bundle.is_some_and(|own| {
-            self.is_worth_reports(own)
-                || held.filter(|&it| it != own).any(|it| self.is_worth_reports(it))
-        })
-    }
-
-    fn is_worth_reports(&self, bundle: Digest) -> bool {
-        let frontends = self.peers.iter().filter(|peer| peer.bundle.is_some()).count() as u32;
-        self.lanes.usual((bundle, Role::Model)) >= INFERENCE_PER_REPORT * frontends
-    }
-
-    /// A slow model's job concerns the frontends of a quick one too.
-    fn promise_news_of(&mut self, bundle: Digest) {
-        if self.is_worth_reports(bundle) {
-            let frontends = self.peers.iter_mut().filter(|peer| peer.bundle.is_some());
-            frontends.filter(|it| it.news == News::None).for_each(|it| it.news = News::Promised);
-        }
     }
 }

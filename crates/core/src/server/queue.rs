@@ -16,6 +16,10 @@ pub struct Queued<I> {
     pub bundle: Digest,
     pub role: Role,
     pub input: I,
+    /// Its priority, if it has asked to yield. It then leaves some lanes to queries.
+    pub yields_as: Option<Priority>,
+    /// Until then it takes a lane that comes free, sooner than stop a job that yields.
+    pub stops_others_at: Time,
     /// When it gives up its place here, and when it would be of no use anywhere.
     pub start_by: Time,
     pub last_start: Time,
@@ -36,7 +40,7 @@ impl<I, O: Clone> Server<I, O> {
     /// `None` if the queue is full, or would keep it waiting past `start_by`.
     pub(super) fn place_for(
         &self,
-        job: &Job<I>,
+        (job, yields_as): (&Job<I>, Option<Priority>),
         (start_by, last_start): (Time, Time),
         now: Time,
     ) -> Option<usize> {
@@ -53,11 +57,13 @@ impl<I, O: Clone> Server<I, O> {
             job.priority < it.job.priority || job.priority == it.job.priority && is_larger(it)
         };
         let place = self.queue.iter().position(passes).unwrap_or(self.queue.len());
-        let kind = (job.bundle, job.role);
-        let granted = self.reservations.grants(job.priority).map(|_| (job.bundle, Role::Model));
+        let kind = Some((job.bundle, job.role));
         let wait_at = |place| {
             let ahead = self.queue.iter().take(place).map(Queued::kind);
-            self.lanes.opening(Some(kind), ahead.chain(granted.clone()), claim, now).wait
+            match yields_as {
+                Some(it) => self.opening_to_yield((kind, it), ahead, last_start, now).wait,
+                None => self.lanes.opening(kind, ahead, claim, 0, now).wait,
+            }
         };
         let (room, bytes_of) = self.room;
         let waiting = self.queue.iter().skip(self.lanes.count() - self.lanes.in_use());
@@ -77,7 +83,9 @@ impl<I, O: Clone> Server<I, O> {
         };
         let fits =
             |place, most| (fullness < most && now + wait_at(place) <= start_by).then_some(place);
-        fits(place, 1.0).or_else(|| fits(passing()?, FULLEST))
+        // Redundant work passes only if it must.
+        let own = fits(place, 1.0);
+        own.filter(|_| job.extra).or_else(|| fits(passing()?, FULLEST)).or(own)
     }
 
     pub(super) fn passing(&self, now: Time) -> Option<Passing> {
@@ -86,7 +94,7 @@ impl<I, O: Clone> Server<I, O> {
         let ahead = self.queue.range(..place).map(Queued::kind);
         Some(Passing {
             below,
-            wait: self.lanes.opening(None, ahead, self.claim_of(Priority::LIVE), now).wait,
+            wait: self.lanes.opening(None, ahead, self.claim_of(Priority::LIVE), 0, now).wait,
         })
     }
 }

@@ -1,8 +1,9 @@
-mod reservations;
 mod tenants;
+mod yielding;
 
 use super::*;
-use crate::protocol::{QUEUED_PER_LANE, RecheckId};
+use crate::Role;
+use crate::protocol::{QUEUED_PER_LANE, RecheckId, ToFrontend};
 
 const BUNDLE: Digest = Digest([1; 32]);
 const OTHER: Digest = Digest([2; 32]);

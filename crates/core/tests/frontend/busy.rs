@@ -3,22 +3,15 @@
 use std::time::Duration;
 
 use tailcut_core::frontend::{Cause, Claim, Event, Policy, Query, Refusal};
-use tailcut_core::protocol::{DropReason, Load, Opening, Tag, Update};
+use tailcut_core::protocol::{DropReason, Load, Tag, Update};
 use tailcut_core::{Code, Role};
 
 use crate::harness::{Harness, LANES, Multiply, Outcome, Sent};
 use crate::planning::{ACCELERATOR, CPU, Stream, half_busy};
 
-/// Every server says that a query would wait this long.
-fn fill(h: &mut Harness, wait_ms: u64) {
-    let opening = Some(Opening { wait: Duration::from_millis(wait_ms), room: 1, is_batch: false });
-    h.load = Load { others: 2 * LANES, opening, ..h.load };
-    h.run_until(h.now_ms() + 1, &[]);
-}
-
 fn full(parity_time: fn(usize) -> f32) -> Harness {
     let mut h = Stream::new(32.0, parity_time, half_busy()).settled();
-    fill(&mut h, 30);
+    h.fill(30);
     h
 }
 
@@ -75,7 +68,7 @@ fn a_smaller_job_that_cannot_answer_does_not_keep_the_query_from_its_own() {
     let h = &mut full(CPU);
     h.query_with(1, |query| query.min_confidence = 0.95);
     let smaller = h.sent.remove(0);
-    fill(h, 0);
+    h.fill(0);
     h.complete(&smaller);
     h.answer(1);
     assert_eq!(h.outcome(1), Some(&Outcome::Exact(1)));
@@ -100,7 +93,7 @@ fn only_so_many_answers_are_rebuilt_for_want_of_room() {
         let h = &mut full(CPU);
         for input in 0..2000 {
             // Every other query finds room.
-            fill(h, 30 * (input as u64 % 2));
+            h.fill(30 * (input as u64 % 2));
             ask(h, input, |query| query.most_rebuilt = most_rebuilt);
         }
         let rebuilt =
@@ -115,7 +108,7 @@ fn only_so_many_answers_are_rebuilt_for_want_of_room() {
 fn a_burst_may_take_five_seconds_worth_of_smaller_jobs_and_lasting_overload_may_not() {
     for (busy_percent, allowed) in [(50, 120..=150), (99, 40..=55)] {
         let h = &mut Stream::new(32.0, CPU, Load { busy_percent, ..Load::default() }).settled();
-        fill(h, 30);
+        h.fill(30);
         let mut smaller = 0;
         for input in 0..300 {
             h.query(input);
@@ -130,7 +123,7 @@ fn answers_from_before_an_idle_spell_allow_none() {
     for (idle_ms, allowed) in [(1000, 120..=150), (6000, 0..=0)] {
         let h = &mut Stream::new(32.0, CPU, half_busy()).settled();
         h.run_until(h.now_ms() + idle_ms, &[]);
-        fill(h, 30);
+        h.fill(30);
         let mut smaller = 0;
         for input in 0..300 {
             h.query(input);
@@ -144,12 +137,12 @@ fn answers_from_before_an_idle_spell_allow_none() {
 fn a_query_keeps_its_own_job_for_longer_when_few_smaller_ones_are_left() {
     let h = &mut full(CPU);
     let mut given_up_after = |inputs: std::ops::Range<i64>| {
-        fill(h, 30);
+        h.fill(30);
         for input in inputs.clone() {
             h.query(input);
             h.sent.pop().inspect(|sent| h.complete(sent));
         }
-        fill(h, 10);
+        h.fill(10);
         h.query(inputs.end);
         let own = h.sent.pop().unwrap();
         own.job.start_by - own.job.sent_at
@@ -175,7 +168,7 @@ fn a_server_gets_no_more_patient_jobs_than_it_would_queue() {
 #[test]
 fn a_query_leaves_a_queue_while_a_smaller_job_can_still_be_in_time() {
     let h = &mut full(CPU);
-    fill(h, 10);
+    h.fill(10);
     h.query(1);
     let own = h.sent.remove(0);
     assert_eq!(own.job.role, Role::Model);
@@ -190,7 +183,7 @@ fn a_query_leaves_a_queue_while_a_smaller_job_can_still_be_in_time() {
 fn a_smaller_job_is_sent_from_a_queue_that_is_barely_short_enough_to_one_that_is_far_too_long() {
     let h = &mut full(CPU);
     for (wait_ms, is_smaller) in [(23, false), (27, true), (100, true)] {
-        fill(h, wait_ms);
+        h.fill(wait_ms);
         assert_eq!(
             ask(h, wait_ms as i64, |_| {})[0].job.role.is_parity(),
             is_smaller,
@@ -204,7 +197,9 @@ fn a_long_queue_is_worth_a_gamble_in_a_burst_and_not_in_lasting_overload() {
     for (busy_percent, is_sent) in [(50, true), (99, false)] {
         let h =
             &mut Stream::new(32.0, ACCELERATOR, Load { busy_percent, ..Load::default() }).settled();
-        fill(h, 18);
+        h.fill(100);
+        (2..200).for_each(|input| h.query_with(input, |query| query.exact_only = true));
+        h.fill(18);
         h.query_with(1, |query| query.exact_only = true);
         assert_eq!(h.jobs(1).is_empty(), !is_sent);
     }
@@ -215,7 +210,7 @@ fn a_second_of_saturation_is_only_a_burst() {
     let h = &mut Stream::new(32.0, ACCELERATOR, half_busy()).settled();
     h.load.busy_percent = 99;
     (1..30).for_each(|input| _ = ask(h, input, |query| query.exact_only = true));
-    fill(h, 18);
+    h.fill(18);
     h.query_with(0, |query| query.exact_only = true);
     assert_eq!(h.jobs(0).len(), 1);
 }
@@ -291,7 +286,7 @@ fn a_miss_on_a_server_that_was_silent_already_is_no_fault_of_the_models() {
 fn a_query_with_too_little_time_for_the_model_has_a_smaller_job_whether_or_not_there_is_room() {
     for (wait_ms, for_want_of_room) in [(0, 0), (3, 1)] {
         let h = &mut full(CPU);
-        fill(h, wait_ms);
+        h.fill(wait_ms);
         h.query_with(1, |query| query.deadline = query.deadline - Duration::from_millis(35));
         h.run_until(h.now_ms() + 18, &[]);
         let smaller = h.sent.iter().find(|sent| sent.job.role.is_parity()).cloned().unwrap();

@@ -14,7 +14,8 @@ pub fn on_cores() -> Load {
 fn redundancy_takes_under_a_tenth_more_however_idle_they_are() {
     for busy_percent in [3, 50] {
         let mut stream = Stream::new(32.0, ACCELERATOR, Load { busy_percent, ..on_cores() });
-        assert!((0.03..0.1).contains(&stream.extra_work()), "{busy_percent}% busy");
+        let extra = stream.extra_work();
+        assert!((0.03..0.1).contains(&extra), "{extra} at {busy_percent}% busy");
     }
 }
 

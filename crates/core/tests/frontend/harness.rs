@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use tailcut_core::frontend::*;
 use tailcut_core::protocol::{
-    Class, DropReason, Job, JobId, Load, RanOn, RecheckId, Reservation, ToFrontend, ToServer,
-    Update,
+    Class, DropReason, Job, JobId, Load, Opening, RanOn, RecheckId, ToFrontend, ToServer, Update,
 };
 use tailcut_core::{Code, Digest, Fingerprint, ParitySize, Rebuilt, Role, SizeId, Time};
 
@@ -152,8 +151,6 @@ pub struct Harness {
     pub servers: BTreeMap<LinkId, usize>,
     pub sent: Vec<Sent>,
     pub cancelled: Vec<JobId>,
-    pub reserved: Vec<(LinkId, Reservation)>,
-    pub released: Vec<LinkId>,
     pub asked_to_collect: Vec<LinkId>,
     /// What every server reports of itself.
     pub load: Load,
@@ -220,8 +217,6 @@ impl Harness {
             servers: BTreeMap::new(),
             sent: Vec::new(),
             cancelled: Vec::new(),
-            reserved: Vec::new(),
-            released: Vec::new(),
             asked_to_collect: Vec::new(),
             load: Load::default(),
             ran_on: RanOn::Usual,
@@ -307,6 +302,28 @@ impl Harness {
 
     pub fn tell(&mut self, link: LinkId, update: Update<i64>) {
         self.handle(Event::Message { link, message: ToFrontend { load: self.load, update } });
+    }
+
+    /// Every server says that all of its lanes are taken, and that any job would wait this long.
+    pub fn fill(&mut self, wait_ms: u64) {
+        let wait = Duration::from_millis(wait_ms);
+        let opening = Some(Opening { wait, room: 1, is_batch: false });
+        self.load = Load { others: 2 * LANES, opening, ..self.load };
+        self.run_until(self.now_ms() + 1, &[]);
+    }
+
+    /// One of the servers that were [filled](Self::fill) has a lane for a moment. Returns the job that takes it.
+    pub fn open_a_lane(&mut self, server: usize) -> Option<Sent> {
+        let (link, full, before) = (self.link_to(server), self.load, self.sent.len());
+        let opening = Some(Opening { wait: Duration::ZERO, room: 1, is_batch: false });
+        self.load = Load { opening, ..full };
+        // With one lane, no second job fits behind that one.
+        let bundles = self.versions.iter().map(|it| it.digest()).collect();
+        self.tell(link, Update::Serving { lanes: 1, bundles });
+        self.load = full;
+        self.offer(link);
+        assert!(self.sent.len() <= before + 1);
+        self.sent.split_off(before).pop()
     }
 
     /// The server offers both versions, unless it has been contradicted on the first.
@@ -469,10 +486,6 @@ impl Harness {
                     }
                 }
                 Action::Send { message: ToServer::Cancel(job), .. } => self.cancelled.push(job),
-                Action::Send { link, message: ToServer::Reserve(it) } => {
-                    self.reserved.push((link, it))
-                }
-                Action::Send { link, message: ToServer::Release } => self.released.push(link),
                 Action::Send { link, message: ToServer::Collect(_) } => {
                     self.asked_to_collect.push(link)
                 }

@@ -1,6 +1,7 @@
 //! Scripted cases for the frontend. Queries are 1, 10, 100 and 1000, so their parity is 1111.
 //! `recovery` and `chaos` play random ones.
 
+mod backlog;
 mod busy;
 mod chaos;
 mod coding;
@@ -10,7 +11,6 @@ mod cores;
 mod evidence;
 mod gray;
 mod harness;
-mod late_binding;
 mod lost_backends;
 mod neighbours;
 mod network;

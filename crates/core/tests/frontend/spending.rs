@@ -46,7 +46,11 @@ fn a_new_frontend_queues_a_patient_batch_on_one_server() {
     for input in 0..100 {
         h.query_with(input, |query| query.deadline = query.deadline + Duration::from_secs(20));
     }
-    assert_eq!((h.sent.len(), h.outcomes.len()), (100, 0));
+    assert!(h.outcomes.is_empty());
+    while let Some(sent) = h.sent.pop() {
+        h.complete(&sent);
+    }
+    assert!((0..100).all(|it| h.outcome(it) == Some(&Outcome::Exact(it))));
 }
 
 #[test]

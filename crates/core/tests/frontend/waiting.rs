@@ -3,23 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailcut_core::Time;
 use tailcut_core::frontend::{
     Cause, Claim, Event, Health, Policy, Priority, Refusal, Ring, ServerInfo,
 };
-use tailcut_core::protocol::{DropReason, LinkId, Load, Passing, Tag, Update};
+use tailcut_core::protocol::{DropReason, LinkId, Passing, Tag, Update};
+use tailcut_core::{Code, Time};
 
 use crate::cores::on_cores;
 use crate::harness::{Harness, LANES, Multiply, Outcome, sizes};
 use crate::planning::{CPU, Stream};
 
-fn cpu() -> Load {
-    Load { takes_reservations: true, ..on_cores() }
-}
-
 fn on_cpus(servers: usize) -> Harness {
     let mut h = Harness::new(Policy::Auto, servers, servers);
-    h.load = cpu();
+    h.load = on_cores();
     h.run_until(1, &[]);
     h
 }
@@ -36,36 +32,12 @@ fn silent(h: &Harness) -> usize {
 }
 
 #[test]
-fn a_server_that_pauses_with_only_a_reservation_is_suspected_in_time_to_use_another() {
-    let h = &mut Stream::new(32.0, CPU, cpu()).settled();
-    // Any further, and the job would be sent ahead, as in the next test.
-    h.round_trip = Duration::from_micros(900);
-    h.warm_up_with(200, 12);
-    h.load.others = 1;
-    h.run_until(h.now_ms() + 50, &[]);
-    h.reserved.clear();
-    h.query(5);
-    let paused = Vec::from_iter(h.reserved.iter().map(|it| it.0));
-    assert!(h.sent.is_empty() && paused.len() == 1);
-
-    h.run_until(h.now_ms() + 25, &paused);
-    assert_eq!(silent(h), 1);
-    let other = h.reserved.iter().find(|it| it.0 != paused[0]).expect("another is asked").0;
-    h.tell(other, Update::Granted);
-    h.answer(5);
-    assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
-    h.run_until(h.now_ms() + 1, &[]);
-    assert_eq!(silent(h), 0);
-}
-
-#[test]
 fn a_job_that_was_sent_ahead_to_a_paused_server_is_sent_to_another_in_time() {
-    let h = &mut Stream::new(32.0, CPU, cpu()).settled();
+    let h = &mut Stream::new(32.0, CPU, on_cores()).settled();
     h.round_trip = Duration::from_millis(3);
     h.warm_up_with(200, 12);
     h.load.others = 1;
     h.run_until(h.now_ms() + 50, &[]);
-    h.reserved.clear();
     h.query(5);
     let paused = [h.sent.pop().expect("it asks nobody first").link];
 
@@ -73,7 +45,7 @@ fn a_job_that_was_sent_ahead_to_a_paused_server_is_sent_to_another_in_time() {
         h.run_until(h.now_ms() + 1, &paused);
     }
     h.run_until(h.now_ms() + 12, &paused);
-    assert!(silent(h) == 1 && h.reserved.is_empty());
+    assert_eq!(silent(h), 1);
     h.answer(5);
     assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
     h.run_until(h.now_ms() + 1, &[]);
@@ -81,18 +53,14 @@ fn a_job_that_was_sent_ahead_to_a_paused_server_is_sent_to_another_in_time() {
 }
 
 #[test]
-fn nor_does_background_work_wait_for_it_and_its_link_is_opened_afresh() {
+fn background_work_does_not_wait_for_a_paused_server() {
     let h = &mut on_cpus(16);
     h.warm_up(10);
     patient(h, 5, Priority::BACKGROUND);
-    let paused = Vec::from_iter(h.reserved.drain(..).map(|it| it.0));
+    let paused = [h.sent.pop().unwrap().link];
     h.run_until(h.now_ms() + 200, &paused);
-    let other = h.reserved.iter().find(|it| !paused.contains(&it.0)).expect("another is asked").0;
-    h.tell(other, Update::Granted);
     h.answer(5);
     assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
-    h.run_until(h.now_ms() + 3000, &paused);
-    assert_eq!(h.disconnected.len(), paused.len());
 }
 
 #[test]
@@ -102,7 +70,8 @@ fn a_batch_for_a_version_that_is_not_yet_timed_stands_in_no_servers_queue() {
     assert_eq!(h.sent.len(), 2 * usize::from(LANES));
 
     h.query(5);
-    h.tell(h.link_to(0), Update::Granted);
+    let first = h.sent.remove(0);
+    h.complete(&first);
     h.answer(5);
     assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
 }
@@ -110,12 +79,12 @@ fn a_batch_for_a_version_that_is_not_yet_timed_stands_in_no_servers_queue() {
 /// Has server 0 fail on three background rows.
 fn fail_three_rows(h: &mut Harness) {
     h.warm_up(10);
-    for input in 1..=3 {
+    h.fill(100);
+    let jobs = [1, 2, 3].map(|input| {
         patient(h, input, Priority::BACKGROUND);
-        h.tell(h.link_to(0), Update::Granted);
-    }
-    assert_eq!(h.sent.len(), 3);
-    for sent in std::mem::take(&mut h.sent) {
+        h.open_a_lane(0).unwrap()
+    });
+    for sent in jobs {
         h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Failed });
     }
 }
@@ -125,8 +94,7 @@ fn rows_that_need_another_server_hold_up_none_that_can_use_this_one() {
     let h = &mut on_cpus(2);
     fail_three_rows(h);
     patient(h, 5, Priority::BACKGROUND);
-    h.tell(h.link_to(0), Update::Granted);
-    assert_eq!(h.jobs(5).len(), 1);
+    assert_eq!(h.open_a_lane(0).unwrap().job.input, 5);
 }
 
 #[test]
@@ -141,16 +109,15 @@ fn a_row_that_has_tried_every_server_in_its_zone_leaves_it_at_once() {
     let ring = Ring::new([("0", "a"), ("1", "b")].map(server).into(), vec!["f".into()]);
     h.handle(Event::Fleet(Arc::new(ring.with_zones([("f".into(), "a".into())].into()))));
     fail_three_rows(h);
-    h.tell(h.link_to(1), Update::Granted);
-    assert_eq!(Vec::from_iter(h.sent.iter().map(|it| it.server)), [1]);
+    assert_eq!(h.open_a_lane(1).unwrap().server, 1);
 }
 
 #[test]
 fn a_query_that_waits_for_a_lane_outlasts_a_long_pause_of_all_its_servers() {
     let h = &mut on_cpus(3);
     h.warm_up(10);
+    (21..=50).for_each(|input| h.query(input));
     (1..=20).for_each(|input| patient(h, input, Priority::BACKGROUND));
-    (21..=30).for_each(|input| h.query(input));
     let paused = Vec::from_iter(h.servers.keys().copied());
     h.dead = vec![0, 1, 2];
     h.run_until(h.now_ms() + 8000, &paused);
@@ -158,20 +125,18 @@ fn a_query_that_waits_for_a_lane_outlasts_a_long_pause_of_all_its_servers() {
     h.sent.clear();
     h.run_until(h.now_ms() + 8000, &[]);
     for input in 1..=20 {
-        h.tell(h.link_to(0), Update::Granted);
         std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
         assert_eq!(h.outcome(input), Some(&Outcome::Exact(input)));
     }
 }
 
 #[test]
-fn a_background_job_that_is_granted_lanes_and_refused_is_sent_ever_more_seldom() {
+fn a_background_job_that_is_always_turned_away_is_sent_ever_more_seldom() {
     let h = &mut on_cpus(1);
     let began = h.warm_up(10);
     patient(h, 5, Priority::BACKGROUND);
     let mut sends = 0;
     for ms in 1..=5000 {
-        h.tell(h.link_to(0), Update::Granted);
         if let Some(sent) = h.sent.pop() {
             sends += 1;
             h.turn_away(&sent);
@@ -180,7 +145,6 @@ fn a_background_job_that_is_granted_lanes_and_refused_is_sent_ever_more_seldom()
     }
     assert!(sends < 20, "{sends}");
     h.run_until(began + 10_000, &[]);
-    h.tell(h.link_to(0), Update::Granted);
     h.answer(5);
     assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
 }
@@ -188,9 +152,10 @@ fn a_background_job_that_is_granted_lanes_and_refused_is_sent_ever_more_seldom()
 #[test]
 fn rows_that_came_before_their_version_was_timed_may_use_all_of_their_time() {
     let h = &mut on_cpus(1);
+    let bundles = vec![h.versions[0].digest()];
+    h.tell(h.link_to(0), Update::Serving { lanes: 1, bundles });
     (1..=55).for_each(|input| patient(h, input, Priority::BACKGROUND));
     for input in 1..=55 {
-        h.tell(h.link_to(0), Update::Granted);
         h.run_until(h.now_ms() + 1000, &[]);
         std::mem::take(&mut h.sent).iter().for_each(|sent| h.complete(sent));
         assert_eq!(h.outcome(input), Some(&Outcome::Exact(input)));
@@ -248,7 +213,6 @@ fn nor_is_it_under_coded() {
 fn a_live_query_is_sent_past_a_patient_batch_in_the_queues_of_accelerators() {
     for timed in [0, 100] {
         let h = &mut Harness::new(Policy::Auto, 2, 2);
-        h.load.takes_reservations = true;
         h.run_until(1, &[]);
         h.warm_up_with(timed, 20);
         (100..356).for_each(|input| patient(h, input, Priority::LIVE));
@@ -278,7 +242,6 @@ fn waiting_queries_are_not_sent_to_paused_servers_nor_refused_when_their_links_t
     h.run_until(h.now_ms() + 1000, &[]);
     while let Some(sent) = h.sent.pop() {
         h.complete(&sent);
-        h.tell(sent.link, Update::Granted);
     }
     assert!((1..=100).all(|it| h.outcome(it) == Some(&Outcome::Exact(it))));
 }
@@ -290,7 +253,6 @@ fn an_input_that_overruns_and_is_stopped_has_three_jobs_and_the_last_does_not_yi
     patient(h, 5, Priority::BACKGROUND);
     let mut priorities = Vec::new();
     for turn in 1..=100 {
-        h.tell(h.link_to(0), Update::Granted);
         while let Some(sent) = h.sent.pop() {
             priorities.push(sent.job.priority);
             h.tell(sent.link, Update::Dropped { job: sent.job.id, why: DropReason::Overran });
@@ -315,7 +277,7 @@ fn rows_that_frozen_servers_miss_are_not_put_down_to_a_quick_model() {
             h.run_until(h.now_ms() + 70, &frozen);
         }
         let stalled = h.causes.values().filter(|it| **it == Cause::StalledServer).count();
-        assert_eq!(stalled, if is_frozen { 160 } else { 0 }, "{policy}");
+        assert_eq!(stalled, if is_frozen { 160 } else { 0 }, "{policy} {:?}", h.causes);
     }
 }
 
@@ -381,7 +343,6 @@ fn a_patient_query_that_comes_late_in_a_pause_of_every_server_waits_for_them() {
     h.run_until(h.now_ms() + 2000, &paused);
     h.dead.clear();
     h.run_until(h.now_ms() + 2000, &paused);
-    h.tell(h.link_to(0), Update::Granted);
     h.jobs(51).iter().for_each(|sent| h.complete(sent));
     assert_eq!(h.outcome(51), Some(&Outcome::Exact(51)));
 }

@@ -41,8 +41,6 @@ pub struct Headroom {
     pub crowding: f32,
     /// Whether servers compute on their own cores, which heartbeats then take time from.
     pub is_on_cores: bool,
-    /// Whether jobs wait for a lane at the frontend. A backup is then chosen as its query's job starts.
-    pub binds_late: bool,
 }
 
 impl Budget {
@@ -107,7 +105,7 @@ impl Budget {
 
     /// Our own timers have lately been late by this share of a query's slack, and there have been so
     /// many `false_alarms` for each stall.
-    pub fn room(&self, lateness: f32, false_alarms: f32, binds_late: bool) -> Headroom {
+    pub fn room(&self, lateness: f32, false_alarms: f32) -> Headroom {
         // Slower jobs hold their lanes for longer, which slows them again.
         let crowding = self.usage.crowding.clamp(0.0, 0.8);
         Headroom {
@@ -119,7 +117,6 @@ impl Budget {
             strain: 1.0 + (lateness / LATENESS_BORNE).powi(STRAIN_POWER),
             crowding: crowding / (1.0 - crowding),
             is_on_cores: self.usage.is_on_cores,
-            binds_late,
         }
     }
 
@@ -129,17 +126,6 @@ impl Budget {
 
     pub fn is_on_cores(&self) -> bool {
         self.usage.is_on_cores
-    }
-
-    pub fn takes_reservations(&self) -> bool {
-        self.usage.takes_reservations
-    }
-
-    /// The chance of a miss that a backup must take away. It rises as the savings run out, so that
-    /// they go to the queries with the worst odds.
-    pub fn price_of_backup(&self) -> f32 {
-        let (least, most) = (BACKUP_PRICES.0, BACKUP_PRICES.1);
-        most * (least / most).powf(self.saved.max(0.0) / MOST_SAVED)
     }
 
     pub fn is_saturated(&self) -> bool {

@@ -138,9 +138,6 @@ impl<'a> Planner<'a> {
 
     /// Larger groups come first and so win a tie: if their members do come, they cost less.
     fn covers(&self) -> Vec<Cover> {
-        if self.room.binds_late {
-            return vec![Cover::Bare];
-        }
         let mut groupings = self.groupings();
         groupings.sort_by_key(|grouping| std::cmp::Reverse(grouping.members));
         let groups = groupings.into_iter().map(Cover::Group);
@@ -336,7 +333,6 @@ mod tests {
         strain: 1.0,
         crowding: 0.0,
         is_on_cores: false,
-        binds_late: false,
     };
     const STEADY: Arrivals = Arrivals { rate: 600.0, companions: 0.0 };
 

@@ -85,7 +85,8 @@ impl Policy {
 }
 
 impl Rules {
-    pub fn may_bind_late(self) -> bool {
+    /// Whether it buys redundancy only where that pays, and so spares busy cores.
+    pub fn is_thrifty(self) -> bool {
         self.is_budgeted() && self.parity != Use::Always
     }
 

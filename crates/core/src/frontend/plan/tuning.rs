@@ -1,8 +1,6 @@
 //! The numbers that decide what a plan may cost, and which is best. Judge a change to any of them on
 //! `tailcut sim-random`: several look worthless on the named workloads, and are not.
 
-use std::time::Duration;
-
 // Choosing a plan.
 
 /// One more inference for every query is worth it if it saves this share of them.
@@ -34,19 +32,16 @@ pub const STRAGGLERS: f32 = 0.16;
 /// A reconstruction with another label than the model's counts as this much of a miss.
 pub const WRONG_LABEL: f32 = 0.1;
 
-// Late binding.
+// Choosing a job as it is sent.
 
-/// Beside a quicker model, the messages of a reservation would cost more than they save.
-pub const QUICKEST_BOUND_LATE: Duration = Duration::from_millis(3);
-/// The chance of a miss that a backup must take away, when the savings are whole and when they are gone.
-pub const BACKUP_PRICES: (f32, f32) = (3e-4, 0.3);
 /// A backup on cores is charged at least this many inferences, since its row is as large as any.
 pub const LEAST_BACKUP_COST: f32 = 0.8;
-/// The same chance for a job of half the size in place of a query's own, when no more may be rebuilt.
-pub const PRICE_OF_REBUILDING: f32 = 0.06;
-/// It goes as this power of the share of the allowance that is used.
+/// The chance of a miss that a job of half the size must take away, to run in place of a query's own:
+/// when all of the allowance for that is left, and when none is.
+pub const PRICE_OF_REBUILDING: (f32, f32) = (0.03, 0.09);
+/// It rises as this power of the share of the allowance that is used.
 pub const REBUILDING_POWER: f32 = 3.0;
-/// A job that waits for a lane gives up at this chance of being late: in a burst, and in lasting overload.
+/// A job that would have to wait gives up at this chance of being late: in a burst, and in lasting overload.
 pub const HOPELESS: (f32, f32) = (0.25, 0.05);
 
 // The budget.

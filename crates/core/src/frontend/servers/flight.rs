@@ -15,9 +15,7 @@ pub struct Flight {
     pub extra: bool,
     pub cpu_only: bool,
     pub priority: Priority,
-    /// It was sent to a lane that should be free, or to a short queue for one.
-    pub had_lane: bool,
-    /// For how long it was expected to queue, if it was sent ahead of its lane.
+    /// For how long it was expected to queue.
     pub planned_wait: Duration,
     pub sent_at: Time,
     pub bytes: Bytes,
@@ -45,7 +43,6 @@ impl Flight {
             extra: job.extra,
             cpu_only: job.cpu_only,
             priority: job.priority,
-            had_lane: false,
             planned_wait: Duration::ZERO,
             sent_at: job.sent_at,
             bytes: Bytes::default(),

@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 
 use super::lag::{self, Compared};
 use super::link::{Link, State};
-use super::{Flight, Health, Needs, ServerInfo, Servers};
+use super::{Flight, Health, ServerInfo, Servers};
 use crate::point::ServerId;
 use crate::protocol::{JobId, LinkId, Load};
 use crate::{Digest, Time};
@@ -37,8 +37,6 @@ pub struct Usage {
     pub crowding: f32,
     pub runs_batches: bool,
     pub is_on_cores: bool,
-    /// Whether every one of them does.
-    pub takes_reservations: bool,
 }
 
 impl Servers {
@@ -74,9 +72,14 @@ impl Servers {
         servers.min_by_key(|it| ServerId(it.point().0 ^ salt).point().0)
     }
 
-    /// The lanes of the bundle's smallest server.
-    pub fn fewest_lanes(&self, bundle: Digest) -> Option<u16> {
-        self.links.iter().filter(|link| link.serves(bundle)).map(|link| link.lanes).min()
+    pub fn has_job_to_stop(&self, id: LinkId) -> bool {
+        self.link(id).is_some_and(|link| link.would_stop().is_some())
+    }
+
+    /// The lanes of the smallest of the bundle's servers that report each change, if any does.
+    pub fn fewest_lanes_in_touch(&self, bundle: Digest) -> Option<u16> {
+        let links = self.links.iter().filter(|link| link.serves(bundle) && link.reports_changes());
+        links.map(|link| link.lanes).min()
     }
 
     pub fn are_on_cores(&self, bundle: Digest) -> bool {
@@ -97,12 +100,6 @@ impl Servers {
     pub fn racks_nearby(&self, bundle: Digest) -> usize {
         let near = self.links.iter().filter(|it| it.serves(bundle) && it.remote.is_none());
         FxHashSet::from_iter(near.map(|it| it.rack)).len()
-    }
-
-    /// Whether our zone has a healthy server for the job, and is no fuller than the others.
-    pub fn suffice_nearby(&self, needs: &Needs) -> bool {
-        self.spill(needs.bundle).is_none()
-            && self.healthy(needs.bundle).any(|it| it.remote.is_none() && needs.allow(it))
     }
 
     fn healthy(&self, bundle: Digest) -> impl Iterator<Item = &Link> {
@@ -159,6 +156,14 @@ impl Servers {
             || self.healthy(bundle).count() * 2 < self.holding(bundle)
     }
 
+    /// How much longer than `usual` a job takes there, if it is gray and most servers are healthy.
+    pub fn lag(&self, id: LinkId, bundle: Digest, usual: Duration) -> Duration {
+        let is_exception = |it: &&Link| {
+            it.lag.is_gray() && self.healthy(bundle).count() * 2 > self.holding(bundle)
+        };
+        self.link(id).filter(is_exception).map_or(Duration::ZERO, |link| link.lag.delay(usual))
+    }
+
     /// A query's job `took` so long, less its queueing.
     pub fn time_answer(
         &mut self,
@@ -194,7 +199,6 @@ impl Servers {
             extra: mean(|load| load.extra_percent.into()),
             runs_batches: healthy().any(Link::runs_batches),
             is_on_cores: self.are_on_cores(bundle),
-            takes_reservations: self.take_reservations(bundle),
             crowding: mean(|load| load.crowding_percent.into()),
         }
     }

@@ -13,7 +13,7 @@ use super::queue::{Pace, Queue};
 use super::remote::Remote;
 use crate::numerics::Numerics;
 use crate::point::{ServerId, ServerInfo};
-use crate::protocol::{JobId, LinkId, Load, Passing, Priority, QUEUED_PER_LANE, Reservation};
+use crate::protocol::{JobId, LinkId, Load, Passing, Priority, QUEUED_PER_LANE};
 use crate::{Digest, Time};
 
 /// A server's report that is older than this means that it has been too quiet to matter.
@@ -45,6 +45,11 @@ const SPEAKS_SOON: f32 = 0.4;
 const LAG_WEIGHT: f32 = 2.0;
 /// A spare link is ranked as if it had this many more jobs.
 const SPARE_JOBS: f32 = 2.0;
+/// A shared server's wait is uncertain by at most so many jobs.
+const UNCERTAIN_JOBS: u32 = 2;
+/// Short of that it is by one round trip if that is this long. Both the chance of a collision and its
+/// cost grow with the round trip, so it goes as the square.
+const UNCERTAIN_TRIP: Duration = Duration::from_micros(200);
 
 pub struct Link {
     pub id: LinkId,
@@ -68,7 +73,6 @@ pub struct Link {
     pub lag: Lag,
     /// `None` if it is in our zone.
     pub remote: Option<Remote>,
-    pub reserved: Reserved,
     flights: Vec<Flight>,
     load: Load,
     /// The recent share of its reports in which other frontends had jobs there.
@@ -77,23 +81,13 @@ pub struct Link {
     /// Jobs that it has failed or let go overdue, since the last one that it finished promptly.
     lapses: u32,
     next_probe: Time,
-    /// When it should have answered the ping that a reservation led to.
-    reply_due: Option<Time>,
     queue: Queue,
+    /// The same for a patient job and a background job, which also wait for jobs that yield.
+    yielding: [Queue; 2],
     /// That of its last job.
     pace: Pace,
     /// What its flights come to. Every event reads this for every link.
     alarm: Option<Time>,
-}
-
-/// What we have asked of one server, and what it has granted.
-#[derive(Default)]
-pub struct Reserved {
-    pub standing: Option<Reservation>,
-    /// When that was first made.
-    pub since: Time,
-    /// The priority that a lane is kept for. It is used or released before the next event.
-    pub granted: Option<Priority>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -175,7 +169,6 @@ impl Link {
             notices: Notices::default(),
             lag: Lag::default(),
             remote: None,
-            reserved: Reserved::default(),
             flights: Vec::new(),
             load: Load::default(),
             shared: 0.0,
@@ -183,7 +176,7 @@ impl Link {
             last_heard: now,
             lapses: 0,
             next_probe: now,
-            reply_due: None,
+            yielding: Default::default(),
             queue: Queue::default(),
             alarm: None,
         }
@@ -248,7 +241,6 @@ impl Link {
             self.load.holds_ours || self.flights.iter().any(|it| now < it.expires + STUCK_AFTER);
         let limit = if is_quiet || !is_in_use { STUCK_AFTER } else { FORGOTTEN_AFTER };
         self.flights.iter().any(|job| now >= job.expires + limit)
-            || self.flights.is_empty() && self.reply_due.is_some_and(|at| now >= at + STUCK_AFTER)
     }
 
     pub fn finished_job(&mut self, promptly: bool) {
@@ -285,13 +277,8 @@ impl Link {
     /// A job on a server that is under suspicion is never counted on.
     pub fn launch(&mut self, flight: Flight, pace: Option<Pace>) {
         self.pace = pace.unwrap_or(self.pace);
-        self.reserved.granted = None;
-        let turn = self.pace.turn;
-        if self.runs_batches() {
-            self.queue.add_to_batch(self.lanes, turn, flight.sent_at);
-        } else if !self.can_stop(&flight) {
-            self.queue.add_to_lane(self.lanes, turn, flight.sent_at);
-        }
+        let turn = self.pace.turn + self.lag.delay(self.pace.turn);
+        self.count_in_queues(flight.priority, turn, flight.sent_at);
         let (written_off, stalled) = (self.is_suspect(), self.state == State::Silent);
         let later = |it: Watch| Watch { overdue_at: it.overdue_at + self.detour(), ..it };
         self.flights.push(Flight {
@@ -304,6 +291,21 @@ impl Link {
         self.set_alarm();
     }
 
+    /// For a job that no report has counted yet.
+    fn count_in_queues(&mut self, priority: Priority, turn: Duration, now: Time) {
+        let add = if self.runs_batches() { Queue::add_to_batch } else { Queue::add_to_lane };
+        let (is_on_cores, [patient, background]) = (self.is_on_cores(), &mut self.yielding);
+        for (queue, of) in [
+            (&mut self.queue, Priority::LIVE),
+            (patient, Priority::PATIENT),
+            (background, Priority::BACKGROUND),
+        ] {
+            if !(is_on_cores && priority.yields_to(of)) {
+                add(queue, self.lanes, turn, now);
+            }
+        }
+    }
+
     pub fn land(&mut self, job: JobId) -> Option<Flight> {
         let flight = self.flights.remove(self.flights.iter().position(|it| it.job == job)?);
         self.set_alarm();
@@ -311,42 +313,31 @@ impl Link {
     }
 
     pub fn lose_flights(&mut self) -> Vec<Flight> {
-        (self.alarm, self.reserved, self.reply_due) = Default::default();
+        self.alarm = None;
         std::mem::take(&mut self.flights)
     }
 
     pub fn heard(&mut self, load: Load, now: Time) {
-        (self.last_heard, self.load, self.reply_due) = (now, load, None);
+        (self.last_heard, self.load) = (now, load);
         self.remote.iter_mut().for_each(|remote| remote.heard(now));
         self.shared += (f32::from(load.others > 0) - self.shared) / 16.0;
         if let Some(opening) = load.opening {
             let round_trip = self.pace.round_trip;
-            let mut queue = Queue::reported(opening, self.lanes, round_trip, now);
+            let queue = |it| Queue::reported(it, self.lanes, round_trip, now);
+            (self.queue, self.yielding) =
+                (queue(opening), load.yielding.unwrap_or([opening; 2]).map(queue));
             // These crossed the report on their way.
-            let is_unseen = |it: &&Flight| !opening.is_batch && now - it.sent_at < round_trip;
-            for flight in self.flights.iter().filter(is_unseen).filter(|it| !self.can_stop(it)) {
-                queue.add_to_lane(self.lanes, flight.turn, now);
+            for at in 0..self.flights.len() {
+                let Flight { sent_at, priority, turn, .. } = self.flights[at];
+                if !opening.is_batch && now - sent_at < round_trip {
+                    self.count_in_queues(priority, turn, now);
+                }
             }
-            self.queue = queue;
         }
         if self.state == State::Silent {
             self.state = State::Up;
         }
         self.set_alarm();
-    }
-
-    /// Since when we could have had a grant, and have heard nothing.
-    pub fn grant_due(&self) -> Time {
-        self.reserved.since.max(self.last_heard).max(self.queue.opens()) + self.detour()
-    }
-
-    pub fn expect_reply(&mut self, by: Time) {
-        self.reply_due = Some(by + self.detour());
-        self.set_alarm();
-    }
-
-    pub fn owes_reply(&self) -> bool {
-        self.reply_due.is_some()
     }
 
     pub fn quiet_for(&self, now: Time) -> Duration {
@@ -390,10 +381,6 @@ impl Link {
         self.flights.iter().filter(move |it| speaks && self.last_heard >= it.hangs_at)
     }
 
-    pub fn takes_reservations(&self) -> bool {
-        self.load.takes_reservations
-    }
-
     /// How many of our jobs a query would have to wait for.
     pub fn own_jobs(&self) -> usize {
         self.flights.iter().filter(|it| !self.can_stop(it)).count()
@@ -408,6 +395,11 @@ impl Link {
         self.free_lanes() > 0
     }
 
+    /// The same, with enough lanes left for the jobs that other frontends may be sending.
+    pub fn surely_has_a_lane(&self) -> bool {
+        self.free_lanes() as f32 > 0.5 + 2.0 * self.shared
+    }
+
     pub fn free_lanes(&self) -> usize {
         usize::from(self.lanes).saturating_sub(usize::from(self.load.others) + self.own_jobs())
     }
@@ -417,7 +409,7 @@ impl Link {
         self.flights.is_empty() && !self.reports_changes()
     }
 
-    fn reports_changes(&self) -> bool {
+    pub fn reports_changes(&self) -> bool {
         self.load.cores.is_some_and(|it| it.reports_changes)
     }
 
@@ -427,7 +419,7 @@ impl Link {
 
     fn set_alarm(&mut self) {
         let jobs = self.alarms().map(|(silent_at, overdue_at)| silent_at.min(overdue_at));
-        self.alarm = jobs.chain(self.reply_due.filter(|_| self.state == State::Up)).min();
+        self.alarm = jobs.min();
     }
 
     /// For each job that is watched: when its server will have been silent for too long, and when it
@@ -470,7 +462,7 @@ impl Link {
     /// Writes off the jobs that are overdue, and adds them to `in_trouble`. If the server itself is
     /// now a suspect that is all of them, as most still have time to be saved.
     pub fn check_alarm(&mut self, now: Time, in_trouble: &mut Vec<(JobId, bool)>) {
-        if self.alarms().map(|it| it.0).chain(self.reply_due).any(|silent_at| now >= silent_at) {
+        if self.alarms().any(|(silent_at, _)| now >= silent_at) {
             self.state = State::Silent;
             self.flights.iter_mut().for_each(|flight| flight.stalled = true);
         } else {
@@ -524,10 +516,13 @@ impl Link {
             - SPEAKS_SOON * f32::from(self.speaks_soon(turn, now))
     }
 
-    /// How likely another frontend is to take a free lane before our row gets there, roughly.
-    pub fn race_risk(&self) -> f32 {
-        let Pace { turn, round_trip } = self.pace;
-        if turn.is_zero() { 0.0 } else { self.shared * round_trip.div_duration_f32(turn) }
+    /// The most that chance adds to its wait. Frontends that hear the same reports would otherwise all
+    /// choose the shortest, and more of them do so while news is on its way. It goes by how `shared`
+    /// all of our servers are, or those that we had to ourselves would get every job.
+    pub fn uncertainty(&self, turn: Duration, shared: f32) -> Duration {
+        let trip = self.pace.round_trip;
+        let unseen = trip.mul_f32(trip.div_duration_f32(UNCERTAIN_TRIP).min(100.0) * shared);
+        unseen.min(turn * UNCERTAIN_JOBS / self.lanes.into()) * self.is_on_cores().into()
     }
 
     /// The most that chance adds to its fullness, so that frontends do not all favour one server.
@@ -537,7 +532,7 @@ impl Link {
     }
 
     /// What to hold against it, besides the wait that we know of.
-    pub fn toll(&self, fullness: f32, turn: Duration, now: Time) -> Duration {
+    pub fn toll(&self, priority: Priority, fullness: f32, turn: Duration, now: Time) -> Duration {
         let lanes = f32::from(self.lanes);
         if self.runs_batches() {
             // One more job makes the next batch larger, and so slower.
@@ -551,7 +546,10 @@ impl Link {
             let lost = age + if self.reports_changes() { since } else { since.min(turn) };
             // It is that job's loss, so a turn of it counts for less than a wait. The rest counts in
             // full, or a quick model's queries would let no slow job end.
-            lost.min(turn) / 16 + lost.saturating_sub(turn)
+            let stop = turn / 3 + lost.min(turn) / 16 + lost.saturating_sub(turn);
+            // Its server waits that third of a turn for a lane. A far longer job's end is not known so well.
+            let ends_in = self.wait_to_yield(Priority::BACKGROUND, turn, now);
+            if ends_in < turn / 3 && lost < 2 * turn && !priority.yields() { ends_in } else { stop }
         } else if self.is_out_of_touch() && fullness * lanes >= lanes - 1.0 {
             // It tells us nothing while it has no job of ours, and others may have taken its last lane.
             (now - self.queue.opens()).min(turn).mul_f32(UNSEEN_WAIT * self.shared / lanes)
@@ -573,8 +571,22 @@ impl Link {
         (2 * safe_wait < passing.below).then_some(passing.wait)
     }
 
+    /// How long a job that yields would queue.
+    pub fn wait_to_yield(&self, priority: Priority, turn: Duration, now: Time) -> Duration {
+        let lanes = usize::from(self.lanes);
+        let is_full = self.would_stop().is_some()
+            || usize::from(self.load.others) + self.flights.len() >= lanes;
+        let opens = self.yielding[usize::from(priority == Priority::BACKGROUND)].opens();
+        match self.load.yielding {
+            None if !is_full => Duration::ZERO,
+            // It has not said when those that yield will end.
+            None if self.would_stop().is_some() || self.load.opening.is_none() => turn,
+            _ => opens - now,
+        }
+    }
+
     /// How long one more job would queue, or `None` if we have lost track of its batches.
-    pub fn wait(&self, fullness: f32, turn: Duration, now: Time) -> Option<Duration> {
+    pub fn wait(&self, turn: Duration, now: Time) -> Option<Duration> {
         if self.runs_batches() {
             // Some batch ends every turn, so a longer silence means that this one is not ending.
             let owed =
@@ -585,8 +597,8 @@ impl Link {
             let opens = self.queue.at(self.lanes, turn, now).opens();
             return (now <= opens + turn / 10).then(|| opens - now);
         }
-        let excess = fullness + 1.0 / f32::from(self.lanes) - 1.0;
-        if excess < 1e-3 {
+        let excess = self.fullness(turn, now) + 1.0 / f32::from(self.lanes) - 1.0;
+        if self.has_free_lane() || self.load.opening.is_none() && excess < 1e-3 {
             return Some(Duration::ZERO);
         }
         if self.load.opening.is_none() {
@@ -596,6 +608,6 @@ impl Link {
         let opens = self.queue.opens();
         let news_due = opens + self.pace.round_trip;
         let overrun = if self.is_out_of_touch() { Duration::ZERO } else { now - news_due };
-        Some((opens - now).max(overrun.min(turn.mul_f32(excess))))
+        Some((opens - now).max(overrun.min(turn.mul_f32(excess.max(0.0)))))
     }
 }

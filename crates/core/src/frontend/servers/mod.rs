@@ -9,7 +9,6 @@ mod lag;
 mod link;
 mod queue;
 mod remote;
-mod reserving;
 mod ring;
 mod routing;
 mod zones;
@@ -27,7 +26,7 @@ pub use queue::Pace;
 use rand::Rng;
 pub use ring::Ring;
 use ring::Subset;
-pub use routing::{LaneNeeds, Needs, Route};
+pub use routing::{Needs, Route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::backoff::retry_after;
@@ -85,6 +84,8 @@ pub struct Servers {
     /// Within our zone, and to others.
     pub jobs_sent: [u64; 2],
     suspicions: u64,
+    /// The recent share of reports in which other frontends had jobs.
+    shared: f32,
     stall_risk: f32,
     false_alarms: f32,
 }
@@ -117,9 +118,10 @@ impl Servers {
     /// Whether upkeep would find nothing to do.
     pub fn are_settled(&self) -> bool {
         !self.is_searching
-            && self.links.iter().all(|link| {
-                link.wanted && link.is_up() && link.flights().is_empty() && !link.owes_reply()
-            })
+            && self
+                .links
+                .iter()
+                .all(|link| link.wanted && link.is_up() && link.flights().is_empty())
     }
 
     pub fn next_upkeep(&self) -> Time {
@@ -273,7 +275,7 @@ impl Servers {
 impl Servers {
     pub fn route(&self, needs: &Needs, rng: &mut impl Rng, now: Time) -> Option<Route> {
         let spills = self.spill(needs.bundle).is_some_and(|it| rng.random::<f32>() < it);
-        routing::route(&self.links, needs, spills, rng, now)
+        routing::route(&self.links, needs, (spills, self.shared), rng, now)
     }
 
     pub fn launch(&mut self, id: LinkId, flight: Flight, pace: Option<Pace>) {
@@ -301,6 +303,7 @@ impl Servers {
 
     /// Notes any message. Returns false if its link has since been closed.
     pub fn heard(&mut self, id: LinkId, load: Load, now: Time) -> bool {
+        self.shared += (f32::from(load.others > 0) - self.shared) / 64.0;
         self.link_mut(id).map(|link| link.heard(load, now)).is_some()
     }
 

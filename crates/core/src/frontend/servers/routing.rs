@@ -13,10 +13,6 @@ use crate::{Digest, Time, WASTEFUL_TURNS};
 /// It may well be idle, and if it is not, it says so at once.
 const UNKNOWN_WAIT: f32 = 0.3;
 
-/// Frontends that send jobs ahead would all choose the shortest queue. So chance lengthens each by
-/// up to this many jobs.
-const QUEUE_NOISE: f32 = 2.0;
-
 /// A hot frontend has hundreds of links. It compares only this many, if one of them has nothing
 /// against it.
 const ENOUGH_CHOICE: usize = 64;
@@ -35,54 +31,48 @@ pub struct Needs<'a> {
     pub apart_from: &'a [Place],
     /// Servers that have had this job already.
     pub tried: &'a [LinkId],
+    /// How many those are, with the ones that turned it away and may be asked again.
+    pub tries: usize,
     /// Servers that it may never use.
     pub kept_back: &'a [ServerId],
-    /// If set, only a healthy server that has a lane for it will do.
-    pub lane: Option<LaneNeeds>,
+    pub priority: Priority,
+    /// If set, it would sooner stay in the backlog than queue for longer than this.
+    pub depth: Option<Duration>,
+    /// The most that it can lose to a queue, and to a server that is slow or far away.
+    pub most_delay: Duration,
+    /// Whether it has waited long enough for a server in our zone.
+    pub may_leave_zone: bool,
+    /// Its `turn` is only a guess, and it can wait. So only a count of jobs shows that a server has room.
+    pub needs_a_lane: bool,
     /// Whether to ignore the servers' load.
     pub blind: bool,
 }
 
-/// What a job that can wait for a lane needs besides.
-#[derive(Clone, Copy)]
-pub struct LaneNeeds {
-    pub priority: Priority,
-    /// The most that it can lose to a server that is slow or far away.
-    pub most_lag: Duration,
-    pub may_leave_zone: bool,
-    /// Whether it may reserve a lane that seems to be free. A second job has no time for that.
-    pub can_ask_first: bool,
-    /// Whether it takes a lane from a job that yields.
-    pub may_stop: bool,
-    /// If set, a place in a queue that is no longer than this will do for a lane.
-    pub queue_depth: Option<Duration>,
-}
-
 impl Needs<'_> {
     pub fn any_server(bundle: Digest, turn: Duration) -> Self {
-        let safe_wait = Duration::ZERO;
         Self {
             bundle,
             turn,
-            safe_wait,
+            safe_wait: Duration::ZERO,
             apart_from: &[],
             tried: &[],
+            tries: 0,
             kept_back: &[],
-            lane: None,
+            priority: Priority::LIVE,
+            depth: None,
+            most_delay: Duration::MAX,
+            may_leave_zone: false,
+            needs_a_lane: false,
             blind: false,
         }
     }
 
-    pub(super) fn allow(&self, link: &Link) -> bool {
+    fn allow(&self, link: &Link) -> bool {
         link.serves(self.bundle)
             && (!link.is_full() || link.wait_if_passing(self.safe_wait).is_some())
             && !self.tried.contains(&link.id)
             && !self.kept_back.contains(&link.server_id)
             && !self.apart_from.iter().any(|place| place.server == link.server_id)
-            && self.lane.is_none_or(|it| {
-                link.lag_for(self.turn) <= it.most_lag + allowance(link)
-                    && (it.may_leave_zone || link.remote.is_none())
-            })
     }
 }
 
@@ -97,13 +87,16 @@ pub struct Route {
     pub place: Place,
     /// How long the job is expected to queue there.
     pub wait: Duration,
-    /// The same for a smaller job, which goes ahead of the queries.
+    /// The same for a smaller job, which goes ahead of the queries and so gets the next lane.
     pub wait_if_first: Duration,
     /// Whether that is for the next batch, and so no sign that the server is full.
     pub is_batch: bool,
     /// Whether it goes ahead of patient jobs, which may be all that keeps the server busy.
     pub passes: bool,
     pub is_suspect: bool,
+    /// Whether its queue is short enough to join now.
+    pub is_open: bool,
+    pub may_queue: bool,
     /// Whether it would stop a job that has run for many times as long as itself.
     pub is_wasteful: bool,
     /// How much longer than usual the job will take there.
@@ -115,6 +108,8 @@ pub struct Route {
 struct Cost {
     suspect: bool,
     leaving: bool,
+    /// Its queue is too long to join yet, or it is too slow for the time that the job has left.
+    closed: bool,
     too_full: bool,
     /// Where a job is in danger anyway, only its delay counts.
     rack_mates: usize,
@@ -129,7 +124,7 @@ impl Cost {
 
     /// Whether no other server could be better, but by being a little emptier.
     fn is_flawless(&self) -> bool {
-        self.is_safe() && self.rack_mates == 0 && self.delay.is_zero()
+        self.is_safe() && !self.closed && self.rack_mates == 0 && self.delay.is_zero()
     }
 }
 
@@ -138,67 +133,16 @@ impl Cost {
 pub fn route(
     links: &[Link],
     needs: &Needs,
-    spills: bool,
+    (spills, shared): (bool, f32),
     rng: &mut impl Rng,
     now: Time,
 ) -> Option<Route> {
-    let Needs { turn, blind, .. } = *needs;
-    let queue_depth = needs.lane.and_then(|it| it.queue_depth);
-    let has_place = |link: &Link| match (needs.lane, queue_depth) {
-        (None, _) => true,
-        (Some(it), None) => link.has_lane_for(it.priority, it.can_ask_first, it.may_stop),
-        (_, Some(depth)) => {
-            let wait = link.wait(link.fullness(turn, now), turn, now);
-            !link.is_suspect() && wait.is_some_and(|it| it <= depth)
-        }
-    };
     let first = if links.len() > ENOUGH_CHOICE { rng.random_range(0..links.len()) } else { 0 };
     let links = links[first..].iter().chain(&links[..first]);
-    let mut cost = |link: &Link| {
-        let fullness = if blind { 0.0 } else { link.fullness(turn, now) };
-        let toll = if blind { Duration::ZERO } else { link.toll(fullness, turn, now) };
-        let is_ready = blind || needs.lane.is_some() && queue_depth.is_none();
-        let wait = if is_ready { Some(Duration::ZERO) } else { link.wait(fullness, turn, now) };
-        let may_be_too_long = wait.is_none_or(|it| it > needs.safe_wait);
-        let passing = may_be_too_long.then(|| link.wait_if_passing(needs.safe_wait)).flatten();
-        let wait = passing.or(wait);
-        let handicap = if blind { 0.0 } else { link.handicap(turn, now) };
-        let lag = if blind { Duration::ZERO } else { link.lag_for(turn) };
-        let too_full = wait.unwrap_or_default() + lag > needs.safe_wait + allowance(link);
-        // A job that is in danger spares no other.
-        let counted = if too_full && link.would_stop().is_some() { Duration::ZERO } else { toll };
-        let jobs = queue_depth.map(|_| QUEUE_NOISE * rng.random::<f32>());
-        let noise = jobs.map_or(Duration::ZERO, |it| (turn / link.lanes.into()).mul_f32(it));
-        let cost = Cost {
-            suspect: link.is_suspect(),
-            leaving: !link.wanted,
-            too_full,
-            rack_mates: needs
-                .apart_from
-                .iter()
-                .filter(|it| it.rack == link.rack && !too_full)
-                .count(),
-            delay: wait.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + counted) + lag + noise,
-            load: fullness + handicap + rng.random::<f32>() * link.noise(),
-        };
-        (
-            cost,
-            Route {
-                place: link.place(),
-                wait: wait.unwrap_or_default(),
-                wait_if_first: wait.unwrap_or_default().min(turn / link.lanes.into()),
-                passes: passing.is_some(),
-                is_suspect: link.is_suspect(),
-                is_wasteful: link.would_stop().is_some() && toll > WASTEFUL_TURNS * turn,
-                lag,
-                is_batch: link.runs_batches(),
-            },
-        )
-    };
+    let mut cost = |link: &Link| rate(link, needs, shared, rng, now);
     let mut best_of = |is_remote: bool| {
         let mut rated = (links.clone())
             .filter(|link| link.remote.is_some() == is_remote)
-            .filter(|link| has_place(link))
             .filter(|link| needs.allow(link))
             .map(&mut cost);
         let mut best = rated.next()?;
@@ -213,7 +157,63 @@ pub fn route(
         Some(best)
     };
     let best = best_of(spills);
-    let will_do = best.as_ref().is_some_and(|it| it.0.is_safe()) && needs.tried.len() < ZONE_TRIES;
+    let will_do =
+        best.as_ref().is_some_and(|it| it.0.is_safe() && !(it.0.closed && needs.may_leave_zone))
+            && needs.tries < ZONE_TRIES;
     let other = if will_do { None } else { best_of(!spills) };
     Some(best.into_iter().chain(other).reduce(|a, b| if b.0 < a.0 { b } else { a })?.1)
+}
+
+fn rate(link: &Link, needs: &Needs, shared: f32, rng: &mut impl Rng, now: Time) -> (Cost, Route) {
+    let Needs { turn, priority, depth, safe_wait, blind, .. } = *needs;
+    let unless_blind = |time: Duration| if blind { Duration::ZERO } else { time };
+    let known = match priority {
+        _ if blind => Some(Duration::ZERO),
+        it if it.yields() => Some(link.wait_to_yield(it, turn, now)),
+        _ => link.wait(turn, now),
+    };
+    let may_pass = !priority.yields() && known.is_none_or(|it| !it.is_zero());
+    let passing = may_pass.then(|| link.wait_if_passing(safe_wait)).flatten();
+    let passing = passing.filter(|&wait| known.is_none_or(|it| wait < it));
+    let known = passing.or(known);
+    let (wait, lag) = (known.unwrap_or_default(), unless_blind(link.lag_for(turn)));
+    let lost = (wait + lag).saturating_sub(allowance(link));
+    let has_room = !needs.needs_a_lane || link.flights().len() < link.lanes.into();
+    let is_open = depth.is_none_or(|depth| wait <= depth && has_room);
+    let (too_full, would_stop) = (lost > safe_wait, link.would_stop().is_some());
+
+    let fullness = if blind { 0.0 } else { link.fullness(turn, now) };
+    let toll = unless_blind(link.toll(priority, fullness, turn, now));
+    // A job that is in danger spares no other.
+    let counted = if too_full && would_stop { Duration::ZERO } else { toll };
+    let mut delay = known.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + counted) + lag;
+    if let Some(most) = depth.map(|_| link.uncertainty(turn, shared)).filter(|it| !it.is_zero()) {
+        // Chance leans to servers that are in use and have lanes to spare, and never stops a job.
+        let leaning = (fullness.min(1.0) + f32::from(link.is_spare)) / 2.0 + f32::from(would_stop);
+        delay += most.mul_f32(rng.random::<f32>() + leaning);
+    }
+    let handicap = if blind { 0.0 } else { link.handicap(turn, now) };
+    let cost = Cost {
+        suspect: link.is_suspect(),
+        leaving: !link.wanted,
+        closed: !is_open || !lag.is_zero() && lost > needs.most_delay,
+        too_full,
+        rack_mates: needs.apart_from.iter().filter(|it| it.rack == link.rack && !too_full).count(),
+        delay,
+        load: fullness + handicap + rng.random::<f32>() * link.noise(),
+    };
+    let gap = turn / link.lanes.into();
+    let route = Route {
+        place: link.place(),
+        wait,
+        wait_if_first: Duration::from_nanos((wait.as_nanos() % gap.as_nanos().max(1)) as u64),
+        passes: passing.is_some(),
+        is_suspect: link.is_suspect(),
+        is_open,
+        may_queue: !link.surely_has_a_lane(),
+        is_wasteful: would_stop && toll > WASTEFUL_TURNS * turn,
+        lag,
+        is_batch: link.runs_batches(),
+    };
+    (cost, route)
 }

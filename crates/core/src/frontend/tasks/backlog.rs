@@ -1,43 +1,65 @@
-//! Late binding: a job waits here, and not at a server, until some server has a lane for it.
+//! A job waits here until some server's queue is short, and is then sent ahead of its lane.
 //!
-//! So its row crosses the network once, it never waits behind a slow or frozen job while another lane
-//! is free, and what to run is chosen when the time left is known. The most urgent goes first.
+//! So no lane waits for the network, few jobs are stuck behind a slow or frozen one, and what to run
+//! is chosen when the time left is nearly known. The most urgent goes first.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use smallvec::SmallVec;
+use rand::Rng;
 
 use super::Tasks;
 use super::task::{Order, Setback, Task, Ticket, WaitingFor, Why};
 use super::timers::Timer;
 use crate::backoff::retry_after;
-use crate::frontend::api::{Action, Refusal};
+use crate::frontend::api::Refusal;
 use crate::frontend::plan::Schedule;
-use crate::frontend::servers::{Flight, LaneNeeds, Needs};
-use crate::protocol::{
-    DropReason, JobId, LinkId, Priority, QUEUED_PER_LANE, Reservation, ToServer,
-};
+use crate::frontend::servers::Flight;
+use crate::protocol::{DropReason, JobId, LinkId, Priority, QUEUED_PER_LANE};
 use crate::{Code, Role, Time};
 
-/// After this many, a query takes its place in a server's queue, so that it is not turned away for ever.
-/// A job that yields waits before each further try.
-const MOST_COLLISIONS: usize = 6;
+/// A job joins a queue of this length, however near its server is and however long it could wait.
+const LEAST_DEPTH: Duration = Duration::from_millis(1);
+/// It joins none longer than this, unless the round trip is. That is about the default deadline's slack.
+const MOST_DEPTH: Duration = Duration::from_millis(40);
+/// After so many refusals a query asks no server twice, and a job that yields waits before each try.
+pub const MOST_COLLISIONS: usize = 6;
 /// A query yields on any lane only while it has time for this many of its jobs.
 const JOBS_TO_SPARE: u32 = 3;
 
 impl<C: Code, T> Tasks<C, T> {
-    /// Work that yields does so on any hardware, since it must never stand in a server's queue.
-    /// A version that has not been timed may be slow, and is treated so.
-    pub(super) fn binds_late(&mut self, id: JobId) -> bool {
-        let Task { code, priority, collisions, .. } = &self.table[&id];
-        let (version, servers) = (self.cx.versions.get_or_add(code), &self.cx.servers);
-        let may_be_slow = version.latency.measured(Role::Model).is_none()
-            && self.rules.may_bind_late()
-            && servers.are_on_cores(code.digest())
-            && servers.take_reservations(code.digest());
-        (version.binds_late(self.rules) || may_be_slow) && *collisions < MOST_COLLISIONS
-            || priority.yields() && servers.take_reservations(code.digest())
+    /// The longest queue that the task joins, if it can wait here for a shorter one. The policies that
+    /// are only for comparison cannot, and nor can redundant work, which is of use only at once.
+    pub(super) fn depth(&self, id: JobId, why: Why, now: Time) -> Option<Duration> {
+        let Task { code, role, priority, schedule, head_start, order, .. } = &self.table[&id];
+        let budget = &self.cx.versions.get(code.digest())?.budget;
+        let lead = schedule.timing.round_trip.max(LEAST_DEPTH);
+        let (slack, left) = (schedule.slack.min(MOST_DEPTH), schedule.safe_start - now);
+        let is_flooded = || {
+            self.fairness.is_overloaded(now)
+                && (budget.stays_saturated() || self.fairness.is_shared(now))
+        };
+        let depth = match why {
+            _ if why == Why::Precaution || role.is_parity() => return None,
+            // Frontends that heard the same report would otherwise all send at the same moment.
+            _ if priority.yields() => lead.mul_f32(1.0 + 2.0 * self.backlog.luck),
+            _ if !self.rules.is_budgeted() => return None,
+            _ if *order == Order::First => slack,
+            // A new frontend must get some jobs through a flood, or it would never time them.
+            _ if !schedule.timing.measured && !schedule.is_patient(now) => MOST_DEPTH,
+            // One that came with time to spare leaves the queues to others until that has run out.
+            _ if schedule.is_patient(if head_start.is_zero() { schedule.began } else { now }) => {
+                left / 4 * (left <= MOST_DEPTH).into()
+            }
+            // With a head start, it joins queues that a flood at any frontend does not.
+            _ if is_flooded() || !head_start.is_zero() => slack / 2 + (slack / 2).min(*head_start),
+            // Servers' queues keep all frontends' queries in order, which backlogs cannot. To wait here
+            // pays only where we hear of each job that runs long, and one such delays the next by much.
+            _ => self.cx.servers.fewest_lanes_in_touch(code.digest()).map_or(MOST_DEPTH, |lanes| {
+                slack.saturating_sub(schedule.timing.turn / (2 * u32::from(lanes))).max(slack / 2)
+            }),
+        };
+        Some(depth.max(lead) + schedule.timing.turn * budget.runs_batches().into())
     }
 
     /// Has a new query yield, if its job would hold a lane for longer than another model's can wait.
@@ -60,7 +82,7 @@ impl<C: Code, T> Tasks<C, T> {
         let until =
             expires - JOBS_TO_SPARE * if timing.measured { timing.nearly_all } else { takes };
         let makes_way = (now < until || slack >= (JOBS_TO_SPARE - 1) * takes)
-            && version.can_bind_late(self.rules)
+            && version.spares_cores(self.rules)
             && self.cx.versions.would_hold_up_another(
                 (task.code.digest(), takes),
                 &self.cx.servers,
@@ -88,17 +110,20 @@ impl<C: Code, T> Tasks<C, T> {
 
     pub(super) fn hurry(&mut self, id: JobId, priority: Priority, now: Time) {
         let Some(task) = self.table.get_mut(&id) else { return };
-        task.priority = priority;
+        (task.priority, task.collisions) = (priority, 0);
         if task.awaits_a_lane() {
-            self.try_to_start(id, true, now);
+            self.try_to_start(id, now);
         }
     }
 
-    pub(super) fn join_backlog(&mut self, id: JobId, why: Why, now: Time) -> Result<(), Refusal> {
-        // A backup that took a lane from a waiting query would make that one need a backup too.
-        if why == Why::Precaution || self.is_hopeless(id, now) {
-            return Err(Refusal::Overloaded);
-        }
+    /// It is looked at again after every event, and at `wake_at`.
+    pub(super) fn join_backlog(
+        &mut self,
+        id: JobId,
+        why: Why,
+        wake_at: Option<Time>,
+        now: Time,
+    ) -> Result<(), Refusal> {
         let task = self.table.get_mut(&id).expect("it needs a job");
         let (bundle, Schedule { timing, expires, .. }) = (task.code.digest(), task.schedule);
         let queue = (task.priority, bundle, !task.tried.is_empty());
@@ -112,12 +137,7 @@ impl<C: Code, T> Tasks<C, T> {
                 return Err(Refusal::Overloaded);
             }
         }
-        if task.priority == Priority::LIVE
-            && now < task.schedule.stops_others_at()
-            && self.cx.servers.have_jobs_to_stop()
-        {
-            self.timers.set(task.schedule.stops_others_at(), Timer::Hurry(id, Priority::LIVE));
-        }
+        self.backlog.wake_at = self.backlog.wake_at.into_iter().chain(wake_at).min();
         task.suffer(Setback::Queued);
         task.waiting_for = WaitingFor::Lane(Ticket { why, queue });
         self.backlog.queues.entry(queue).or_default().insert((task.due(), id));
@@ -137,49 +157,24 @@ impl<C: Code, T> Tasks<C, T> {
         Some(why)
     }
 
-    /// Even a query that had too little time from the start waits a moment for its chance.
-    fn is_hopeless(&self, id: JobId, now: Time) -> bool {
-        let Schedule { began, safe_start, expires, .. } = self.table[&id].schedule;
-        now > safe_start.max(began + (expires - began) / 8)
-            && self.on_a_lane(id, Duration::ZERO, now).1
+    /// A server has had no room for the task, which says nothing of its next opening. Returns whether
+    /// it may be asked again.
+    pub(super) fn forgive(&mut self, id: JobId, link: LinkId) -> bool {
+        let task =
+            self.table.get_mut(&id).filter(|it| it.tried.contains(&link) && it.role == Role::Model);
+        let Some(task) =
+            task.filter(|it| self.rules.is_budgeted() && it.collisions < MOST_COLLISIONS)
+        else {
+            return false;
+        };
+        task.tried.retain(|tried| *tried != link);
+        task.collisions += 1;
+        true
     }
 
-    /// A query waits for a lane in its own zone for as long as that costs it nothing.
-    pub(super) fn lane_needs(&self, id: JobId, now: Time) -> LaneNeeds {
-        let task @ Task { priority, schedule, .. } = &self.table[&id];
-        // Queries that make way would only stop each other, so they claim no more than background work's.
-        let is_modest =
-            task.makes_way() && !task.had_trouble() && self.cx.servers.have_jobs_to_stop();
-        LaneNeeds {
-            priority: if is_modest { Priority::PATIENT } else { *priority },
-            may_stop: self.may_stop_others(id, now),
-            queue_depth: self.queue_depth(id),
-            can_ask_first: self.flights_of(id).next().is_none(),
-            most_lag: ((schedule.expires - schedule.timing.median) - now) / 2,
-            may_leave_zone: now >= schedule.began + schedule.safe_wait()
-                || !self.cx.servers.suffice_nearby(&task.needs()),
-        }
-    }
-
-    fn may_stop_others(&self, id: JobId, now: Time) -> bool {
-        let task = &self.table[&id];
-        now >= task.schedule.stops_others_at()
-            || task.priority.yields()
-            || task.had_trouble()
-            || !self.cx.servers.have_jobs_to_stop()
-    }
-
-    pub(super) fn take_grant(&mut self, link: LinkId, now: Time) {
-        self.cx.servers.granted(link);
-        self.start_waiting_jobs(now);
-        if self.cx.servers.release(link) {
-            self.cx.send(link, ToServer::Release);
-        }
-    }
-
-    /// Its server had just given the lane to another, or has stopped it for a query. That says
-    /// nothing of the server's next lane. Returns whether the task must wait before it asks again.
-    pub(super) fn forgive_collision(
+    /// A job that yields has been turned away, or stopped for a query. Returns whether its task must
+    /// wait before it asks again.
+    pub(super) fn back_off(
         &mut self,
         link: LinkId,
         flight: &Flight,
@@ -189,11 +184,12 @@ impl<C: Code, T> Tasks<C, T> {
         let task = self.table.get_mut(&flight.job).expect("its job has just been dropped");
         task.tried.retain(|tried| *tried != link);
         // It takes a query to stop a job, so stops cannot come faster than those do.
-        if why == DropReason::Cancelled && flight.priority.yields() {
+        if why == DropReason::Cancelled {
+            task.collisions = 0;
             return false;
         }
         task.collisions += 1;
-        let must_wait = flight.priority.yields() && task.collisions >= MOST_COLLISIONS;
+        let must_wait = task.collisions >= MOST_COLLISIONS;
         if must_wait {
             task.must_retry = true;
             task.retry_at = now + retry_after((task.collisions - MOST_COLLISIONS) as u32);
@@ -202,19 +198,15 @@ impl<C: Code, T> Tasks<C, T> {
         must_wait
     }
 
-    /// To follow every event, so that no job waits while it could have a lane.
+    /// To follow every event, so that no job waits while it could be sent.
     pub fn dispatch_backlog(&mut self, now: Time) {
-        self.backlog.next_ping = None;
-        if !self.backlog.is_empty() {
-            self.start_waiting_jobs(now);
-            self.reserve_lanes(now);
-        }
-    }
-
-    fn start_waiting_jobs(&mut self, now: Time) {
-        let is_review = std::mem::take(&mut self.backlog.is_due_a_review);
-        while self.backlog.first().into_iter().any(|(.., id)| self.try_to_start(id, is_review, now))
-        {
+        loop {
+            self.backlog.wake_at = None;
+            if self.backlog.is_empty()
+                || !self.backlog.first().into_iter().any(|(.., id)| self.try_to_start(id, now))
+            {
+                return;
+            }
         }
     }
 
@@ -229,61 +221,23 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// Returns whether the task has left the backlog.
-    fn try_to_start(&mut self, id: JobId, is_review: bool, now: Time) -> bool {
-        let Task { priority, waiting_for: WaitingFor::Lane(Ticket { why, .. }), .. } =
-            self.table[&id]
-        else {
+    fn try_to_start(&mut self, id: JobId, now: Time) -> bool {
+        let WaitingFor::Lane(Ticket { why, .. }) = self.table[&id].waiting_for else {
             unreachable!("it is in the backlog")
         };
         self.revise_guess(id);
-        let sent = if self.is_hopeless(id, now) {
-            self.leave_backlog(id);
-            Err(Refusal::Overloaded)
-        } else if is_review
-            || !self.binds_late(id)
-            || self.queue_depth(id).is_some()
-            || self.cx.servers.has_lane_for(priority, self.may_stop_others(id, now))
-        {
-            self.next_job(id, why, now)
-        } else {
-            return false;
-        };
-        if let Err(refusal) = sent {
-            self.retry_later(id, now);
-            self.give_up_if_hopeless(id, refusal, now);
+        match self.next_job(id, why, now) {
+            Ok(()) if why == Why::Begun => self.plan_cover(id, now),
+            Ok(()) => {}
+            Err(refusal) => {
+                self.retry_later(id, now);
+                self.give_up_if_hopeless(id, refusal, now);
+            }
         }
-        self.table.get(&id).is_none_or(|task| !task.awaits_a_lane())
-    }
-
-    fn reserve_lanes(&mut self, now: Time) {
-        let Some(&(.., most_urgent)) = self.backlog.first().first() else { return };
-        if let Some(at) = self.cx.congestion.room_at(now) {
-            self.backlog.next_ping = Some(at);
-            return;
+        let has_left = self.table.get(&id).is_none_or(|task| !task.awaits_a_lane());
+        if has_left {
+            self.backlog.luck = self.cx.rng.random();
         }
-        if let Some(depth) = self.queue_depth(most_urgent) {
-            // Queues shorten with no word from their servers.
-            self.backlog.next_ping = Some(now + depth / 2);
-            return;
-        }
-        let round_trip = self.table[&most_urgent].schedule.timing.round_trip;
-        let first = self.backlog.first().into_iter().map(|(.., id)| (id, self.lane_needs(id, now)));
-        let first = SmallVec::<[_; 8]>::from_iter(first).into_iter().map(|(id, lane)| {
-            let task = &self.table[&id];
-            let Schedule { timing, expires, .. } = task.schedule;
-            let needs = Needs { lane: Some(lane), ..task.needs() };
-            let (slack, hold) = (
-                (expires - timing.median - task.head_start) - now,
-                timing.round_trip + timing.grace,
-            );
-            (needs, Reservation { priority: lane.priority, slack, hold, may_stop: lane.may_stop })
-        });
-        let waiting = self.backlog.queues.values().map(BTreeSet::len).sum();
-        self.backlog.next_ping = self.cx.servers.reserve(
-            &SmallVec::<[_; 8]>::from_iter(first),
-            (waiting, round_trip),
-            now,
-            |link, message| self.cx.actions.push_back(Action::Send { link, message }),
-        );
+        has_left
     }
 }

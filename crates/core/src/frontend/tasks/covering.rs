@@ -20,6 +20,17 @@ const SERVERS_FOR_PARITY: usize = 2;
 const DESERTED_AFTER: Duration = Duration::from_secs(2);
 
 impl<C: Code, T> Tasks<C, T> {
+    /// For a query that has just had its first job. Members never wait for their group: only the
+    /// parity query does.
+    pub(super) fn plan_cover(&mut self, id: JobId, now: Time) {
+        let Some(task) = self.table.get(&id).filter(|it| !it.awaits_a_lane()) else { return };
+        match task.plan.cover_after().map(|age| task.schedule.began + age) {
+            Some(at) if at <= now => self.cover(id, now),
+            Some(at) => self.timers.set(at, Timer::Cover(id)),
+            None => {}
+        }
+    }
+
     /// Carries out the plan of a query that is still unanswered.
     pub(super) fn cover(&mut self, id: JobId, now: Time) {
         let is_bare = |it: &&Task<C, T>| matches!(it.cover, Cover::None) && it.client.is_some();

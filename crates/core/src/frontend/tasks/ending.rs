@@ -159,7 +159,8 @@ impl<C: Code, T> Tasks<C, T> {
 
     /// Those that turned it away may have room by now.
     pub(super) fn allow_second_tries(&mut self, id: JobId) {
-        if let Some(Task { tried, failed_on, .. }) = self.table.get_mut(&id) {
+        if let Some(Task { tried, failed_on, collisions, priority, .. }) = self.table.get_mut(&id) {
+            *collisions *= usize::from(priority.yields());
             tried.retain(|link| {
                 failed_on.contains(link) || self.cx.servers.flight(*link, id).is_some()
             });
@@ -323,17 +324,13 @@ impl<C: Code, T> Tasks<C, T> {
         match (&outcome, task.role) {
             (Ok(answer), Role::Model) => {
                 let Schedule { timing, began, expires, .. } = task.schedule;
-                let binds_late = version.binds_late(self.rules);
-                let lacked_time = binds_late && began + timing.nearly_all > expires;
+                let lacked_time =
+                    version.budget.is_on_cores() && began + timing.nearly_all > expires;
                 let for_want_of_room = answer.reconstruction.is_some()
                     && task.setback == Setback::CrowdedOut
                     && !lacked_time;
                 if task.priority != Priority::BACKGROUND {
-                    let silent = if binds_late {
-                        self.cx.servers.silent_share(task.code.digest())
-                    } else {
-                        0.0
-                    };
+                    let silent = self.cx.servers.silent_share(task.code.digest());
                     version.tenants.stream(task.tenant).rebuilt.answered(silent);
                 }
                 if task.makes_way() {

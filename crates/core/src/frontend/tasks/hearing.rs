@@ -78,7 +78,6 @@ impl<C: Code, T> Tasks<C, T> {
             update @ (Update::Class(_) | Update::Tolerates(_)) => {
                 self.cx.servers.numerics(link).into_iter().for_each(|it| it.hear(&update))
             }
-            Update::Granted => self.take_grant(link, now),
             Update::Appeals(bundle, input) => {
                 self.checks.rechecks.adopt(&mut self.cx, bundle, &input, now)
             }
@@ -127,7 +126,9 @@ impl<C: Code, T> Tasks<C, T> {
         // Nothing watches a spot check, so a stall under it would pass for the model's own time.
         let may_have_stalled = flight.stalled || self.checks.spot.awaits(flight.job);
         if !may_have_stalled && self.cx.servers.is_typical(link, flight) {
-            version.latency.record(flight.role, sample);
+            // Times are kept for a typical server, and each job is planned with its own server's lag.
+            let lag = usual.map(|it| self.cx.servers.lag(link, flight.bundle, it.median));
+            version.latency.record(flight.role, sample.sooner_by(lag.unwrap_or_default()));
         }
     }
 
@@ -311,16 +312,23 @@ impl<C: Code, T> Tasks<C, T> {
         } else {
             task.servers_left += 1;
         }
-        if (flight.had_lane || flight.priority.yields())
-            && matches!(why, DropReason::Busy | DropReason::Cancelled)
-            && self.forgive_collision(link, flight, why, now)
+        let had_no_room = matches!(why, DropReason::Busy | DropReason::Cancelled);
+        if had_no_room
+            && flight.priority.yields()
+            && task.role == Role::Model
+            && self.back_off(link, flight, why, now)
         {
             return;
         }
         // If it was written off, it was replaced then.
         let is_replaced = flight.written_off && self.counted_on(id) > 0;
         let goes_on = !self.rules.is_blind && !is_replaced && self.is_needed(id);
-        if !goes_on || self.next_job(id, Why::TurnedAway, now).is_err() {
+        let mut is_sent = goes_on && self.next_job(id, Why::TurnedAway, now).is_ok();
+        // Other servers come first, but this one may well have the next opening.
+        if goes_on && had_no_room && self.forgive(id, link) && !is_sent {
+            is_sent = self.next_job(id, Why::TurnedAway, now).is_ok();
+        }
+        if !is_sent {
             self.retry_later(id, now);
             self.give_up_if_hopeless(id, refusal, now);
         }

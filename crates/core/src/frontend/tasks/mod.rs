@@ -1,16 +1,15 @@
 //! A query's life.
 //!
 //! 1. It is admitted here, becomes a [`task`], and gets its [plan](super::plan).
-//! 2. Each of its jobs is [sent](sending) by one rule: the most faithful job that can still be in
-//!    time, on the server where that can start soonest. On CPUs it waits in the [backlog] until a
-//!    server has a lane for it, or it can be sent [ahead]. Many [copies] of one input wait for the first.
+//! 2. Each of its jobs is [placed](placing) and [sent](sending) by one rule: the most faithful job that can still be in
+//!    time, on the server where that can start soonest. It waits in the [backlog] until some
+//!    server's queue is short. Many [copies] of one input wait for the first.
 //! 3. If it is still unanswered at the time planned, it gets a second job, or a seat in a
 //!    [group](covering), whose parity query is a task too.
 //! 4. We [hear](hearing) of each job's end, or of its server's silence, and send another if need be.
 //! 5. It [ends](ending) with its exact output, with a reconstruction once that is overdue, or else
 //!    with a refusal. A reconstruction is [checked](super::checks) afterwards.
 
-mod ahead;
 mod backlog;
 mod confirming;
 mod copies;
@@ -18,6 +17,7 @@ mod covering;
 mod ending;
 mod hearing;
 mod pacing;
+mod placing;
 mod queues;
 mod sending;
 mod task;
@@ -159,17 +159,12 @@ impl<C: Code, T> Tasks<C, T> {
             ..Task::new(code, Role::Model, input, schedule, plan)
         });
 
-        self.review_distance(id, now);
         self.make_way(id, now);
 
-        // Members never wait for their group: only the parity query does.
-        match (self.next_job(id, Why::Begun, now), plan.cover_after()) {
-            (Err(_), _) if self.may_await_renewal(id, now) => self.await_renewal(id, now),
-            (Err(refusal), _) => self.refuse(id, refusal, now),
-            (Ok(()), _) if self.table[&id].awaits_a_lane() => {}
-            (Ok(()), Some(Duration::ZERO)) => self.cover(id, now),
-            (Ok(()), Some(age)) => self.timers.set(now + age, Timer::Cover(id)),
-            (Ok(()), None) => {}
+        match self.next_job(id, Why::Begun, now) {
+            Ok(()) => self.plan_cover(id, now),
+            Err(_) if self.may_await_renewal(id, now) => self.await_renewal(id, now),
+            Err(refusal) => self.refuse(id, refusal, now),
         }
     }
 
@@ -229,7 +224,7 @@ impl<C: Code, T> Tasks<C, T> {
             && self.copies.is_empty()
             && self.backlog.is_empty();
         let upkeep = (!is_settled).then(|| self.cx.servers.next_upkeep());
-        [timer, self.cx.servers.next_alarm(), self.backlog.next_ping, upkeep]
+        [timer, self.cx.servers.next_alarm(), self.backlog.wake_at, upkeep]
             .into_iter()
             .flatten()
             .min()
@@ -293,7 +288,6 @@ impl<C: Code, T> Tasks<C, T> {
         self.ended.retain(|&id, task| {
             task.tried.iter().any(|&link| self.cx.servers.flight(link, id).is_some())
         });
-        self.backlog.review();
         self.review_copies(now);
         self.quarantine.review(now);
         self.cx.cpu_only.review(now);

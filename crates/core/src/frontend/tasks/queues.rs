@@ -1,4 +1,4 @@
-//! Where tasks wait: for a lane in the [backlog](super::backlog), or for their [copies](super::copies).
+//! Where tasks wait: for a short queue in the [backlog](super::backlog), or for their [copies](super::copies).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,19 +20,15 @@ const TRUSTED_FOR: Duration = Duration::from_secs(5);
 pub struct Backlog {
     /// By when each is due. None is empty.
     pub queues: BTreeMap<QueueId, BTreeSet<(Time, JobId)>>,
-    pub is_due_a_review: bool,
-    /// When a server that one of them waits for will have been quiet for too long, or its queue shorter.
-    pub next_ping: Option<Time>,
+    /// When some server's queue will be short enough for one of them.
+    pub wake_at: Option<Time>,
+    /// From 0 to 1, and drawn afresh whenever one leaves.
+    pub luck: f32,
 }
 
 impl Backlog {
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
-    }
-
-    /// Has its jobs routed afresh, in case their servers have gone.
-    pub fn review(&mut self) {
-        self.is_due_a_review = !self.is_empty();
     }
 
     /// The first few of each queue, the most urgent first.

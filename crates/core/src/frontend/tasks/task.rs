@@ -9,7 +9,6 @@ use smallvec::SmallVec;
 use crate::frontend::api::{Action, Answer, Cause, Miss, Refusal, Tenant};
 use crate::frontend::groups::GroupId;
 use crate::frontend::plan::{Plan, Schedule};
-use crate::frontend::servers::Needs;
 use crate::frontend::servers::Witness;
 use crate::point::ServerId;
 use crate::protocol::{Keep, LinkId, Priority, Tag};
@@ -45,7 +44,7 @@ pub struct Task<C: Code, T> {
     /// How many more servers may take it. One that turns it away has not.
     pub servers_left: usize,
     pub waiting_for: WaitingFor,
-    /// How often a lane that it was sent to had just been taken.
+    /// How often a server has had no room for it.
     pub collisions: usize,
     /// When it is next to ask for a job, having been refused one.
     pub retry_at: Time,
@@ -187,10 +186,9 @@ impl<C: Code, T> Task<C, T> {
         (if self.order == Order::First { began } else { expires }) - self.head_start
     }
 
-    /// Any server that it has not tried, and may use.
-    pub fn needs(&self) -> Needs<'_> {
-        let any = Needs::any_server(self.code.digest(), self.schedule.timing.turn);
-        Needs { tried: &self.tried, kept_back: &self.kept_back, ..any }
+    /// How many servers have had it, or have turned it away. One that yields may try for ever.
+    pub fn tries(&self) -> usize {
+        self.tried.len() + if self.priority.yields() { 0 } else { self.collisions }
     }
 
     pub fn makes_way(&self) -> bool {

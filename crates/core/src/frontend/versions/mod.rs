@@ -11,7 +11,7 @@ use super::api::{Answer, Cause, Miss, Tenant};
 use super::config::Config;
 use super::groups::{Agreement, ParityMode};
 use super::plan::{
-    Budget, LateChoice, Latency, Plan, Planner, Policy, Rules, Schedule, Timing, Tools, Use,
+    Budget, LateChoice, Latency, Plan, Planner, Policy, Rules, Schedule, Tools, Use,
 };
 use super::servers::{Servers, Usage};
 use super::status::{LeastTimes, VersionStatus};
@@ -40,8 +40,6 @@ pub struct Version<C> {
     pub tenants: Tenants,
     /// A query that made way has missed while none had a lane, so the next goes first.
     pub is_owed_a_turn: bool,
-    /// Whether its servers are so far that its jobs queue there, and reserve no lanes.
-    pub sends_ahead: bool,
     /// When such a query was last answered.
     pub had_a_lane_at: Time,
     /// Sizes with less agreement than this are never used.
@@ -109,15 +107,9 @@ impl<C: Code> Version<C> {
         )
     }
 
-    /// Whether its queries wait for a lane at the frontend, and not in a server's queue.
-    pub fn binds_late(&self, rules: Rules) -> bool {
-        let is_slow = |it: Timing| it.median >= it.round_trip + LateChoice::QUICKEST_MODEL;
-        self.can_bind_late(rules) && self.latency.measured(Role::Model).is_some_and(is_slow)
-    }
-
-    /// Whether its servers and the policy allow that.
-    pub fn can_bind_late(&self, rules: Rules) -> bool {
-        rules.may_bind_late() && self.budget.is_on_cores() && self.budget.takes_reservations()
+    /// Whether its servers' idle lanes are cores, whose use slows the others, and the policy heeds that.
+    pub fn spares_cores(&self, rules: Rules) -> bool {
+        rules.is_thrifty() && self.budget.is_on_cores()
     }
 
     pub fn note_slack(&mut self, slack: Duration, now: Time) {
@@ -135,7 +127,7 @@ impl<C: Code> Version<C> {
 
     /// `None` until queries have been timed.
     pub fn late_choice(&self, left: Duration) -> Option<LateChoice<'_>> {
-        Some(LateChoice { tools: self.tools()?, budget: &self.budget, left: left.as_secs_f32() })
+        Some(LateChoice { tools: self.tools()?, left: left.as_secs_f32() })
     }
 
     /// The most faithful job for this many members that fits the time left. For one member, that
@@ -151,13 +143,6 @@ impl<C: Code> Version<C> {
     /// Whether a query alone can have a job that is much quicker than its own.
     pub fn has_smaller(&self) -> bool {
         self.smaller().next().is_some()
-    }
-
-    /// The best of those for the time left.
-    pub fn best_smaller(&self, left: Duration) -> Option<Role> {
-        let (tools, left) = (self.tools()?, left.as_secs_f32());
-        let smaller = tools.backups().filter(|tool| self.smaller().any(|role| role == tool.role));
-        Some(smaller.min_by(|a, b| a.failure(left).total_cmp(&b.failure(left)))?.role)
     }
 
     pub fn least_times(&self, policy: Policy) -> Option<LeastTimes> {
@@ -179,7 +164,7 @@ impl<C: Code> Version<C> {
     pub fn admit(&mut self, inputs: &PlanInputs) -> Plan {
         let mut plan = self.plan(inputs);
         let may_try = inputs.rules.chooses_sizes() && !inputs.exact_only;
-        if may_try && let Some(size) = inputs.trial.or_else(|| self.size_to_try(inputs.rules)) {
+        if may_try && let Some(size) = inputs.trial.or_else(|| self.size_to_try()) {
             plan =
                 plan.trying(size, self.code.sizes()[size.index()].members, inputs.schedule.slack);
         }
@@ -194,7 +179,6 @@ impl<C: Code> Version<C> {
         if exact_only {
             rules.parity = Use::Never;
         }
-        let binds_late = self.binds_late(inputs.rules);
         let stream = self.tenants.stream(tenant);
         stream.count_query(now);
         // On a full network every alarm is false, and every extra message makes the rest later.
@@ -213,7 +197,7 @@ impl<C: Code> Version<C> {
         stream.plan(schedule.expires - now, exact_only, now, || {
             let slack = schedule.slack.max(schedule.timing.grace);
             let lateness = inputs.lateness.div_duration_f32(slack);
-            let room = self.budget.room(lateness, inputs.false_alarms / stall_risk, binds_late);
+            let room = self.budget.room(lateness, inputs.false_alarms / stall_risk);
             let floor =
                 if rules.parity == Use::Never { f32::INFINITY } else { self.least_agreement };
             let tools =
@@ -234,7 +218,7 @@ impl<C: Code> Version<C> {
     }
 
     /// The size to try with this query, if it is time for one.
-    fn size_to_try(&mut self, rules: Rules) -> Option<SizeId> {
+    fn size_to_try(&mut self) -> Option<SizeId> {
         self.copies = self.copies.saturating_sub(1);
         if self.copies >= COPIES_PER_TRIAL && !self.has_smaller() {
             self.copies = 0;
@@ -242,14 +226,13 @@ impl<C: Code> Version<C> {
                 self.code.sizes_for(1).filter(|(_, it)| it.agreement >= self.least_agreement);
             return Some(sizes.min_by(|a, b| a.1.time.total_cmp(&b.1.time))?.0);
         }
+        if let Some(size) = self.latency.size_to_retry() {
+            return Some(size);
+        }
         self.queries += 1;
         let turn =
             self.queries.is_multiple_of(TRIAL_EVERY).then_some(self.queries / TRIAL_EVERY)?;
-        // Late binding makes no groups.
-        let is_used =
-            |size: &SizeId| !self.binds_late(rules) || self.code.sizes()[size.index()].members == 1;
-        let sizes = (0..=u8::MAX).map(SizeId).take(self.code.sizes().len()).filter(is_used);
-        let size = sizes.clone().nth(turn as usize % sizes.count().max(1))?;
+        let size = SizeId((turn.checked_rem(self.code.sizes().len() as u64)?) as u8);
         (self.code.sizes()[size.index()].agreement >= self.least_agreement).then_some(size)
     }
 
@@ -331,7 +314,6 @@ impl<C: Code> Versions<C> {
                 budget: Budget::new(self.spare, self.rules),
                 least_agreement: self.chosen_floor.unwrap_or(Config::DEFAULT_AGREEMENT_FLOOR),
                 is_owed_a_turn: false,
-                sends_ahead: false,
                 had_a_lane_at: Time::ZERO,
                 queries: 0,
                 copies: 0,
@@ -360,10 +342,6 @@ impl<C: Code> Versions<C> {
         for version in &mut self.list {
             version.budget.review(usage(version.code.digest()));
             version.tenants.review(missed);
-            // Only there is a backup charged nearly in full, however small it is expected to be.
-            if version.budget.is_on_cores() && version.budget.takes_reservations() {
-                version.latency.retry_slow_sizes();
-            }
         }
     }
 }

@@ -15,14 +15,15 @@ use runs::Runs;
 pub use schedule::{Schedule, Timing};
 use shape::{EXPECTED, Shape};
 
-use crate::{ParitySize, Role, SMALLER};
+use crate::{ParitySize, Role, SMALLER, SizeId};
 
 /// The samples that a median is taken from.
 const WINDOW: usize = 64;
 /// Fewer samples than this say too little to refuse a query on, or to call a job overdue.
 const ENOUGH: u64 = 16;
-/// A size that seemed to save no time gets another try after so many queries.
+/// A size that seemed to save no time gets another try after so many queries, until it has had so many.
 const RETRY_AFTER: u64 = 256;
+const RETRIES: u64 = 4;
 /// How many samples the expected shape is worth.
 const EXPECTED_WEIGHT: f32 = 2.0;
 /// A deadline says little about the model, and no query should be refused on so weak a guess. Until
@@ -45,6 +46,12 @@ pub struct Sample {
 impl Sample {
     pub fn service(&self) -> Duration {
         self.total.saturating_sub(self.queued)
+    }
+
+    /// As if it had run on a server that is quicker by `lag`.
+    pub fn sooner_by(self, lag: Duration) -> Self {
+        let lag = lag.min(self.ran / 2);
+        Self { total: self.total.saturating_sub(lag), ran: self.ran - lag, ..self }
     }
 }
 
@@ -179,14 +186,17 @@ impl Latency {
         }
     }
 
-    /// Such a size is never chosen, so one job on cold caches would rule it out for good.
-    pub fn retry_slow_sizes(&mut self) {
-        for size in &mut self.sizes {
-            let is_ruled_out = (size.expected..=size.service.median).contains(&SMALLER);
-            if is_ruled_out && self.service.samples >= size.timed_at + RETRY_AFTER {
-                size.service = Gauge::default();
-            }
-        }
+    /// A size that seemed to save no time, against its bundle's word. It is never chosen, so one job on
+    /// cold caches would rule it out for long.
+    pub fn size_to_retry(&mut self) -> Option<SizeId> {
+        let is_due = |size: &Size| {
+            (size.expected..=size.service.median).contains(&SMALLER)
+                && size.service.samples < RETRIES
+                && self.service.samples >= size.timed_at + RETRY_AFTER
+        };
+        let at = self.sizes.iter().position(is_due)?;
+        self.sizes[at].timed_at = self.service.samples;
+        Some(SizeId(at as u8))
     }
 
     fn fit(&self) -> Timing {
@@ -289,7 +299,6 @@ impl Latency {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::SizeId;
 
     const SMALL: Role = Role::Parity(SizeId(0));
 
@@ -361,11 +370,12 @@ mod tests {
         let mut latency = latency();
         record(&mut latency, Role::Model, [20.0; 100]);
         record(&mut latency, SMALL, [30.0]);
-        for expected_ms in [30, 6] {
+        for size in [None, SMALL.size()] {
             record(&mut latency, Role::Model, [20.0; 200]);
-            latency.retry_slow_sizes();
-            assert_eq!(median_ms(&latency, SMALL), expected_ms);
+            assert_eq!((latency.size_to_retry(), median_ms(&latency, SMALL)), (size, 30));
         }
+        record(&mut latency, SMALL, [6.0]);
+        assert_eq!(median_ms(&latency, SMALL), 6);
     }
 
     #[test]

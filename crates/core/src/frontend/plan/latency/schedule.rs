@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::frontend::plan::tuning::MOST_GAMBLED;
+use crate::protocol::Passing;
 
 /// Times from sending one kind of job to holding its output, less any queueing.
 #[derive(Clone, Copy, Debug)]
@@ -84,10 +85,9 @@ impl Schedule {
         self.safe_start + to_even_odds.mul_f32(MOST_GAMBLED * used.min(1.0).powi(3))
     }
 
-    /// Until then a query waits for a lane to come free, and throws no work away. Among many lanes one
-    /// nearly always does.
-    pub fn stops_others_at(&self) -> Time {
-        self.began + (self.slack / 4).min(self.timing.turn / 3)
+    /// Whether it has so much time left that servers would let others [pass](Passing) its job.
+    pub fn is_patient(&self, now: Time) -> bool {
+        Passing::allowed_by(self.safe_start - now).is_some()
     }
 
     /// The longest queue that costs a job nothing. The other half of the slack is kept for trouble.

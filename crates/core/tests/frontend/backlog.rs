@@ -1,36 +1,26 @@
-//! Jobs that wait at their frontend until a server has a lane for them.
+//! Jobs that wait at their frontend until a server's queue is short.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use tailcut_core::Role;
 use tailcut_core::frontend::{Event, Policy, Priority, Refusal, Tenant};
-use tailcut_core::protocol::{DropReason, Load, Update};
-use tailcut_core::{Code, Role};
+use tailcut_core::protocol::{DropReason, Opening, Update};
 
 use crate::cores::on_cores;
-use crate::harness::{DEADLINE_MS, Harness, LANES, Multiply, Outcome, Sent};
+use crate::harness::{DEADLINE_MS, Harness, Multiply, Outcome, Sent};
 use crate::planning::{CPU, Stream};
 
 /// A frontend that knows its model to take 32 ms of the 60, and has nothing in flight.
 fn idle() -> Harness {
-    let mut h = Stream::new(32.0, CPU, Load { takes_reservations: true, ..on_cores() }).settled();
-    h.reserved.clear();
-    h
+    Stream::new(32.0, CPU, on_cores()).settled()
 }
 
-/// The same, with other frontends' jobs in every lane.
+/// The same, with too long a queue at every server to join.
 fn full() -> Harness {
     let mut h = idle();
-    h.load.others = LANES;
-    h.run_until(h.now_ms() + 1, &[]);
+    h.fill(45);
     h
-}
-
-/// Returns the job that takes the lane, which leaves the server full again.
-fn grant(h: &mut Harness, server: usize) -> Option<Sent> {
-    h.tell(h.link_to(server), Update::Granted);
-    assert!(h.sent.len() <= 1);
-    h.sent.pop()
 }
 
 fn query(h: &mut Harness, input: i64, more_ms: u64, priority: Priority) {
@@ -43,34 +33,53 @@ fn query(h: &mut Harness, input: i64, more_ms: u64, priority: Priority) {
 #[test]
 fn a_row_leaves_once_for_the_first_server_that_has_a_lane() {
     let h = &mut full();
-    h.query(5);
-    assert!(h.sent.is_empty() && h.reserved.len() > 1);
-    let [first, second] = [0, 1].map(|at| h.servers[&h.reserved[at].0]);
-    let sent = grant(h, second).unwrap();
-    assert_eq!((sent.server, sent.job.role), (second, Role::Model));
+    query(h, 5, 100, Priority::LIVE);
+    assert!(h.sent.is_empty());
+    let sent = h.open_a_lane(3).unwrap();
+    assert_eq!((sent.server, sent.job.role), (3, Role::Model));
 
-    assert!(grant(h, first).is_none());
-    assert_eq!(h.released, [h.link_to(first)]);
+    assert!(h.open_a_lane(2).is_none());
     h.complete(&sent);
     assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
 }
 
 #[test]
-fn a_free_lane_needs_no_reservation() {
-    let h = &mut idle();
-    h.query(5);
-    assert_eq!((h.sent.len(), h.reserved.len()), (1, 0));
+fn a_job_is_sent_at_once_to_a_free_lane_or_a_short_queue_however_slow_the_network_is() {
+    for (round_trip_ms, wait_ms) in [(0, 0), (0, 5), (3, 0), (3, 5)] {
+        let h = &mut idle();
+        h.round_trip = Duration::from_millis(round_trip_ms);
+        h.warm_up_with(200, 32);
+        h.fill(wait_ms);
+        h.query(5);
+        assert_eq!(h.sent.len(), 1);
+    }
 }
 
 #[test]
-fn a_query_waits_a_little_for_a_lane_before_it_stops_background_work() {
+fn a_waiting_job_leaves_as_a_queue_shortens_with_no_word_from_its_server() {
     let h = &mut idle();
-    h.load.cores.as_mut().unwrap().would_stop = Some(Duration::from_millis(20));
-    h.run_until(h.now_ms() + 1, &[]);
-    h.query(5);
-    assert!(h.sent.is_empty() && !h.reserved[0].1.may_stop);
-    h.run_until(h.now_ms() + 7, &[]);
+    h.fill(100);
+    query(h, 5, 1000, Priority::LIVE);
+    let (began, all) = (h.now_ms(), Vec::from_iter(h.servers.keys().copied()));
+    h.run_until(began + 70, &all);
+    assert!(h.sent.is_empty());
+    h.run_until(began + 99, &all);
     assert_eq!(h.sent.len(), 1);
+}
+
+#[test]
+fn a_query_goes_where_a_background_job_is_about_to_end_sooner_than_stop_one() {
+    let h = &mut idle();
+    for server in 0..h.servers.len() {
+        let (age_ms, wait_ms) = if server == 3 { (28, 4) } else { (2, 30) };
+        let opening = |ms| Opening { wait: Duration::from_millis(ms), room: 1, is_batch: false };
+        h.load.cores.as_mut().unwrap().would_stop = Some(Duration::from_millis(age_ms));
+        (h.load.opening, h.load.yielding) =
+            (Some(opening(0)), Some([opening(0), opening(wait_ms)]));
+        h.tell(h.link_to(server), Update::Heartbeat);
+    }
+    h.query(5);
+    assert_eq!(h.sent[0].server, 3);
 }
 
 #[test]
@@ -79,17 +88,21 @@ fn the_most_urgent_goes_first_within_each_priority() {
     query(h, 1, 100, Priority::BACKGROUND);
     query(h, 2, 100, Priority::of_triton(2));
     query(h, 3, 5000, Priority::LIVE);
-    query(h, 4, 0, Priority::LIVE);
-    let servers = [0, 1, 2, 3].map(|at| h.servers[&h.reserved[at].0]);
-    assert_eq!(servers.map(|server| grant(h, server).unwrap().job.input), [4, 3, 2, 1]);
+    query(h, 4, 50, Priority::LIVE);
+    assert!(h.sent.is_empty());
+    h.load = on_cores();
+    h.tell(h.link_to(0), Update::Heartbeat);
+    assert_eq!(Vec::from_iter(h.sent.iter().map(|it| it.job.input)), [4, 3, 2, 1]);
 }
 
 #[test]
 fn a_query_that_has_waited_too_long_for_its_own_job_gets_a_smaller_one() {
     let h = &mut full();
-    h.query(5);
-    h.run_until(h.now_ms() + 30, &[]);
-    let sent = grant(h, h.servers[&h.reserved[0].0]).unwrap();
+    query(h, 5, 100, Priority::LIVE);
+    h.run_until(h.now_ms() + 70, &[]);
+    assert!(h.sent.is_empty());
+    h.run_until(h.now_ms() + 15, &[]);
+    let sent = h.sent.pop().unwrap();
     assert!(sent.job.role.is_parity());
     h.complete(&sent);
     assert_eq!(h.outcome(5), Some(&Outcome::Rebuilt(5)));
@@ -120,11 +133,11 @@ fn a_tenant_cannot_have_the_rebuilds_that_another_has_earned() {
 #[test]
 fn a_job_whose_lane_was_just_taken_waits_for_the_next_even_there() {
     let h = &mut full();
-    h.query(5);
-    let sent = grant(h, h.servers[&h.reserved[0].0]).unwrap();
+    query(h, 5, 100, Priority::LIVE);
+    let sent = h.open_a_lane(0).unwrap();
     h.turn_away(&sent);
     assert!(h.sent.is_empty());
-    assert_eq!(grant(h, sent.server).unwrap().job.input, 5);
+    assert_eq!(h.open_a_lane(sent.server).unwrap().job.input, 5);
 }
 
 #[test]
@@ -140,26 +153,31 @@ fn a_patient_query_does_not_wait_on_once_every_server_is_lost() {
 }
 
 #[test]
-fn background_work_always_asks_first_and_runs_again_however_often_it_is_stopped() {
+fn background_work_waits_for_an_idle_lane_and_runs_again_however_often_it_is_stopped() {
     let h = &mut Harness::new(Policy::Auto, 1, 1);
-    h.load = Load { takes_reservations: true, ..Load::default() };
     h.warm_up(10);
+    h.fill(5);
     query(h, 5, 60_000, Priority::BACKGROUND);
     assert!(h.sent.is_empty());
     for _ in 0..30 {
-        let Sent { link, job, .. } = grant(h, 0).unwrap();
+        let Sent { link, job, .. } = h.open_a_lane(0).unwrap();
         h.tell(link, Update::Dropped { job: job.id, why: DropReason::Cancelled });
     }
-    let sent = grant(h, 0).unwrap();
+    let sent = h.open_a_lane(0).unwrap();
     h.complete(&sent);
     assert_eq!(h.outcome(5), Some(&Outcome::Exact(5)));
 }
 
 #[test]
-fn servers_of_the_previous_release_get_their_jobs_at_once() {
-    let h = &mut Stream::new(32.0, CPU, Load::default()).settled();
-    query(h, 5, 60_000, Priority::BACKGROUND);
-    assert_eq!((h.sent.len(), h.reserved.len()), (1, 0));
+fn a_server_of_the_previous_release_gets_background_work_only_for_an_idle_lane() {
+    for (would_stop, jobs) in [(None, 1), (Some(Duration::ZERO), 0)] {
+        let h = &mut idle();
+        h.load.cores.as_mut().unwrap().would_stop = would_stop;
+        h.load.opening = Some(Opening { wait: Duration::ZERO, room: 10, is_batch: false });
+        h.run_until(h.now_ms() + 1, &[]);
+        query(h, 5, 60_000, Priority::BACKGROUND);
+        assert_eq!(h.sent.len(), jobs);
+    }
 }
 
 #[test]
@@ -171,12 +189,14 @@ fn a_slow_models_query_yields_to_a_hasty_model_for_as_long_as_it_has_time() {
     h.warm_up_with(100, 40);
     h.versions.swap(0, 1);
 
-    h.reserved.clear();
     let began = h.now_ms();
     query(h, 5, 1000, Priority::LIVE);
-    let Sent { link, job, .. } = grant(h, h.servers[&h.reserved[0].0]).unwrap();
+    let Sent { link, job, .. } = h.sent.pop().unwrap();
     assert!(job.priority.yields());
+    h.fill(30);
     h.tell(link, Update::Dropped { job: job.id, why: DropReason::Cancelled });
+    h.run_until(began + 940, &[]);
+    h.load = on_cores();
     h.run_until(began + 1000, &[]);
     assert_eq!(h.jobs(5)[0].job.priority, Priority::LIVE);
 }
@@ -197,28 +217,10 @@ fn a_patient_query_that_is_turned_away_again_and_again_ends_up_in_a_queue() {
 }
 
 #[test]
-fn a_free_lane_is_reserved_first_where_others_share_it_and_the_network_is_slow() {
-    for (others, is_reserved) in [(0, false), (1, true)] {
-        let h = &mut idle();
-        // With more lanes to a server, a job would be sent ahead.
-        for server in 0..h.servers.len() {
-            let bundles = h.versions.iter().map(|it| it.digest()).collect();
-            h.tell(h.link_to(server), Update::Serving { lanes: 2, bundles });
-        }
-        (h.round_trip, h.load.others) = (Duration::from_millis(3), 0);
-        h.warm_up_with(200, 32);
-        h.load.others = others;
-        h.run_until(h.now_ms() + 50, &[]);
-        query(h, 5, 40, Priority::LIVE);
-        assert_eq!((h.sent.is_empty(), !h.reserved.is_empty()), (is_reserved, is_reserved));
-    }
-}
-
-#[test]
 fn a_query_that_outlasts_a_reload_of_its_version_strands_no_newer_one() {
     let h = &mut full();
     query(h, 1, 5000, Priority::LIVE);
-    let old = grant(h, h.servers[&h.reserved[0].0]).unwrap();
+    let old = h.open_a_lane(0).unwrap();
     h.versions[0] = Arc::new(Multiply::new(1));
     query(h, 2, 300, Priority::BACKGROUND);
     h.complete(&old);
