@@ -1,6 +1,8 @@
 """The quick ways to decode a photo give the pixels and the refusals of the plain ones."""
 
 import io
+import os
+import time
 from pathlib import Path
 
 import numpy as np
@@ -8,7 +10,7 @@ import pytest
 from PIL import Image
 
 from clients import request
-from fleets import wait_until
+from fleets import DEMO_BUNDLE, wait_until
 from nodes import Nodes
 from test_heif import children, heic, heif_enc, prepared  # noqa: F401
 from test_pixels import picture, saved
@@ -72,3 +74,16 @@ def test_a_heic_of_whole_blocks_has_libheifs_pixels_and_must_end_with_them(heic,
     ours, damaged = prepared(tmp_path, [file, other_end])
     [libheifs] = prepared(tmp_path, [file], "libheif")
     assert damaged is None and np.abs(ours.astype(int) - libheifs).max() <= 3
+
+
+def test_a_decoder_is_ended_once_its_photo_has_been_refused(nodes, tmp_path):
+    # Opening a pipe that has no writer never ends. A photo this large may hang for over a minute.
+    os.mkfifo(tmp_path / "libheif.so.1")
+    nodes.run("deploy", DEMO_BUNDLE)
+    nodes.server().ready()
+    nodes.environment["LD_LIBRARY_PATH"] = str(tmp_path)
+    fleet, file = nodes.frontend(), saved("AVIF", Image.new("L", (7000, 6000)), speed=10)
+    began = time.monotonic()
+    assert request(fleet, "/classify?timeout=3000000", file)[0] == 504
+    assert time.monotonic() - began > 2
+    wait_until(lambda: not children(*fleet.pids("frontends")), "the decoder's end")

@@ -65,6 +65,7 @@ type Failure = Option<(ExitStatus, String)>;
 /// A row for each of these views of one file. This executable must be `tailcut`.
 pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
     let most_time = PATIENCE * photos.iter().map(most_cpu).max().unwrap_or_default();
+    let most_time = photos[0].deadline.map_or(most_time, |it| most_time.min(it - Instant::now()));
     let kind = (photos[0].header.encoding, photos[0].spec.heif_colours);
     let is_light = |it: &Photo| it.pixels_memory() <= LIGHT.0 && it.decoding_time() <= LIGHT.1;
     let is_light = photos.iter().all(is_light);

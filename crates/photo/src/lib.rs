@@ -20,7 +20,7 @@ mod partitions;
 mod prefix_codes;
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use image::{DynamicImage, ImageFormat, ImageReader, Limits, RgbImage, imageops};
@@ -61,7 +61,7 @@ const LEAST_FOR_LIBWEBP: u64 = 1 << 18;
 /// An app sends fewer pixels than this, and a camera more.
 const MOST_FROM_AN_APP: u64 = 1 << 22;
 /// More would add little for a JPEG, and libheif gives as many to a grid's tiles.
-const MOST_THREADS: usize = 4;
+pub const MOST_THREADS: usize = 4;
 /// A photo that needs more memory than this, which a frontend has by default, gets a process.
 const MOST_BYTES_HERE: usize = 80 << 20;
 
@@ -145,6 +145,7 @@ pub struct Photo<'a> {
     spec: &'a InputSpec,
     header: Header,
     threads: usize,
+    deadline: Option<Instant>,
 }
 
 impl<'a> Photo<'a> {
@@ -172,7 +173,7 @@ impl<'a> Photo<'a> {
             return Err(PhotoError::TensorsOnly);
         }
         let header @ Header { width, height, .. } = header?;
-        let photo = Self { file, spec, header, threads: 1 };
+        let photo = Self { file, spec, header, threads: 1, deadline: None };
         let most = match header.encoding {
             Encoding::Png | Encoding::Gif | Encoding::WebP | Encoding::LosslessWebP => MAX_PIXELS,
             _ => MAX_CAMERA_PIXELS,
@@ -283,6 +284,16 @@ impl<'a> Photo<'a> {
     /// Whether it has as many pixels as a camera saves.
     pub fn is_original(&self) -> bool {
         self.header.pixels() > MOST_FROM_AN_APP
+    }
+
+    /// Whether several threads share its decoding in any case.
+    pub fn has_tiles(&self) -> bool {
+        self.header.has_tiles
+    }
+
+    /// Has its decoder's process ended at this time, after which nobody wants its row.
+    pub fn until(self, deadline: Instant) -> Self {
+        Self { deadline: Some(deadline), ..self }
     }
 
     /// Lets a large JPEG be decoded in bands, on up to so many `cores`. That takes more CPU in all.

@@ -163,6 +163,7 @@ impl Edge {
             let room = room.map_err(|_| busy())?;
             let work = match needs[index] {
                 _ if !is_live => Work::BackgroundPhoto,
+                Need { is_original: true, has_tiles: true, .. } => Work::TiledOriginal,
                 Need { is_original: true, is_apart: true, .. } => Work::OriginalApart,
                 Need { is_original: true, .. } => Work::Original,
                 Need { is_apart: true, .. } => Work::PhotoApart,
@@ -177,7 +178,7 @@ impl Edge {
                 views(&bundles, &file)
                     .and_then(|it| {
                         Photo::decode_all(&Vec::from_iter(
-                            it.into_iter().map(|it| it.on_cores(idle)),
+                            it.into_iter().map(|it| it.on_cores(idle).until(deadline)),
                         ))
                     })
                     .map_err(|it| in_row(place, rows, it))

@@ -28,6 +28,7 @@ pub struct Need {
     pub is_apart: bool,
     /// It is as a camera saves it, or takes as long.
     pub is_original: bool,
+    pub has_tiles: bool,
 }
 
 impl Need {
@@ -39,7 +40,12 @@ impl Need {
         };
         if mib <= own + shared {
             let is_original = photo.is_original() || photo.decoding_time() > SLOW;
-            return Ok(Self { mib: mib.saturating_sub(own) as u32, is_apart, is_original });
+            return Ok(Self {
+                mib: mib.saturating_sub(own) as u32,
+                is_apart,
+                is_original,
+                has_tiles: photo.has_tiles(),
+            });
         }
         let advice = format!(
             "the photo would take {mib} MiB to decode, and there is room for {}; shrink it, \

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwapOption;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tailcut_core::frontend::{Cause, Tenant};
+use tailcut_photo::MOST_THREADS;
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
@@ -52,6 +53,8 @@ pub enum Work {
     /// One as a camera saves it, or as slow.
     Original,
     OriginalApart,
+    /// One whose process shares its tiles among several cores.
+    TiledOriginal,
     BackgroundPhoto,
     BackgroundDigest,
     Mirror,
@@ -65,14 +68,14 @@ impl Work {
             Self::LargePhoto | Self::PhotoApart => 9,
             Self::Original => 13,
             Self::LargeTensor | Self::Mirror => 14,
-            Self::OriginalApart => 16,
+            Self::OriginalApart | Self::TiledOriginal => 16,
             Self::BackgroundPhoto | Self::BackgroundDigest => 19,
         }
     }
 
     fn is_live_photo(self) -> bool {
         use Work::*;
-        matches!(self, Photo | LargePhoto | PhotoApart | Original | OriginalApart)
+        matches!(self, Photo | LargePhoto | PhotoApart | Original | OriginalApart | TiledOriginal)
     }
 }
 
@@ -166,7 +169,12 @@ impl Workers {
     }
 
     fn queue(&self, tenant: Tenant, work: Work) -> Arc<Queue> {
-        let threads = if work.is_live_photo() { self.threads_for_photos } else { self.threads };
+        let threads = match work {
+            // More at once would all be late, and would together outweigh the photos that should go first.
+            Work::TiledOriginal => self.threads_for_photos.div_ceil(MOST_THREADS),
+            _ if work.is_live_photo() => self.threads_for_photos,
+            _ => self.threads,
+        };
         let queues = &mut *self.queues.lock().unwrap();
         queues.entry((tenant, work)).or_insert_with(|| Queue::new(work, threads)).clone()
     }
