@@ -187,6 +187,7 @@ Entries from 1800 go here, in order.
 - [2236](2236-a-restart-lost-the-largest-model.md) A restart lost the largest model
 - [2237](2237-one-near-tie-ended-sampling.md) One near tie ended sampling
 - [2238](2238-three-leads-in-the-server.md) Three leads in the server, and two documents' claims
+- [2239](2239-largest-first-lost-another-model.md) Loading the largest first lost another model
 - [2260](2260-a-withdrawal-counted-from-its-last-step.md) A withdrawal's 2 s were counted from its last step
 - [2261](2261-an-order-had-no-identity.md) An order had no identity, so its loss could be hidden
 - [2262](2262-the-standby-left-too-soon.md) A secured rollout's standby left too soon
@@ -242,10 +243,9 @@ Entries from 1800 go here, in order.
 - [2359](2359-where-the-manual-falls-short-of-the-brief.md) Where the manual falls short of the brief
 - [2360](2360-an-offer-that-release-0-4-could-not-match.md) An offer that release 0.4 could not match
 - [2361](2361-alpha-was-divided-out-too-soon.md) Alpha was divided out too soon
-- [2370](2370-the-slow-drills-missed-planted-breaches.md) The drills with a slow model missed planted breaches
-- [2239](2239-largest-first-lost-another-model.md) Loading the largest first lost another model
 - [2362](2362-what-the-later-fixes-cost-the-real-job.md) What the later fixes cost the real job
 - [2363](2363-the-changed-tests-checked-again.md) The changed tests, checked again
+- [2370](2370-the-slow-drills-missed-planted-breaches.md) The drills with a slow model missed planted breaches
 - [2380](2380-tests-that-were-looser-or-left-to-chance.md) Tests that were looser, or left to chance
 - [2400](2400-full-servers-were-seldom-checked.md) Servers with no idle time were checked once in 1,000 jobs
 - [2401](2401-two-wrong-answers-that-no-rule-prevents.md) A flipped bit, a rare fault, and an input whose failure is not yet known
@@ -293,6 +293,7 @@ Entries from 1800 go here, in order.
 - [2472](2472-autoscaling-under-helm-template.md) Autoscaling under `helm template`, on a real API server
 - [2473](2473-what-only-release-0.3-needed.md) What only nodes of release 0.3 needed
 - [2474](2474-two-attempts-on-a-secured-store.md) Two attempts on a secured store, both undone
+- [2475](2475-stale-times-and-pauses-condemned-a-canary.md) Stale times and pauses condemned a sound canary
 - [2490](2490-the-audit-timed-pipelines-by-its-own-stalls.md) The audit timed pipelines by its own stalls
 - [2491](2491-accepting-only-what-can-be-refused.md) Accepting only what can be refused in time
 - [2492](2492-compressed-bodies-that-hide-their-timeout.md) Compressed bodies that hide their timeout
@@ -328,7 +329,6 @@ Entries from 1800 go here, in order.
 - [2553](2553-the-audits-etcd-heard-its-old-leader.md) The audit's etcd heard its old leader
 - [2554](2554-what-the-third-fixes-cost.md) What the fixes up to 697d140a cost the real job
 - [2555](2555-the-changed-tests-checked-a-third-time.md) The changed tests, checked a third time
-- [2475](2475-stale-times-and-pauses-condemned-a-canary.md) Stale times and pauses condemned a sound canary
 - [2556](2556-dead-channels-stopped-fine-tuning.md) Dead channels stopped fine-tuning
 - [2600](2600-harm-in-parity-queries-was-not-counted.md) An input harmed more than four backends
 - [2601](2601-a-cpu-answered-a-harmful-input.md) A CPU answered an input that crashes backends
@@ -421,6 +421,37 @@ Entries from 1800 go here, in order.
 - [3580](3580-a-precedent-for-every-unbound-version.md) A precedent for every version that no known answers bind
 - [3581](3581-a-model-that-is-steep-elsewhere.md) A model that is steep on other inputs than the probes
 - [3600](3600-the-last-fixes-and-two-speed-ups-checked-from-outside.md) The last fixes and two speed-ups, checked from outside
+- [3700](3700-one-processor-for-each-version.md) One processor for each version
+- [3701](3701-two-machines-must-agree.md) Two machines must agree where no answers are known
+- [3720](3720-a-worker-serves-only-after-a-probe.md) A worker serves only after a probe
+- [3721](3721-three-tests-that-failed-in-overload.md) Three tests that failed in overload
+- [3722](3722-what-a-server-adds-to-a-photo.md) What a server adds to a photo
+- [3723](3723-threads-that-spin.md) Threads that spin, but not for long
+- [3724](3724-lending-idle-lanes.md) Lending idle lanes to one job
+- [3800](3800-files-to-lanes.md) Small JPEGs travel as files, and lanes decode them
+- [3801](3801-congestion-control.md) Links between nodes use Reno
+- [3802](3802-larger-files.md) Files that are longer than their row
+- [3830](3830-whom-to-refuse.md) Whom to refuse
+- [3831](3831-bytes-and-stolen-cpu-in-the-simulator.md) Bytes and stolen CPU in the simulator
+- [3832](3832-pacing-a-full-link.md) Pacing a full link
+- [3860](3860-from-bytes-to-scores.md) From a photo's bytes to its scores
+- [3861](3861-parity-models-on-the-kernels.md) Parity models on the kernels, and pieces for several threads
+- [3862](3862-winograd-in-integers.md) Winograd's algorithm in exact integers
+- [3863](3863-graphs-from-other-quantisers.md) Graphs from other quantisers
+- [3864](3864-plain-avx2.md) Plain AVX2
+- [3890](3890-the-form-of-a-transformer-in-int8.md) The form of a transformer in int8
+- [3891](3891-a-transformers-kernels-on-zen-5.md) A transformer's kernels on Zen 5
+- [3892](3892-pieces-claimed-from-a-counter.md) Pieces claimed from a counter
+- [3893](3893-timing-a-model-as-a-server-runs-it.md) Timing a model as a server runs it
+- [3894](3894-merging-tokens-for-parity.md) Merging tokens for parity
+- [3920](3920-an-album-is-one-request.md) An album is one request
+- [3921](3921-what-an-app-should-send.md) What an app should send
+- [3922](3922-a-photo-is-resized-as-it-is-decoded.md) A photo is resized as it is decoded
+- [3923](3923-photos-use-every-core.md) Photos use every core, and originals give way
+- [3924](3924-libwebp-in-a-process-that-is-kept.md) libwebp, in a process that is kept
+- [3925](3925-a-heics-tile-is-read-once.md) A HEIC's tile is read once
+- [3970](3970-twelve-machines.md) Twelve machines
+- [3980](3980-an-independent-check-of-0.6.md) An independent check of files, albums, the scheduler and the arithmetic
 
 ## The job
 - [01](001-the-main-job.md) The main job, the main number, and the shape of the system
