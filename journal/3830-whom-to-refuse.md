@@ -37,6 +37,19 @@ Overload begins once refusals come to a share of all claims in about the last se
 | Ten of 0.09: all | 1.2 | 1.3 | 1.9 | 2.8 |
 | Ten of 0.08: all | 0.06 | 0.06 | 0.06 | 0.13 |
 
+## Once jobs queue at servers
+With no reservations, several frontends' floods fill the servers' queues, which a place in the backlog does not pass. These are the small tenant's missed %, beside 1.33. *Far* is four servers of four lanes, 4 ms from six frontends.
+
+| While tenants share an overloaded frontend | Five servers | Far, 22 ms | Far, 8 ms |
+|---|--:|--:|--:|
+| The flood joins queues of half its slack | 0.22 | 6.0 | 17 |
+| Of a fifth | 0 | 1.6 | 0 |
+| Of one round trip | 0 | 1.5 | 0 |
+| A fifth, and the small tenant ignores the queues | 0 | 0.74 | 0 |
+| **A fifth, and the flood's jobs have the next lower priority** | 0 | 0.01; 0.08 in the final code | 0 |
+
+Servers of 0.5 know priorities too. Exact answers are then 0.96, 0.94 and 0.97 of the full rate, where the first row has 0.97, 0.96 and 0.96.
+
 ## What it costs, and what is left
 Many equal tenants on a fleet that already misses 1% miss about half as many again. A small tenant still shares the misses of a fleet that is only just full.
 

@@ -44,6 +44,13 @@ Three one-lane servers, a frontend and `bench` shared four cores of a busy machi
 | At 1.9 | 67 | 47, 46 |
 | Its first second | 91 | 51, 51 |
 
+## With no reservations
+Three things changed once every job went through the backlog.
+- The injected delay at 1.9 now misses 49%, as its queries can wait for the link.
+- **A paused frontend passed for a full link,** on real machines and then in simulation, where 715 of 17,000 misses were put down to it. Leaving out every trip that spanned a pause mended that, but a network with long trips was then never learnt: 84% were missed, against 56%. So only what is read just after a pause is left out.
+- **The lower quartile took real queues for jitter.** Files of uneven size at 0.8 missed 0.73%, and 0.18% with the lowest eighth, over four seeds.
+
 ## What is left
+- **A slow model on a slow link has too little slack.** With 18 ms for the model and 4 ms for a row, 0.8 of the link misses 3% to 4%, and far more in the second after the cap.
 - **A way that suddenly becomes longer passes for a queue for about a second.** When a zone's servers died and the others were 14 ms further, that second missed 1.4%, against none. At 8 ms nothing was missed.
-- **There is one pace for each frontend.** Frontends that share a server's link each see only their own bytes, and overshoot. One server's thin link is left to its lag.
+- **There is one pace for each frontend.** Frontends that share a server's link each see only their own bytes, and overshoot: about 5% are missed at 0.8 of it, and 66% at 1.9. One server's thin link is left to its lag.

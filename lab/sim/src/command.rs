@@ -56,7 +56,7 @@ pub struct Assumptions {
     /// The largest share of answers that may be rebuilt because no server has room or time for the model itself.
     #[arg(long, value_name = "SHARE", default_value_t = Config::DEFAULT_MOST_REBUILT, value_parser = share)]
     most_rebuilt: f32,
-    /// The mean size of the JPEGs, where the workload caps a link [default: they are larger than the model's pixels, which are then sent].
+    /// The mean size of the JPEGs, where the workload caps a link [default: they are too large to be sent, so the model's pixels are].
     #[arg(long, value_name = "KB")]
     jpeg_kb: Option<u16>,
     /// The share of each core that a shared host gives to others, in bursts. `top` shows it as `st`.

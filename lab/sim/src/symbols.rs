@@ -149,7 +149,8 @@ impl Code for SymbolCode {
         };
         // A file has from half to one and a half times the mean. A parity query carries its members'.
         let file = mean / 2 + mean * (sum([input].into_iter()) % 1000) as usize / 1000;
-        file.min(*row_bytes) * role.size().map_or(1, |it| self.sizes[it.index()].members)
+        (if file > row_bytes * 3 / 2 { *row_bytes } else { file })
+            * role.size().map_or(1, |it| self.sizes[it.index()].members)
     }
 
     fn fingerprint(&self, input: &Symbol) -> Fingerprint {

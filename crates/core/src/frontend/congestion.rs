@@ -41,7 +41,7 @@ pub struct Congestion {
     /// The least that a trip has ever taken besides its bytes' time, and how much more that is in `trips`.
     least_distance: Option<Duration>,
     creep: Duration,
-    /// While no queue stood, a quarter of the trips took no more than this beyond the quickest.
+    /// While no queue stood, an eighth of the trips took no more than this beyond the quickest.
     jitter: Duration,
     seconds_per_byte: f64,
     /// When all that has been sent will have left.
@@ -100,7 +100,7 @@ impl Congestion {
         if self.seconds_per_byte == 0.0 {
             self.jitter = match trip.took > quickest + self.jitter {
                 true => (self.jitter + JITTER_STEP).min(MOST_JITTER),
-                false => self.jitter.saturating_sub(3 * JITTER_STEP),
+                false => self.jitter.saturating_sub(7 * JITTER_STEP),
             };
         }
         self.seconds_per_byte = self.pace_of_queues(quickest + 2 * self.jitter);

@@ -67,9 +67,9 @@ impl Fairness {
         self.refused.at(now) > OVERLOAD * self.all.at(now)
     }
 
-    /// Whether some tenant but the largest has lately had queries.
-    pub fn is_shared(&self, now: Time) -> bool {
-        self.all.at(now) > SHARED * self.largest.1.at(now)
+    /// Whether there is overload, and some tenant but the largest has lately had queries.
+    pub fn is_contended(&self, now: Time) -> bool {
+        self.is_overloaded(now) && self.all.at(now) > SHARED * self.largest.1.at(now)
     }
 
     /// A query has been refused for want of room.

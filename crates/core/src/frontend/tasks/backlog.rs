@@ -26,6 +26,8 @@ const MOST_DEPTH: Duration = Duration::from_millis(40);
 pub const MOST_COLLISIONS: usize = 6;
 /// A query yields on any lane only while it has time for this many of its jobs.
 const JOBS_TO_SPARE: u32 = 3;
+/// A tenant with a shorter head start than this is nearly as large as the largest.
+const FLOODS_BELOW_TURNS: u32 = 2;
 
 impl<C: Code, T> Tasks<C, T> {
     /// The longest queue that the task joins, if it can wait here for a shorter one. The policies that
@@ -35,10 +37,7 @@ impl<C: Code, T> Tasks<C, T> {
         let budget = &self.cx.versions.get(code.digest())?.budget;
         let lead = schedule.timing.round_trip.max(LEAST_DEPTH);
         let (slack, left) = (schedule.slack.min(MOST_DEPTH), schedule.safe_start - now);
-        let is_flooded = || {
-            self.fairness.is_overloaded(now)
-                && (budget.stays_saturated() || self.fairness.is_shared(now))
-        };
+        let is_flooded = || self.fairness.is_overloaded(now) && budget.stays_saturated();
         let depth = match why {
             _ if why == Why::Precaution || role.is_parity() => return None,
             // Frontends that heard the same report would otherwise all send at the same moment.
@@ -52,7 +51,10 @@ impl<C: Code, T> Tasks<C, T> {
                 left / 4 * (left <= MOST_DEPTH).into()
             }
             // With a head start, it joins queues that a flood at any frontend does not.
-            _ if is_flooded() || !head_start.is_zero() => slack / 2 + (slack / 2).min(*head_start),
+            _ if self.fairness.is_contended(now) || !head_start.is_zero() => {
+                slack.min(slack / 5 + *head_start)
+            }
+            _ if is_flooded() => slack / 2,
             // Servers' queues keep all frontends' queries in order, which backlogs cannot. To wait here
             // pays only where we hear of each job that runs long, and one such delays the next by much.
             _ => self.cx.servers.fewest_lanes_in_touch(code.digest()).map_or(MOST_DEPTH, |lanes| {
@@ -101,11 +103,16 @@ impl<C: Code, T> Tasks<C, T> {
     }
 
     /// On the last lane, a query that makes way yields however little time it has left. Otherwise a few
-    /// that come together would shut the other model out.
-    pub(super) fn priority_of_job(&self, id: JobId, link: LinkId) -> Priority {
-        let task @ Task { code, priority, .. } = &self.table[&id];
+    /// that come together would shut the other model out. Other tenants' jobs pass a flood's at servers.
+    pub(super) fn priority_of_job(&self, id: JobId, link: LinkId, now: Time) -> Priority {
+        let task @ Task { code, priority, head_start, schedule, .. } = &self.table[&id];
         let yields = task.makes_way() && self.cx.servers.may_be_the_last_lane(link, code.digest());
-        if yields { Priority::PATIENT } else { *priority }
+        let floods = task.order == Order::ByDeadline
+            && *head_start < FLOODS_BELOW_TURNS * schedule.timing.turn
+            && self.fairness.is_contended(now);
+        let lower =
+            Some(Priority(priority.0.saturating_add(1))).filter(|it| floods && !it.yields());
+        if yields { Priority::PATIENT } else { lower.unwrap_or(*priority) }
     }
 
     pub(super) fn hurry(&mut self, id: JobId, priority: Priority, now: Time) {

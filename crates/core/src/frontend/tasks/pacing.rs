@@ -15,6 +15,8 @@ use crate::{Code, Time};
 const SPARE_IN_A_BURST: f32 = 0.1;
 /// Where the network stays full, it keeps this share of its slack, since a fresher one can have the bytes.
 const SPARE_IN_A_FLOOD: f32 = 0.4;
+/// What we read this soon after a pause of our own came during it, and so seems to have taken longer.
+const READ_AFTER_A_PAUSE: Duration = Duration::from_millis(3);
 
 impl<C: Code, T> Tasks<C, T> {
     /// Until when the task must wait for the network, if it must. One that cannot wait in the backlog
@@ -57,6 +59,8 @@ impl<C: Code, T> Tasks<C, T> {
     pub(super) fn note_trip(&mut self, flight: &Flight, held: Duration, now: Time) {
         let Flight { sent_at, bytes, .. } = *flight;
         let trip = Trip { sent_at, bytes, took: (now - sent_at).saturating_sub(held) };
-        self.cx.congestion.record(trip);
+        if now > self.pauses.woke_at + READ_AFTER_A_PAUSE {
+            self.cx.congestion.record(trip);
+        }
     }
 }

@@ -85,7 +85,7 @@ impl<C: Code, T> Tasks<C, T> {
         let task = &self.table[&id];
         // A job that we have written off still takes up a lane, so its replacement is extra work.
         let extra = task.role.is_parity() || self.flights_of(id).any(|(_, flight)| !flight.extra);
-        let priority = self.priority_of_job(id, route.place.link);
+        let priority = self.priority_of_job(id, route.place.link, now);
         let patience = self.patience(id, (priority, &route), &attempt, now);
         // There is no hurry to give up on one that has time to spare.
         let leeway = patience.max(schedule.patience() * schedule.is_patient(now).into());
