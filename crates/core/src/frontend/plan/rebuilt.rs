@@ -9,6 +9,11 @@ const ALLOWED: f32 = 0.9;
 /// An answer that a silent server owed counts as this many. At the default share that allows two
 /// smaller jobs, which free about as much time as it would have taken.
 const FOR_LOST: f32 = 40.0;
+/// Those exemptions are for trouble that passes. Over this many stretches of so many reviews, which is
+/// half a minute, every rebuilt answer counts.
+const LASTING: (usize, usize) = (30, 10);
+/// Their share is then the tenant's, but at least the first. A quiet tenant may have the second in all.
+const LEAST_CEILING: (f32, f32) = (0.05, 50.0);
 
 /// How many more of a tenant's answers may be rebuilt though no server has failed. All that a stretch
 /// allows may go in one burst, which is when it is needed.
@@ -18,12 +23,17 @@ pub struct Rebuilt {
     /// In all, and by each review.
     tally: Tally,
     past: VecDeque<Tally>,
+    /// The same by each stretch of [`LASTING`].
+    long_past: VecDeque<Tally>,
+    reviews: usize,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Tally {
     answers: u64,
     smaller_jobs: u64,
+    /// For any reason.
+    rebuilt: u64,
     /// The answers that silent servers would have given meanwhile.
     lost: f64,
 }
@@ -48,6 +58,15 @@ impl Rebuilt {
         if self.most >= 1.0 { 0.0 } else { over(REVIEWS).max(over(shortest)) }
     }
 
+    /// The share of the ceiling on all rebuilt answers that is used. Above 1 no smaller job is sent,
+    /// even for a server that has stalled.
+    pub fn used_of_ceiling(&self) -> f32 {
+        let (now, then) = (self.tally, self.long_past.get(LASTING.0).copied().unwrap_or_default());
+        let allowed = self.most.max(LEAST_CEILING.0) * (now.answers - then.answers) as f32;
+        let rebuilt = (now.rebuilt - then.rebuilt + 1) as f32;
+        if self.most >= 1.0 { 0.0 } else { rebuilt / allowed.max(LEAST_CEILING.1) }
+    }
+
     /// As the job is sent, or all those of one busy moment would be let through.
     pub fn spend(&mut self) {
         self.tally.smaller_jobs += 1;
@@ -60,14 +79,20 @@ impl Rebuilt {
     }
 
     /// This share of the servers is silent, and smaller jobs can make up for them.
-    pub fn answered(&mut self, silent_share: f32) {
+    pub fn answered(&mut self, is_rebuilt: bool, silent_share: f32) {
+        self.tally.rebuilt += u64::from(is_rebuilt);
         self.tally.lost += f64::from(silent_share);
         self.tally.answers += 1;
     }
 
     /// An idle frontend has `missed` some, and its five seconds must not stand still meanwhile.
     pub fn review(&mut self, missed: usize) {
-        for _ in 0..=missed.min(REVIEWS) {
+        for _ in 0..=missed.min(LASTING.0 * LASTING.1) {
+            self.reviews += 1;
+            if self.reviews.is_multiple_of(LASTING.1) {
+                self.long_past.truncate(LASTING.0);
+                self.long_past.push_front(self.tally);
+            }
             self.past.truncate(REVIEWS);
             self.past.push_front(self.tally);
         }

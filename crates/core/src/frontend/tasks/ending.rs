@@ -331,7 +331,11 @@ impl<C: Code, T> Tasks<C, T> {
                     && !lacked_time;
                 if task.priority != Priority::BACKGROUND {
                     let silent = self.cx.servers.silent_share(task.code.digest());
-                    version.tenants.stream(task.tenant).rebuilt.answered(silent);
+                    version
+                        .tenants
+                        .stream(task.tenant)
+                        .rebuilt
+                        .answered(answer.reconstruction.is_some(), silent);
                 }
                 if task.makes_way() {
                     version.had_a_lane_at = now;

@@ -91,7 +91,7 @@ impl<C: Code, T> Tasks<C, T> {
         let is_paid = has_other || task.setback >= Setback::CrowdedOut;
         let smaller = may_shrink.then(|| {
             (
-                if is_paid { 0.0 } else { used },
+                version.ceiling_used(task.tenant).max(if is_paid { 0.0 } else { used }),
                 expires - (now + route.wait_if_first + route.lag / 2),
             )
         });
@@ -196,6 +196,7 @@ impl<C: Code, T> Tasks<C, T> {
         may_be_alone
             && self.rules.chooses_sizes()
             && (has_other || task.had_trouble() || may_replace)
+            && version.ceiling_used(task.tenant) <= 1.0
             && version.has_smaller()
     }
 

@@ -125,6 +125,11 @@ impl<C: Code> Version<C> {
             .map_or(f32::INFINITY, |it| it.used(self.budget.stays_saturated()))
     }
 
+    /// See [`Rebuilt::used_of_ceiling`](super::plan::Rebuilt::used_of_ceiling).
+    pub fn ceiling_used(&self, tenant: Tenant) -> f32 {
+        self.tenants.rebuilt_of(tenant).map_or(0.0, |it| it.used_of_ceiling())
+    }
+
     /// `None` until queries have been timed.
     pub fn late_choice(&self, left: Duration) -> Option<LateChoice<'_>> {
         Some(LateChoice { tools: self.tools()?, left: left.as_secs_f32() })
