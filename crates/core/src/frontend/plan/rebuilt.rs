@@ -98,3 +98,32 @@ impl Rebuilt {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of 100 answers a second are rebuilt over `seconds`, if one in four would be.
+    fn rebuilt_over(rebuilt: &mut Rebuilt, seconds: usize) -> usize {
+        let answer = |&answer: &usize| {
+            let is_rebuilt = answer.is_multiple_of(4) && rebuilt.used_of_ceiling() <= 1.0;
+            rebuilt.answered(is_rebuilt, 0.4);
+            if answer.is_multiple_of(10) {
+                rebuilt.review(0);
+            }
+            is_rebuilt
+        };
+        (0..100 * seconds).filter(answer).count()
+    }
+
+    #[test]
+    fn a_stall_is_covered_in_full_but_servers_that_keep_stalling_are_not() {
+        let rebuilt = &mut Rebuilt::default();
+        assert_eq!(rebuilt_over(rebuilt, 2), 50);
+        for _ in 0..4 {
+            assert!((90..=155).contains(&rebuilt_over(rebuilt, 30)));
+        }
+        rebuilt.allow(1.0);
+        assert_eq!(rebuilt_over(rebuilt, 30), 750);
+    }
+}

@@ -149,19 +149,11 @@ impl Servers {
         self.false_alarms
     }
 
-    /// Suspects' times are not typical, unless most servers are suspects: then the model has slowed.
-    /// Nor is a gray server's time for a probe, though it is for the queries that go there.
-    pub fn is_typical(&self, id: LinkId, &Flight { bundle, extra, .. }: &Flight) -> bool {
-        self.link(id).is_some_and(|link| !(link.is_suspect() || link.lag.is_gray() && extra))
-            || self.healthy(bundle).count() * 2 < self.holding(bundle)
-    }
-
-    /// How much longer than `usual` a job takes there, if it is gray and most servers are healthy.
-    pub fn lag(&self, id: LinkId, bundle: Digest, usual: Duration) -> Duration {
-        let is_exception = |it: &&Link| {
-            it.lag.is_gray() && self.healthy(bundle).count() * 2 > self.holding(bundle)
-        };
-        self.link(id).filter(is_exception).map_or(Duration::ZERO, |link| link.lag.delay(usual))
+    /// The times of suspects and of gray servers are not typical, unless most servers are such: then the
+    /// model has slowed. A job on a gray server is planned with that server's own lag.
+    pub fn is_typical(&self, id: LinkId, bundle: Digest) -> bool {
+        self.link(id).is_some_and(|link| !(link.is_suspect() || link.lag.is_gray()))
+            || self.healthy(bundle).count() * 2 <= self.holding(bundle)
     }
 
     /// A query's job `took` so long, less its queueing.

@@ -101,6 +101,8 @@ pub struct Route {
     pub is_wasteful: bool,
     /// How much longer than usual the job will take there.
     pub lag: Duration,
+    /// The part of that which is not its distance. Such a server's times vary by about as much.
+    pub gray_lag: Duration,
 }
 
 /// Lower is better, and each field outranks those below it.
@@ -213,6 +215,7 @@ fn rate(link: &Link, needs: &Needs, shared: f32, rng: &mut impl Rng, now: Time) 
         may_queue: !link.surely_has_a_lane(),
         is_wasteful: would_stop && toll > WASTEFUL_TURNS * turn,
         lag,
+        gray_lag: link.lag.delay(turn),
         is_batch: link.runs_batches(),
     };
     (cost, route)

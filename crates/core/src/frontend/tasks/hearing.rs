@@ -125,10 +125,8 @@ impl<C: Code, T> Tasks<C, T> {
         }
         // Nothing watches a spot check, so a stall under it would pass for the model's own time.
         let may_have_stalled = flight.stalled || self.checks.spot.awaits(flight.job);
-        if !may_have_stalled && self.cx.servers.is_typical(link, flight) {
-            // Times are kept for a typical server, and each job is planned with its own server's lag.
-            let lag = usual.map(|it| self.cx.servers.lag(link, flight.bundle, it.median));
-            version.latency.record(flight.role, sample.sooner_by(lag.unwrap_or_default()));
+        if !may_have_stalled && self.cx.servers.is_typical(link, flight.bundle) {
+            version.latency.record(flight.role, sample);
         }
     }
 

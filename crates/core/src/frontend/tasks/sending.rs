@@ -89,7 +89,7 @@ impl<C: Code, T> Tasks<C, T> {
         let patience = self.patience(id, (priority, &route), &attempt, now);
         // There is no hurry to give up on one that has time to spare.
         let leeway = patience.max(schedule.patience() * schedule.is_patient(now).into());
-        let overdue_at = now + schedule.overdue_after(leeway) + route.lag;
+        let overdue_at = now + schedule.overdue_after(leeway) + 2 * route.gray_lag;
         // With no idea of the queues, a query is as well off in this one as in any other.
         let takes_any_queue = self.rules.is_blind || !schedule.timing.measured && !extra;
         let patience = if takes_any_queue { start_by - now } else { patience };
@@ -144,7 +144,7 @@ impl<C: Code, T> Tasks<C, T> {
 
         let watch = heartbeat.map(|heartbeat| Watch {
             // Where heartbeats are far apart, there is no hurry to call a late one missed.
-            grace: timing.grace.max(heartbeat / 8),
+            grace: timing.grace.max(heartbeat / 8) + route.gray_lag,
             heartbeat,
             quiet,
             overdue_at,

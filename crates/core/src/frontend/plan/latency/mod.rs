@@ -47,12 +47,6 @@ impl Sample {
     pub fn service(&self) -> Duration {
         self.total.saturating_sub(self.queued)
     }
-
-    /// As if it had run on a server that is quicker by `lag`.
-    pub fn sooner_by(self, lag: Duration) -> Self {
-        let lag = lag.min(self.ran / 2);
-        Self { total: self.total.saturating_sub(lag), ran: self.ran - lag, ..self }
-    }
 }
 
 /// The latest values of something.
