@@ -4,7 +4,7 @@
 
 The bundle gives the sizes of the smaller jobs, so pass a photo model's. After a change to the core,
 `cargo build --release -p tailcut-sim --example sim` makes a `--program` quickly.
-A cell has missed %, rebuilt %, exact answers over the full rate, and jobs sent for each query.
+A cell has missed %, rebuilt %, exact answers over the full rate, and jobs and messages a query.
 """
 
 import argparse
@@ -47,6 +47,8 @@ class Cores(NamedTuple):
     # So many servers lose 40% of their cores.
     slowed: int = 0
     jitter_ms: float = 0.0
+    # The share of every core that the host gives to others.
+    stolen: float = 0.0
 
     @property
     def full_rate(self) -> float:
@@ -75,7 +77,8 @@ class Cores(NamedTuple):
             "faults": f"[{','.join(faults)}]",
         }
         changes = [f"--set={key}={value}" for key, value in settings.items()]
-        return [str(WORKLOADS / "uploads.toml"), f"--model-ms={self.job_ms}", *changes]
+        machines = [f"--model-ms={self.job_ms}", f"--stolen={self.stolen}"]
+        return [str(WORKLOADS / "uploads.toml"), *machines, *changes]
 
 
 class Cell(NamedTuple):
@@ -83,6 +86,7 @@ class Cell(NamedTuple):
     rebuilt: float = math.nan
     exact: float = math.nan
     jobs: float = math.nan
+    messages: float = math.nan
 
 
 def points() -> Iterator[tuple[str, Cores | str]]:
@@ -91,6 +95,10 @@ def points() -> Iterator[tuple[str, Cores | str]]:
     for load in 0.5, 0.8, 1.05, 1.6:
         fleet = Cores(12, load, 4, servers=8, lanes=6, frontends=8, jitter_ms=3)
         yield f"twelve x{load}", fleet
+    yield "twelve stolen", Cores(9, 0.75, 4, 55, 8, 6, 8, jitter_ms=1, stolen=0.12)
+    yield "far", Cores(21.5, 0.83, 5, 55, jitter_ms=0.2)
+    yield "calm", Cores(18, 0.8, servers=5, lanes=1, frontends=2)
+    yield "large", Cores(5, 0.8, 1, 55, 24, 8, 40, jitter_ms=0.2)
     for name, (inferences, load, lanes, album) in {
         "tight": (1.9, 0.5, 1, 1),
         "tight-busy": (1.9, 0.7, 4, 1),
@@ -125,7 +133,7 @@ def simulate(point: Cores | str, policy: str, seed: int, args: argparse.Namespac
         flags, most = [str(WORKLOADS / f"{point}.toml"), "--set=duration_s=10"], math.nan
     command = [args.program, "sim", *flags, "--json", f"--policy={policy}", f"--seed={seed}"]
     run = json.loads(subprocess.check_output(command))
-    return Cell(run["missed"], run["rebuilt"], run["exact"] / most, run["jobs"])
+    return Cell(run["missed"], run["rebuilt"], run["exact"] / most, run["jobs"], run["messages"])
 
 
 def stalls(until_ms: float, rng: random.Random) -> list[float]:
@@ -206,10 +214,11 @@ def main() -> None:
             for name, point in points()
             if re.search(args.only, name)
         ]
-        print(" " * 24, *(f"{policy:>24}" for policy in policies), sep=" |")
+        print(" " * 24, *(f"{policy:>29}" for policy in policies), sep=" |")
         for name, cells in rows:
             texts = [
                 f"{100 * it.missed:7.3f} {100 * it.rebuilt:5.2f} {it.exact:5.2f} {it.jobs:4.2f}"
+                f" {it.messages:4.1f}"
                 for it in (cell.result() for cell in cells)
             ]
             print(f"{name:24}", *(text.replace("nan", "  -") for text in texts), sep=" |")
