@@ -121,3 +121,16 @@ fn one_busy_frontend_learns_its_models_speed_though_every_message_is_late_by_cha
     let missed = simulate(&text.parse().unwrap(), &settings).summary.missed;
     assert!(missed < 0.01, "{missed}");
 }
+
+#[test]
+fn frontends_do_not_all_race_for_the_free_ones_among_far_servers_of_one_lane() {
+    let text = "seed = 1\nduration_s = 2\nwarmup_s = 2\ndeadline_ms = 61
+        fleet = { servers = 96, spare = 0.0, frontends = 20, racks = 5 }
+        service = { lanes = 1, median_ms = 22, sigma = 0.1 }
+        network = { round_trip_ms = 6 }
+        traffic = { qps = [[0, 3470]] }";
+    let mut settings = Flags::parse_from(["sim"]).assumptions.settings(Policy::Resend).unwrap();
+    settings.on_cores = true;
+    let Report { summary, jobs, .. } = simulate(&text.parse().unwrap(), &settings);
+    assert!(summary.missed < 0.02 && jobs < 1.8, "{}, with {jobs} jobs a query", summary.missed);
+}

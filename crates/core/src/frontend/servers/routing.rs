@@ -190,9 +190,11 @@ fn rate(link: &Link, needs: &Needs, shared: f32, rng: &mut impl Rng, now: Time) 
     let counted = if too_full && would_stop { Duration::ZERO } else { toll };
     let mut delay = known.map_or(turn.mul_f32(UNKNOWN_WAIT), |wait| wait + counted) + lag;
     if let Some(most) = depth.map(|_| link.uncertainty(turn, shared)).filter(|it| !it.is_zero()) {
-        // Chance leans to servers that are in use and have lanes to spare, and never stops a job.
-        let leaning = (fullness.min(1.0) + f32::from(link.is_spare)) / 2.0 + f32::from(would_stop);
+        // Chance leans to servers that are in use, and never stops a job. It leans only a little to
+        // those with lanes to spare, or all frontends would race for the same ones.
+        let leaning = f32::from(link.is_spare) / 2.0 + f32::from(would_stop);
         delay += most.mul_f32(rng.random::<f32>() + leaning);
+        delay += (most / 2).min(turn / 16).mul_f32(fullness.min(1.0));
     }
     let handicap = if blind { 0.0 } else { link.handicap(turn, now) };
     let cost = Cost {

@@ -15,6 +15,8 @@ use crate::frontend::servers::{Flight, Pace, Route, Watch};
 use crate::protocol::{Job, JobId, LinkId, ToServer};
 use crate::{Code, Role, Time};
 
+/// From this round trip on, cores are watched more closely.
+const FAR: Duration = Duration::from_millis(1);
 /// A job that is this much later than any should be may never end.
 const HANGS_AFTER: Duration = Duration::from_millis(300);
 
@@ -116,7 +118,8 @@ impl<C: Code, T> Tasks<C, T> {
             }
         }
         let mut heartbeat = task.plan.heartbeat;
-        if timing.measured && self.cx.versions.get_or_add(&task.code).spares_cores(self.rules) {
+        let is_far = timing.measured && timing.round_trip >= FAR;
+        if is_far && self.cx.versions.get_or_add(&task.code).spares_cores(self.rules) {
             // A stalled server is sent more jobs until it is noticed, and they have less time to spare.
             timing.grace = timing.grace.saturating_sub(timing.round_trip);
             heartbeat = heartbeat.map(|it| it / 2);
@@ -149,8 +152,10 @@ impl<C: Code, T> Tasks<C, T> {
             quiet,
             overdue_at,
         });
+        // A wait for the next batch is part of every query's time, so the planner must see it.
+        let planned_wait = wait * (!route.is_batch).into();
         let hangs_at = now + wait + timing.overdue * timing.measured.into() + HANGS_AFTER;
-        let flight = Flight { planned_wait: wait, hangs_at, watch, ..Flight::of(&job, expires) };
+        let flight = Flight { planned_wait, hangs_at, watch, ..Flight::of(&job, expires) };
         // A queue that hides the round trip moves at the pace of its jobs alone.
         let turn = timing.turn.saturating_sub(timing.round_trip).max(timing.turn / 8);
         self.cx.launch(
