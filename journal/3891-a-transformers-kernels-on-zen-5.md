@@ -15,6 +15,19 @@ ViT-B needs 16.2 billion multiply-adds of bytes, and 0.7 billion of 16 bits at h
 
 **The checksum** is Fletcher's two sums for each of 64 columns of words, with the second rotated, and then XXH3 of those. It shows any damage to one word. A test shows it for the same bit of two words in a column, which plain Fletcher can miss. It has no proof of strength beyond that. Each block is checked just after each use, so threads need no order.
 
+## A real server
+A release build with one lane was sent JPEGs, in turns with the bare runtime on release 0.5's static int8. The machine's load was 45 to 80. The server's CPU includes decoding, the seal and its workers' probes, which weigh more when it is partly idle. Each figure is one run's median ratio.
+
+| | Goal | Server | Kernels and head alone |
+|---|--:|---|---|
+| ViT-B/16 | 0.6, **missed narrowly** | 0.61, 0.62 and 0.66 | 0.54 twice |
+| DINOv2-small | 0.55, met in one run | 0.54 and 0.59, and 0.57 before the prefetches | 0.48 |
+
+In milliseconds that is 70 to 78 for ViT and 29 to 43 for DINOv2. On plain AVX2, with both told that the processor has no more, the kernels took 0.87 and 0.80 of the runtime's time. Their loop is bound by its two multiplications. OpenVINO was not timed, and there are no kernels for Arm.
+
+ViT's server has 154 MiB against 164 in static int8, and 244 with its parity model. Deploying and loading it took 20 to 25 s against 14, and 44 s with the parity model.
+Three threads ran 60 photos through ViT in 2.8 s against 5.1, with the same bits. DINOv2 gained nothing in its one run, on this busy machine.
+
 ## Not built
 - Scores in bytes would save at most 2%, and need a scale for each token and head.
 - Tokens in a vector's lanes would need no reductions, but pad 197 tokens to 208.

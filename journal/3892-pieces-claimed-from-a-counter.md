@@ -4,7 +4,7 @@
 Our kernels had one thread. With `--inference-threads` a transformer in int8 would have gone to the runtime, which takes three to four times as long for it. And a server could not lend a lane to a late job.
 
 ## The design
-A run is a list of phases, each of independent pieces of 0.01 to 0.7 ms. Threads claim the next piece from one counter. No sum crosses two pieces, so the bits cannot depend on who did what.
+A run is a list of phases, each of independent pieces of under a millisecond. Threads claim the next piece from one counter. No sum crosses two pieces, so the bits cannot depend on who did what.
 
 | Option | Why not, or why |
 |---|---|

@@ -36,7 +36,21 @@ One step is not exact by construction: merged tokens are summed in doubles, whos
 
 **Members take turns within each piece of work.** At first they ran one after another, and each paid 9 ms for the weights. A group could then afford only 112 pixels, and agreed 44% of the time. With that and the prefetches of [3891](3891-a-transformers-kernels-on-zen-5.md), four tiles of 144 pixels take 1.16 of a query, and four of 160 take 1.42.
 
+## Measured
+`train` chose these sizes from 1,000 photos. `eval` scored them on 2,000 others, which the model's recipe squeezes whole into a square.
+
+| Members | Tile | Time | Agreement | Goal |
+|--:|--:|--:|--:|--:|
+| 4 | 144 | 1.13 | 71.0% | 85%, **missed** |
+| 3 | 160 | 1.03 | 78.9% | |
+| 2 | 208 | 1.16 | 92.8% | |
+| 1 | 224 | 0.67 | 95.1% | |
+| 1 | 192 | 0.51 | 88.8% | 92%, **missed** |
+| 1 | 160 | 0.36 | 79.3% | |
+
+That is five to eight points below the trials. Their photos were one sample of each class, cropped to the centre, and are probably easier. On such photos `train` itself found 74% and 94%.
+
 ## What is left
-- **A group of four misses 85% within 1.2.** It needs tiles of 160 pixels, so `--parity-cost 1.5`, or learning. Distilling was not tried.
+- Even tiles of 160 pixels would leave a group of four near 79%, so 85% needs learning. Distilling was not tried. Groups of two are the useful size today.
 - The shares were chosen on ViT-B alone.
 - A head that reads every token gets the old parity model, on the runtime. So does a transformer that is served in floats, though these kernels would suit it well.
