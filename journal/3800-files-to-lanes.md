@@ -37,6 +37,10 @@ since every photo would be decoded twice, and `parm` sends no second job.
 **A worker runs only our own JPEG decoder,** and checks that again itself. It is safe Rust with integer arithmetic, and gave the same bits with AVX-512, with AVX2 and with SSE.
 zune-jpeg, which takes CMYK and odd files, has not been shown to. The header must foretell at most 4 ms and 8 MiB, and there may be 16 scans. Heartbeats come from the serving loop, so decoding is no silence.
 
+**A server checks its decoder.** At first no probe was a file, and an independent check found that a server which misread every file gave five or six wrong answers before a spot check. Now a server decodes three
+known JPEGs as it starts, and takes no files unless their hash is right. One of them is also a probe of each version that can carry it, unless the model draws random numbers or may loop. A fault that begins later is found in that probe's turn.
+Files that are damaged on their way to the worker, after the frame's checksum, are still left to spot checks, as rows are.
+
 ## What was weighed and not built
 
 - **Groups encoded in the frontend, which would decode on demand.** It sends fewer bytes for a group of four, 209 kB against 430. But the job would leave up to 5 ms after the core

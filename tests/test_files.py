@@ -5,14 +5,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import onnxruntime
 import pytest
 import tritonclient.http
 from PIL import Image
 from tritonclient.utils import InferenceServerException
 
-from bit_flips import flip
+from bit_flips import flip, flip_in
 from clients import Triton
-from fleets import TAILCUT, frozen, wait_until
+from fleets import ROOT, TAILCUT, frozen, wait_until
 from monitoring import metric
 from processors import AVX2, SSE, preload
 from test_bench import checked, workload
@@ -174,6 +175,31 @@ def test_a_change_to_a_workers_decoder_is_found(deployed):
     assert flip(server.process.pid, table, 31, library=Path(TAILCUT).name)
     outcome(usual, SOUND)
     server.wait_for_log("code has changed in memory")
+
+
+KNOWN = (ROOT / "crates/server/src/known_photos/baseline.jpg").read_bytes()
+# A change to this makes other pixels of it, as a faulty decoder would.
+QUANTISERS = KNOWN[KNOWN.index(b"\xff\xdb") + 5 :][:64]
+
+
+def test_a_server_that_misreads_a_known_photo_is_sent_rows(deployed, tmp_path):
+    misread = KNOWN.replace(QUANTISERS, bytes([QUANTISERS[0] + 9]) + QUANTISERS[1:], 1)
+    (faulty := tmp_path / "tailcut").write_bytes(Path(TAILCUT).read_bytes().replace(KNOWN, misread))
+    faulty.chmod(0o755)
+    [library] = Path(onnxruntime.__file__).parent.glob("capi/libonnxruntime.so*")
+    start(deployed, "a", program=faulty, ORT_DYLIB_PATH=str(library)).wait_for_log("takes no files")
+    usual, decoding = frontends(deployed)
+    before = sent(usual)
+    assert outcome(usual, SOUND) == outcome(decoding, SOUND)
+    assert sent(usual) - before > VALUES
+    faulty.unlink()
+
+
+def test_a_probe_finds_that_workers_have_begun_to_misread_files(deployed):
+    server = deployed.server(lanes=1)
+    server.ready()
+    assert flip_in([server.process.pid], QUANTISERS, 4)
+    server.wait_for_log("its output for a known input")
 
 
 def test_groups_of_files_are_rebuilt_as_their_rows_would_be(tmp_path):

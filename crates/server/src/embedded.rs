@@ -15,6 +15,7 @@ use tailcut_core::{Output, Role};
 use tailcut_runtime::Provider;
 
 use crate::engine::{Engine, Mishap};
+use crate::known_photos;
 use crate::priority::Priority;
 use crate::probes::{self, Probe, Wrong};
 use crate::process::{
@@ -72,7 +73,7 @@ impl Embedded {
         check(bundle, &mut runner, settings.tolerance(), &known).context(
             "the execution provider does not answer as the CPU does (see `--tolerance`)",
         )?;
-        let probes = probes::record(bundle, &mut runner, &settings)?;
+        let mut probes = probes::record(bundle, &mut runner, &settings)?;
         let (cost, footprint) = (runner.cost(bundle.roles()), runner.footprint());
         tracing::debug!(bundle = %bundle.dir().display(), ?cost, "loaded");
 
@@ -88,6 +89,9 @@ impl Embedded {
         // Other devices have a reference for their queries.
         let takes_samples =
             device.execution_provider == Provider::Cpu && probes::is_repeatable(bundle, &probes);
+        if takes_samples && !bundle.graph(Role::Model).may_hang {
+            probes.extend(known_photos::probe(bundle, &mut runner));
+        }
         let prober = prober(bundle, settings.drift_on(device), &probes);
         let embedded = Self {
             bundle: bundle.clone(),

@@ -22,6 +22,7 @@ use crate::engine::Engine;
 use crate::examiner::Examiner;
 use crate::gate::Gate;
 use crate::jobs::Jobs;
+use crate::known_photos;
 use crate::mailbox::{Command, Mailbox};
 use crate::model::Model;
 use crate::priority::Priority;
@@ -44,7 +45,8 @@ pub fn start<G: Gate + 'static>(
     let jobs = Jobs::new(settings.workers(), can_stop, &mailbox)?;
     let class = Class::new(settings.tolerance.is_some(), settings.is_bit_exact());
     // A backend or an accelerator may be far quicker than this machine's cores could decode.
-    let class = Class { takes_files: settings.is_on_cores(), ..class };
+    let takes_files = settings.is_on_cores() && known_photos::decodes_rightly();
+    let class = Class { takes_files, ..class };
     let driver = Driver::new(settings, class, links, commands, jobs, Box::new(gate));
     let (findings, pushes) = (driver.findings.clone(), driver.pushes.clone());
     let partners = driver.partners.clone();

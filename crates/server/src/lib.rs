@@ -23,6 +23,7 @@ mod gate;
 mod handle;
 mod idle_time;
 mod jobs;
+mod known_photos;
 mod label_budget;
 mod load_order;
 mod mailbox;

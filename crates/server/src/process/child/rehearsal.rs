@@ -9,16 +9,10 @@ use tailcut_photo::decode_job;
 use tailcut_runtime::{Alignment, CodeReader};
 
 use super::Loaded;
+use crate::known_photos::PHOTOS;
 use crate::process::channel::{Buffer, Channel};
 use crate::process::failure::Damaged;
 use crate::process::messages::{Progress, Reply, Run};
-
-/// Gradients with a patch of noise, in the commonest kinds of JPEG.
-const PHOTOS: [&[u8]; 3] = [
-    include_bytes!("baseline.jpg"),
-    include_bytes!("full-colour.jpg"),
-    include_bytes!("progressive.jpg"),
-];
 
 pub fn run(
     loaded: &mut Loaded,
