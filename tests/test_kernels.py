@@ -8,6 +8,7 @@ import numpy as np
 import onnx
 import onnxruntime
 import pytest
+import torch
 from onnx import helper, numpy_helper
 from onnxruntime import quantization
 
@@ -358,6 +359,27 @@ def test_a_graph_from_the_runtimes_own_quantiser_runs_on_the_kernels(nodes, opti
     assert (ON_KERNELS in server.log.read_text()) != has_amx()
     with Triton(nodes.frontend(), "http") as client:
         assert np.array_equal(client.infer(images, model="net").scores, run_directly(path, images))
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_graph_from_pytorchs_quantiser_runs_on_the_kernels(nodes):
+    """Its exporter makes each bias's zero points with an operator that takes their number."""
+    torch.manual_seed(0)
+    layers = [torch.nn.Conv2d(inputs, 32, 3) for inputs in [3] + [32] * 7]
+    stubs = torch.ao.quantization.QuantStub(), torch.ao.quantization.DeQuantStub()
+    model = torch.nn.Sequential(stubs[0], *layers, stubs[1], torch.nn.Flatten()).eval()
+    model.qconfig = torch.ao.quantization.get_default_qconfig("x86")
+    images, path = torch.randn(5, 3, 19, 20), nodes.folder / "net.onnx"
+    model = torch.ao.quantization.quantize(model, lambda it: it(images), [])
+    names = {"input_names": ["image"], "output_names": ["scores"]}
+    batches = {"image": {0: "N"}, "scores": {0: "N"}}
+    torch.onnx.export(model, images[:1], path, dynamo=False, dynamic_axes=batches, **names)
+    nodes.run("deploy", path, "--form=logits")
+    (server := nodes.server(lanes=1)).ready()
+    assert (ON_KERNELS in server.log.read_text()) != has_amx()
+    with Triton(nodes.frontend(), "http") as client:
+        scores = client.infer(images.numpy(), model="net").scores
+    assert np.array_equal(scores, run_directly(path, images.numpy()))
 
 
 def test_a_parity_model_runs_on_the_kernels_at_every_size(nodes):

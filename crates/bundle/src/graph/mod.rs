@@ -86,7 +86,14 @@ impl Graph {
         };
         // Where the rows can be followed, every size is shown to be the same for any input too.
         let proof = rows::follow(model);
-        let has_open_size = |node: &&Node| proof.is_err() && SIZING.contains(&&*node.operator);
+        let is_constant = |name: &String| {
+            nodes.iter().any(|it| it.operator == "Constant" && it.outputs.contains(name))
+        };
+        let has_open_size = |node: &&Node| {
+            proof.is_err()
+                && SIZING.contains(&&*node.operator)
+                && !node.inputs.iter().all(is_constant)
+        };
         let others = nodes.iter().filter(|node| !RANDOM.contains(&&*node.operator));
         let seeds = BTreeSet::from_iter(others.filter_map(|node| node.int("seed")));
         let drops_out = nodes.iter().any(|node| node.operator == "Dropout" && draws(node));

@@ -107,5 +107,7 @@ fn chance_and_loops_are_noticed() {
     assert_eq!(facts("y = Dropout x"), (false, false));
     assert_eq!(facts("a = RandomNormalLike x; y = Add x a"), (true, false));
     assert_eq!(facts("a = Cast x to=7; y = ConstantOfShape a"), (false, true));
+    assert_eq!(facts("a = Constant; y = ConstantOfShape a"), (false, false));
+    assert_eq!(facts("a = Constant; b = Cast x to=7; y = Expand a b"), (false, true));
     assert_eq!(facts("y = Loop x body=graph"), (false, true));
 }
