@@ -12,7 +12,7 @@ from PIL import Image
 from clients import request
 from fleets import DEMO_BUNDLE, wait_until
 from nodes import Nodes
-from test_heif import children, heic, heif_enc, prepared  # noqa: F401
+from test_heif import PHOTO, children, heic, heif_enc, prepared  # noqa: F401
 from test_pixels import picture, saved
 from test_recipes import saved_model, timm
 
@@ -87,3 +87,25 @@ def test_a_decoder_is_ended_once_its_photo_has_been_refused(nodes, tmp_path):
     assert request(fleet, "/classify?timeout=3000000", file)[0] == 504
     assert time.monotonic() - began > 2
     wait_until(lambda: not children(*fleet.pids("frontends")), "the decoder's end")
+
+
+@pytest.fixture
+def full_colour(heic):  # noqa: F811
+    """A smooth photo and its HEIC, whose large blocks of colour use the default scaling lists."""
+    patches = np.random.default_rng(0).integers(60, 200, (6, 8, 3), np.uint8)
+    photo = Image.fromarray(patches).resize((256, 192), Image.Resampling.BICUBIC)
+    flags = ["-q", "60", "-p", "chroma=444", "-p", "preset=fast", "-p", "x265:scaling-list=default"]
+    return photo, heic(photo, *flags)
+
+
+def test_a_heic_in_full_colour_with_the_default_scaling_lists_has_its_own_colours(
+    full_colour, tmp_path
+):
+    photo, file = full_colour
+    ours, source = prepared(tmp_path, [file, saved("PNG", photo)])
+    assert np.abs(ours.astype(int) - source).mean() < 2
+
+
+def test_a_heics_pixels_do_not_depend_on_the_photos_before_it(full_colour, heic, tmp_path):  # noqa: F811
+    files = [full_colour[1], heic(Image.open(PHOTO).resize((300, 200)))] * 20
+    assert len({row.tobytes() for row in prepared(tmp_path, files, "libheif")}) == 2

@@ -1,8 +1,9 @@
 //! Decodes a photo in a child process, which the kernel holds to the memory and the time that the
 //! header asked for. A crash there costs one photo, and a very large one's memory is not ours.
 //!
-//! Starting one costs as much as a small photo does. So after such a photo its thread keeps it a
-//! little while for the next. A frontend's threads each serve one tenant.
+//! Starting one costs as much as a small photo does. So after a small WebP its thread keeps it a
+//! little while for the next. A frontend's threads each serve one tenant. A HEIC or an AVIF always
+//! gets a new one, since its pixels can depend on what the memory held before (journal 3960).
 
 use std::cell::Cell;
 use std::io::{self, Read, Write};
@@ -16,9 +17,8 @@ use anyhow::Context;
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, Signal, set_parent_process_death_signal, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
-use tailcut_bundle::manifest::{HeifColours, InputSpec};
+use tailcut_bundle::manifest::InputSpec;
 
-use super::file::Encoding;
 use super::{MOST_THREADS, Photo, PhotoError, damaged, heif};
 
 /// It comes before the child's rows. No message begins so.
@@ -49,8 +49,6 @@ thread_local! {
 struct Process {
     child: Child,
     started: Instant,
-    /// It can load no library after its first photo, so the others must be of the same kind.
-    kind: (Encoding, HeifColours),
 }
 
 impl Drop for Process {
@@ -66,25 +64,21 @@ type Failure = Option<(ExitStatus, String)>;
 pub fn decode(photos: &[Photo]) -> Result<Vec<Bytes>, PhotoError> {
     let most_time = PATIENCE * photos.iter().map(most_cpu).max().unwrap_or_default();
     let most_time = photos[0].deadline.map_or(most_time, |it| most_time.min(it - Instant::now()));
-    let kind = (photos[0].header.encoding, photos[0].spec.heif_colours);
     let is_light = |it: &Photo| it.pixels_memory() <= LIGHT.0 && it.decoding_time() <= LIGHT.1;
-    let is_light = photos.iter().all(is_light);
+    let may_keep = !photos[0].is_heif() && photos.iter().all(is_light);
     let run = |kept: Option<Process>| {
-        let mut process = kept.map_or_else(|| Process::start(kind), Ok)?;
+        let mut process = kept.map_or_else(Process::start, Ok)?;
         let outcome = process.converse(photos, most_time)?;
-        KEPT.set(Some(process).filter(|_| is_light && outcome.is_ok()));
+        KEPT.set(Some(process).filter(|_| may_keep && outcome.is_ok()));
         Ok(outcome)
     };
-    let kept = KEPT.take().filter(|it| is_light && it.kind == kind && it.started.elapsed() < LIFE);
+    let kept = KEPT.take().filter(|it| may_keep && it.started.elapsed() < LIFE);
     let kept = kept.and_then(|mut it| matches!(it.child.try_wait(), Ok(None)).then_some(it));
-    let was_kept = kept.is_some();
     let mut outcome = run(kept).map_err(PhotoError::NoProcess)?;
     let ended_by = |status: ExitStatus, signal: Signal| status.signal() == Some(signal.as_raw());
     // A terminal or systemd signals all of a frontend's processes, and it still owes an answer.
     if let Err(Some((status, _))) = outcome
-        && (ended_by(status, Signal::TERM)
-            || ended_by(status, Signal::INT)
-            || was_kept && status.code() == Some(NEEDS_LIBRARY))
+        && (ended_by(status, Signal::TERM) || ended_by(status, Signal::INT))
     {
         outcome = run(None).map_err(PhotoError::NoProcess)?;
     }
@@ -105,7 +99,7 @@ fn most_cpu(photo: &Photo) -> Duration {
 }
 
 impl Process {
-    fn start(kind: (Encoding, HeifColours)) -> io::Result<Self> {
+    fn start() -> io::Result<Self> {
         let is_passed = |name: &_| name == "LD_LIBRARY_PATH" || name == "LIBHEIF_PLUGIN_PATH";
         // This name still works once an upgrade has replaced the file.
         let child = Command::new("/proc/self/exe")
@@ -116,7 +110,7 @@ impl Process {
             .stdout(Stdio::piped())
             .stderr(Stdio::null())
             .spawn()?;
-        Ok(Self { child, started: Instant::now(), kind })
+        Ok(Self { child, started: Instant::now() })
     }
 
     /// Gives it the models' inputs and the file, each after its length, and waits for what it says.

@@ -8,7 +8,7 @@
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 
-use super::lengthening::lengthened;
+use super::lengthening::{lengthened, with_named_lists};
 use super::planes::{Colours, Plane, Planes, Sampling};
 use crate::{PhotoError, damaged};
 
@@ -73,7 +73,10 @@ impl Decoder {
 
     /// Its picture, unless it is damaged. Call this only within [`with_filled_memory`].
     pub fn planes(&self, units: &[&[u8]]) -> Result<Planes, PhotoError> {
-        self.checked(units, &[])?.ok_or_else(|| damaged("its data does not make a picture"))
+        let named = Vec::from_iter(units.iter().map(|unit| with_named_lists(unit)));
+        let units = named.iter().zip(units).map(|(named, &unit)| named.as_deref().unwrap_or(unit));
+        self.checked(&Vec::from_iter(units), &[])?
+            .ok_or_else(|| damaged("its data does not make a picture"))
     }
 
     /// Fails as [`Self::planes`] does for damage, with less work. It gives the colours that it describes.

@@ -27,6 +27,22 @@ pub fn lengthened(units: &[&[u8]]) -> Option<Vec<Vec<u8>>> {
     Some(all)
 }
 
+/// For a sequence in 4:4:4 that implies the default scaling lists, one that names them. Otherwise libde265
+/// never sets those for its largest blocks of colour, and uses what its memory held (journal 3960).
+pub fn with_named_lists(unit: &[u8]) -> Option<Vec<u8>> {
+    let mut unit = (unit.first()? >> 1 == SEQUENCE).then(|| Editor::new(unit))?;
+    (unit.keep_colour_format()? == 3).then_some(())?;
+    unit.keep_numbers(2)?;
+    let is_cropped = unit.keep(1)?;
+    unit.keep_numbers(4 * is_cropped)?;
+    unit.keep_block_sizes()?;
+    (unit.keep(1)? == 1 && unit.take(1)? == 0).then_some(())?;
+    unit.put(1, 1);
+    // Each of the twenty is a copy of the default.
+    (0..20).for_each(|_| unit.put(0b01, 2));
+    unit.finish()
+}
+
 struct Sequence {
     /// Of its largest blocks.
     rows: u32,
@@ -36,11 +52,7 @@ struct Sequence {
 
 /// Makes the picture taller by its smallest block, and crops that off.
 fn sequence(unit: &mut Editor) -> Option<Sequence> {
-    // After the unit's type come its number of layers, which must be one, and its profile.
-    (unit.keep(16 + 8)? & 0b1110 == 0).then_some(())?;
-    unit.keep(96)?;
-    let (_id, colours) = (unit.keep_number()?, unit.keep_number()?);
-    (colours < 3 || unit.keep(1)? == 0).then_some(())?;
+    let colours = unit.keep_colour_format()?;
     let (_width, height) = (unit.keep_number()?, unit.number()?);
     let mut crop = [0; 4];
     if unit.take(1)? == 1 {
@@ -48,12 +60,7 @@ fn sequence(unit: &mut Editor) -> Option<Sequence> {
     }
     // What is to be written here depends on fields that follow.
     let before = std::mem::take(&mut unit.written);
-    unit.keep_numbers(3)?;
-    unit.keep(1)?;
-    unit.keep_numbers(3)?;
-    let smallest = 8_u32.checked_shl(unit.keep_number()?).filter(|it| (8..=64).contains(it))?;
-    let largest = smallest.checked_shl(unit.keep_number()?).filter(|it| (16..=64).contains(it))?;
-    unit.keep_numbers(4)?;
+    let (smallest, largest) = unit.keep_block_sizes()?;
     if unit.keep(1)? == 1 {
         unit.keep_scaling_lists()?;
     }
@@ -222,6 +229,26 @@ impl Editor {
 
     fn keep_numbers(&mut self, count: u32) -> Option<()> {
         (0..count).try_for_each(|_| self.keep_number().map(drop))
+    }
+
+    /// A sequence's fields before its size.
+    fn keep_colour_format(&mut self) -> Option<u32> {
+        // After the unit's type come its number of layers, which must be one, and its profile.
+        (self.keep(16 + 8)? & 0b1110 == 0).then_some(())?;
+        self.keep(96)?;
+        let (_id, colours) = (self.keep_number()?, self.keep_number()?);
+        (colours < 3 || self.keep(1)? == 0).then_some(colours)
+    }
+
+    /// A sequence's fields between its crop and its scaling lists. Gives its smallest and largest block.
+    fn keep_block_sizes(&mut self) -> Option<(u32, u32)> {
+        self.keep_numbers(3)?;
+        self.keep(1)?;
+        self.keep_numbers(3)?;
+        let smallest = 8_u32.checked_shl(self.keep_number()?).filter(|it| (8..=64).contains(it))?;
+        let largest =
+            smallest.checked_shl(self.keep_number()?).filter(|it| (16..=64).contains(it))?;
+        self.keep_numbers(4).map(|()| (smallest, largest))
     }
 
     /// Gives whether it is on.
