@@ -16,12 +16,24 @@ from test_pixels import exif, saved
 PATIENT = "/classify?timeout=60000000"
 
 
-@pytest.mark.parametrize("options", [{}, {"progressive": True, "subsampling": 0}])
-def test_a_jpeg_of_50_megapixels_is_answered_unless_the_limit_is_lowered(nodes, options):
+def jpeg_of_50_megapixels(**options) -> bytes:
+    boot = Image.open(ROOT / "demo/photo.jpg").convert("RGB").resize((8160, 6120))
+    return saved("JPEG", boot, **options)
+
+
+def test_a_baseline_jpeg_of_50_megapixels_is_answered_under_any_limit_for_processes(nodes):
     nodes.run("deploy", DEMO_BUNDLE / "model.onnx")
     nodes.server().ready()
-    boot = Image.open(ROOT / "demo/photo.jpg").convert("RGB").resize((8160, 6120))
-    file = saved("JPEG", boot, **options)
+    file = jpeg_of_50_megapixels()
+    for flags in ([], ["--max-heif-mb=10"]):
+        status, body = request(nodes.frontend(flags=flags), PATIENT, file)
+        assert status == 200 and body["classes"][0] == 9, body
+
+
+def test_a_progressive_jpeg_of_50_megapixels_is_answered_unless_the_limit_is_lowered(nodes):
+    nodes.run("deploy", DEMO_BUNDLE / "model.onnx")
+    nodes.server().ready()
+    file = jpeg_of_50_megapixels(progressive=True, subsampling=0)
     status, body = request(nodes.frontend(), PATIENT, file)
     assert status == 200 and body["classes"][0] == 9, body
     status, body = request(nodes.frontend(flags=["--max-heif-mb=100"]), PATIENT, file)
