@@ -28,18 +28,25 @@ pub fn run(
         for photo in PHOTOS {
             _ = std::hint::black_box(decode_job(&loaded.bundle, Role::Model, photo));
         }
-        let changes = serve_one_job(loaded, code, in_idle_time)?.changes;
-        ensure!(changes.is_empty() || loaded.runtime.may_change_itself(), Damaged::Weights);
+        let reply = serve_one_job(loaded, code, in_idle_time)?;
+        let is_whole = reply.is_none_or(|it| it.changes.is_empty());
+        ensure!(is_whole || loaded.runtime.may_change_itself(), Damaged::Weights);
     }
     Ok(())
 }
 
-fn serve_one_job(loaded: &mut Loaded, code: &mut CodeReader, in_idle_time: bool) -> Result<Reply> {
+/// Returns `None` for a model whose rows fit in a job only as pixels, and not as floats.
+fn serve_one_job(
+    loaded: &mut Loaded,
+    code: &mut CodeReader,
+    in_idle_time: bool,
+) -> Result<Option<Reply>> {
     let ((ours, theirs), (mut buffer, _)) = (Channel::pair()?, Buffer::create()?);
     let (input_bytes, alignment) = (loaded.bundle.input_bytes(Role::Model), Alignment::Aligned);
-    buffer.bytes()[..input_bytes].fill(1);
+    let Some(input) = buffer.bytes().get_mut(..input_bytes) else { return Ok(None) };
+    input.fill(1);
     ours.send(&Run { parity_size: None, input_bytes, alignment, seed: 0, in_idle_time }, &[])?;
     shutdown(&ours, Shutdown::Write)?;
     loaded.serve(&Channel(theirs), &mut buffer, code)?;
-    Ok(postcard::from_bytes(buffer.bytes())?)
+    Ok(Some(postcard::from_bytes(buffer.bytes())?))
 }
