@@ -81,6 +81,13 @@ impl Held {
         self.models.iter().filter(is_offered).cloned().collect()
     }
 
+    /// Whether frontends are offered a copy that was loaded for the bundle's known answers.
+    fn offers(&self, bundle: &Bundle) -> bool {
+        let is_copy =
+            |it: &Bundle| it.digest() == bundle.digest() && it.answers() == bundle.answers();
+        self.offered().iter().any(|model| is_copy(&model.bundle))
+    }
+
     fn lacks(&self, bundle: &Bundle) -> bool {
         !self.models.iter().any(|model| model.is_of(bundle))
     }
@@ -328,6 +335,10 @@ impl Host for ModelManager {
             let standby = self.held.lock().unwrap().take_standby(bundle, is_weighed);
             let offer = |model| {
                 if is_proposal {
+                    // A later load has overtaken this one, and its precedent is settled.
+                    if self.held.lock().unwrap().offers(bundle) {
+                        return;
+                    }
                     self.hold_back(bundle.digest_hex(), true);
                 }
                 self.offer(model);
@@ -341,7 +352,9 @@ impl Host for ModelManager {
                     .inspect_err(|_| self.withdraw_outdated(bundle, |_| false))?,
             }
         }
-        self.hold_back(bundle.digest_hex(), is_proposal);
+        if !is_proposal {
+            self.hold_back(bundle.digest_hex(), false);
+        }
         Ok(())
     }
 }

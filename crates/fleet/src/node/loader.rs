@@ -72,10 +72,14 @@ impl Loader {
                 bundle = self.try_until_loaded(&version, true, &attempts).await;
             }
         };
-        tokio::join!(
-            loading,
-            self.precedents.keep(&*self.context.session.store, &version, overruled)
-        );
+        let keeping = async {
+            let store = &*self.context.session.store;
+            if self.is_for_a_server() {
+                self.precedents.read_ahead(store, &version).await;
+            }
+            self.precedents.keep(store, &version, overruled).await;
+        };
+        tokio::join!(loading, keeping);
     }
 
     async fn try_until_loaded(

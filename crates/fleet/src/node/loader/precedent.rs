@@ -58,6 +58,15 @@ impl Precedents {
         load(precedent).await
     }
 
+    /// Reads the version's, if the store has one, so that a load can end after the store is lost.
+    pub async fn read_ahead(&self, store: &dyn Store, version: &Version) {
+        let key = key(version);
+        if let Some(held) = parse(store.get(Section::Reports, &key).await.ok().flatten().as_deref())
+        {
+            self.0.send_modify(|it| _ = it.entry(key).or_insert(held));
+        }
+    }
+
     /// Once we know the version's, writes it back if the store loses it. `overruled` hears when the
     /// store has another.
     pub async fn keep(&self, store: &dyn Store, version: &Version, overruled: &Notify) {
