@@ -131,8 +131,8 @@ def full_rate(calm: str) -> float:
 
 
 @cache
-def without_faults(workload: str, rate: float) -> Run:
-    return bench(workload, {"traffic.qps": [[0, rate]], "faults": [], "duration_s": 8})
+def without_faults(workload: str, rate: float, *flags: str) -> Run:
+    return bench(workload, {"traffic.qps": [[0, rate]], "faults": [], "duration_s": 8}, *flags)
 
 
 def next_version(scratch: Path) -> Path:
@@ -150,7 +150,9 @@ def play(goal: Goal, seed: str, scratch: Path) -> Run:
     keys: dict[str, object] = {"traffic.qps": qps}
     flags, rate = [f"--seed={seed}"], qps[0][1]
     if goal.link_load:
-        mbit = without_faults(goal.workload, rate)["bytes_per_query"] * FRAMING * rate * 8e-6
+        # One job for each photo, or redundant ones would buy a quicker link.
+        calm = without_faults(goal.workload, rate / 2, "--policy=plain")
+        mbit = calm["bytes_per_query"] * FRAMING * rate * 8e-6
         keys["faults[0].mbit"] = round(mbit / goal.link_load)
     if goal.workload == "cpu-quota":
         for index, kind in enumerate(["server", "frontend"]):
