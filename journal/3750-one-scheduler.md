@@ -56,4 +56,67 @@ The planner's backups raise the work at *far* from 1.05 to 1.10. They take only 
 - Giving up at even odds made one marginal test pass, and the mean no better. It stays at one in four.
 
 ## Results
-RESULTS
+### Real processes
+The fleet is the one above, on a quiet box, with photos sent as files and decoded in lanes. Each cell has three runs of 8 s, on seeds 1 to 3.
+
+| Commit `f94c6119` | Missed % | Rebuilt % | Exact, of the full rate |
+|---|--:|--:|--:|
+| 0.8 of the full rate, 2 ms | 0.06, 0.08, 0 | 2.4, 1.6, 0.3 | |
+| The same, 4 ms | 0.08, 0.06, 0 | 1.6, 2.6, 0.5 | |
+| 1.5 times the full rate, 4 ms | 31, 26, 27 | 2.9, 3.5, 2.9 | 0.99, 1.05, 1.05 |
+| Five servers of one lane, of which two lose 40% of their core | 0.60, 0.09, 0.50 | 3.0, 1.9, 3.1 | |
+| 0.8, 4 ms, and 1% of packets lost | **80, 78, 78** | 0.3, 0.2, 0.4 | |
+
+**The full rate comes from one run, and decides much.** It was 771 a second here, which a flood exceeded. Earlier, another box gave 904, and its jobs then took a fifth longer under test. That series set a draft against 3420 alone, in turns:
+
+| 4 ms | Sending ahead | The draft |
+|---|--:|--:|
+| Missed % at 0.8 | 0.34, 1.3, 0.65 | 0.10, 1.2, 0.03 |
+| Rebuilt % | 3.5, 6.8, 5.5 | 3.7, 5.9, 2.2 |
+| Exact share in a flood | 0.83, 0.76, 0.86 | 0.81, 0.80, 0.79 |
+
+So the goal of 0.1% missed holds in the last series, and that of 1% rebuilt does not. The five points of the race were not timed on real processes: their runs outlasted the time that we had allowed.
+
+With loss, nearly all misses were refusals for the `network`. By the usual formula, Reno carries about 28 Mbit/s on such a connection, so one photo takes over 30 ms. We did not try another congestion control.
+
+### Simulations
+These are seeds 4 to 6, in missed % with rebuilt % in brackets. The first run of them showed 3.8% on the wide fleet, where a leaning to free lanes outweighed chance. We mended that, and tuned on seeds 4 and 5 to do so.
+
+| | 3420 | Now | Messages a query |
+|---|--:|--:|--:|
+| Far | 0.21 (2.9) | 0.09 (2.7) | 14, now 8 |
+| Twelve, with jitter | 0.34 (0.6) | 0.22 (1.4) | 18, now 3.5 |
+| Twelve, with stolen CPU | 0.46 (2.3) | **0.57** (2.5) | 16, now 3.5 |
+| Wide, 6 ms: one lane; eight | 0.15; 0.010 | 0.14; 0.004 | 18; 42, now 15; 6 |
+| `tight`; `tight-busy`; `usual` | 0; 0.008; 0 | 0; 0.009; 0.001 | 12; 10; 15, now 12; 8; 11 |
+| `peak` | 0.021 (2.3) | 0.012 (1.3) | 10, now 6 |
+| `albums` | 0.006 | **0.022** | 15, now 10 |
+| Calm | 0.05 (2.1) | **0.08** (2.0) | 11, now 7 |
+| Two of five slowed, and stalls | 1.9 (10) | **2.6** (4.1) | 13, now 7 |
+| `slice`; `busy`; `storm`; `noisy` | 0; 0.003; 0.023; 0.065 | 0.001; 0; 0.016; 0.058 | the same |
+| `batches` | 0.004 | 0.008 | the same |
+
+The grid's 48 `net` points at 0.8 all miss under 0.1% on seed 4. Six rebuild over 1%, all with a frontend for each lane and a model of 22 or 31 ms.
+Just before the last mend, `auto` missed less than `plain` at all 48, and more than `resend` at two, by one query each. Floods of 1.5 and 5 times kept lanes at work for about all of their time.
+
+## Gray servers
+A gray server's times were mixed with the others', so every query seemed to have half its slack. They are now left out, and a job there is planned with that server's own lag.
+With two of five slowed, that took misses from 2.4% to 1.8%. More grace for such a server's heartbeats then took rebuilds from 4.7% to 3.4%, and missed as many. Shifting its times by its lag, which we tried first, left their spread in.
+
+Stalls were exempt from the limit on rebuilds, with no end. Now no smaller job is sent once 5% of half a minute's answers have been rebuilt for any reason. **That turns rebuilds into misses:** the slowed point went from about 1.3% (9%) to 3.2% (4.6%) before the two changes above. A group's reconstruction is still served. Only a unit test and the simulator have tried the ceiling, and no server under a quota has.
+
+## Beside release 0.5
+Two real servers of one lane had one frontend of each release, and each frontend offered a little more than both servers could do. These are single runs of 8 s on a busy machine. Neither broke a promise.
+
+| Servers | Exact answers at the old frontend | At the new |
+|---|--:|--:|
+| New | 542 | 198 |
+| 0.5 | 84 | 616 |
+
+An old server grants a lane only when its queue is empty, so a larger flood would leave the old frontend less still. Upgrade servers first.
+
+## What is left
+- Rebuilds at 0.8 of the full rate with a slow model. Most are smaller jobs in bursts, half of them after a server handed the query's own job back. A server that chose the smaller job itself would save that round trip.
+- Far servers of one lane get 1.6 jobs for each query, against 1.1 to 1.2 with reservations.
+- `Tasks::depth` has nine cases, and `Task` still keeps `must_retry` and `retry_at` beside `WaitingFor`.
+
