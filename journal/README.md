@@ -6,14 +6,15 @@ An *independent* check or review was made by a model that wrote none of the code
 
 ## The main design decisions
 
-If you read only three, take 1, 72 and 1440.
+If you read only three, take 1, 72 and 3750.
 
 | Decision | Entries |
 |---|---|
 | The main number is the share that clients miss | [1](001-the-main-job.md) |
 | One rule chooses each query's redundancy, from measured times | [72](072-one-rule-for-redundancy.md), [142](142-a-smaller-core.md) |
 | A query that has no room gets a smaller job in its place | [141](141-a-smaller-job-in-its-place.md) |
-| On CPUs, a query waits at its frontend until a lane is free | [1380](1380-real-cores.md), [1440](1440-late-binding.md) |
+| A job is sent ahead to a short queue, and no lane is reserved | [1440](1440-late-binding.md), [3420](3420-sending-ahead.md), [3750](3750-one-scheduler.md) |
+| A small JPEG travels as a file, and is decoded in the lane | [3800](3800-files-to-lanes.md) |
 | Stalls are noticed from traffic, and slow servers are avoided | [21](021-noticing-stalls.md), [1500](1500-gray-servers.md) |
 | Traffic stays in its zone | [1502](1502-zones.md) |
 | A proxy collects a failed frontend's outputs by receipt | [100](100-receipts.md) |
@@ -31,7 +32,7 @@ If you read only three, take 1, 72 and 1440.
 | A canary is judged by pausing it | [3200](3200-a-canary-is-judged-by-pausing-it.md) |
 | A large fleet is divided into cells | [1520](1520-ten-thousand-nodes.md) |
 | A server checks itself, and a machine that stays wrong is fenced | [150](150-a-server-judges-itself.md), [1220](1220-known-answers.md), [1200](1200-fences-in-place-of-verdicts.md) |
-| Each version has one arithmetic | [3040](3040-one-arithmetic-for-each-version.md) |
+| Each version has one arithmetic | [3040](3040-one-arithmetic-for-each-version.md), [3700](3700-one-processor-for-each-version.md) |
 | An input that may have crashed a backend runs on the CPU | [3160](3160-a-suspect-input-runs-on-the-cpu.md) |
 | Models run in worker processes, and only a reported crash counts against an input | [1620](1620-worker-processes.md), [1640](1640-quarantine-on-reports.md) |
 | Convolutions run on our own kernels, with the runtime's bits | [1600](1600-kernels-of-our-own.md) |
@@ -429,7 +430,7 @@ Entries from 1800 go here, in order.
 - [3723](3723-threads-that-spin.md) Threads that spin, but not for long
 - [3724](3724-lending-idle-lanes.md) Lending idle lanes to one job
 - [3800](3800-files-to-lanes.md) Small JPEGs travel as files, and lanes decode them
-- [3801](3801-congestion-control.md) Links between nodes use Reno
+- [3801](3801-congestion-control.md) Links keep the machine's congestion control
 - [3802](3802-larger-files.md) Files that are longer than their row
 - [3830](3830-whom-to-refuse.md) Whom to refuse
 - [3831](3831-bytes-and-stolen-cpu-in-the-simulator.md) Bytes and stolen CPU in the simulator

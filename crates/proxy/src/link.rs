@@ -50,7 +50,7 @@ impl Dialing {
         host: Option<&str>,
     ) -> io::Result<Box<dyn Io>> {
         let socket = TcpStream::connect(address).await?;
-        tailcut_wire::send_promptly(&socket)?;
+        socket.set_nodelay(true)?;
         let Some(host) = self.tls.as_ref().and(host) else { return Ok(Box::new(socket)) };
         let (this, host) = (self.clone(), host.to_owned());
         let handshake = async move {

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::TcpStream;
-use std::os::fd::AsFd;
 use std::time::Duration;
 
 use rustix::net::sockopt;
@@ -13,7 +12,8 @@ const UNACKNOWLEDGED_MS: u32 = 2000;
 /// Makes a connected socket fit for [`Links`](crate::Links).
 pub fn prepare_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nonblocking(true)?;
-    send_promptly(socket)?;
+    // Nagle's algorithm meeting a delayed ACK costs 40 ms.
+    socket.set_nodelay(true)?;
     // The kernel reaps an idle link whose peer lost power, and we need not wake up for it.
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, Duration::from_secs(30))?;
@@ -22,15 +22,6 @@ pub fn prepare_socket(socket: &TcpStream) -> io::Result<()> {
     // quarter of an hour, while jobs with long deadlines waited for it.
     sockopt::set_tcp_user_timeout(socket, UNACKNOWLEDGED_MS)?;
     Ok(())
-}
-
-/// Keeps TCP from holding back what is written to a socket between our own nodes.
-pub fn send_promptly(socket: impl AsFd) -> io::Result<()> {
-    // Every ten seconds BBR slows a busy link to four packets a round trip, for 200 ms (journal 3801).
-    // Reno is the one that any user may choose, unless an operator has ruled that out.
-    _ = sockopt::set_tcp_congestion(&socket, "reno");
-    // Nagle's algorithm meeting a delayed ACK costs 40 ms.
-    Ok(sockopt::set_tcp_nodelay(&socket, true)?)
 }
 
 /// The usual soft limit of 1,024 is fewer connections than one busy node has.

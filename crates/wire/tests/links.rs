@@ -42,14 +42,6 @@ fn megabyte(id: u64) -> Request {
 }
 
 #[test]
-fn a_link_does_not_take_the_machines_congestion_control() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    prepare_socket(&socket).unwrap();
-    assert_eq!(rustix::net::sockopt::tcp_congestion(&socket).unwrap(), "reno");
-}
-
-#[test]
 fn a_peer_that_wakes_in_time_gets_everything_in_order() {
     let [mut sender, mut receiver] = pair();
     let sent: Vec<_> = (0..20).map(megabyte).collect();
