@@ -429,12 +429,14 @@ Entries from 1800 go here, in order.
 - [3722](3722-what-a-server-adds-to-a-photo.md) What a server adds to a photo
 - [3723](3723-threads-that-spin.md) Threads that spin, but not for long
 - [3724](3724-lending-idle-lanes.md) Lending idle lanes to one job
+- [3750](3750-one-scheduler.md) One scheduler, with no reservations
 - [3800](3800-files-to-lanes.md) Small JPEGs travel as files, and lanes decode them
 - [3801](3801-congestion-control.md) Links keep the machine's congestion control
 - [3802](3802-larger-files.md) Files that are longer than their row
 - [3830](3830-whom-to-refuse.md) Whom to refuse
 - [3831](3831-bytes-and-stolen-cpu-in-the-simulator.md) Bytes and stolen CPU in the simulator
 - [3832](3832-pacing-a-full-link.md) Pacing a full link
+- [3833](3833-faults-on-a-real-model.md) Faults on a real model
 - [3860](3860-from-bytes-to-scores.md) From a photo's bytes to its scores
 - [3861](3861-parity-models-on-the-kernels.md) Parity models on the kernels, and pieces for several threads
 - [3862](3862-winograd-in-integers.md) Winograd's algorithm in exact integers
@@ -451,6 +453,7 @@ Entries from 1800 go here, in order.
 - [3923](3923-photos-use-every-core.md) Photos use every core, and originals give way
 - [3924](3924-libwebp-in-a-process-that-is-kept.md) libwebp, in a process that is kept
 - [3925](3925-a-heics-tile-is-read-once.md) A HEIC's tile is read once
+- [3960](3960-an-independent-check-of-decoders-and-kernels.md) An independent check of the decoders and the kernels
 - [3970](3970-twelve-machines.md) Twelve machines
 - [3980](3980-an-independent-check-of-0.6.md) An independent check of files, albums, the scheduler and the arithmetic
 
