@@ -40,8 +40,10 @@ impl Need {
         };
         if mib <= own + shared {
             let is_original = photo.is_original() || photo.decoding_time() > SLOW;
+            // Many originals are decoded at once, and what each took uncounted would add up.
+            let counted = if is_original { mib.min(shared) } else { mib.saturating_sub(own) };
             return Ok(Self {
-                mib: mib.saturating_sub(own) as u32,
+                mib: counted as u32,
                 is_apart,
                 is_original,
                 has_tiles: photo.has_tiles(),
